@@ -214,7 +214,7 @@ public final class Member {
 
   private long[] countDifferences(Shift current, Shift next, boolean movesLookahead) {
     if (!countsTowardMinMovers()) {
-      return plans.getHistory().layout().encodeReply(0, 0, 0);
+      return plans.getHistory().layout().encodeReply(0, 0, 0, 0);
     }
     ShiftHistory.Hashes before = current.hashParts();
     ShiftHistory.Hashes after = next.equals(current) ? before : next.hashParts();

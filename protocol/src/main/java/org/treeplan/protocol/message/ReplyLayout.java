@@ -72,13 +72,9 @@ public final class ReplyLayout {
 
   /** Adds {@code sign} (1 or -1) times the load with {@code loadHash} to the sketch. */
   public static void addToSketch(long[] words, long loadHash, int sign) {
-    int blindingIndex = getStatisticsStart(words) - 1;
-    int position = SelectionSketch.getPosition(loadHash);
-    addSketchTerm(
-        words,
-        blindingIndex - SelectionSketch.WIDTH + position / Long.SIZE,
-        (long) sign << (position % Long.SIZE));
-    addSketchTerm(words, blindingIndex - 1, sign * loadHash);
+    long[] terms = new long[SelectionSketch.WIDTH];
+    SelectionSketch.addLoad(terms, loadHash, sign);
+    addSketchTerms(words, getStatisticsStart(words) - 1 - terms.length, terms);
   }
 
   private static void addSketchTerm(long[] words, int index, long term) {

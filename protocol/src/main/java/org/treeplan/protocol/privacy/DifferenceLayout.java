@@ -1,15 +1,16 @@
 package org.treeplan.protocol.privacy;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 
 /**
  * The words of a reply from which the root derives {@link DifferenceCounts}. One flag per part and
  * earlier total states whether the home differs from that total. A sum of replies has these fields
- * of {@code fieldBits} each, and then one more word:
+ * of {@code fieldBits} each, and then a {@link SelectionSketch}:
  *
  * <pre>
- * | flags before the move | flags after it | change of the lookahead's keyed hash |
+ * | flags before the move | flags after it | change of the lookahead's sketch |
  * </pre>
  */
 public record DifferenceLayout(List<Part> parts, int fieldBits) {
@@ -19,7 +20,8 @@ public record DifferenceLayout(List<Part> parts, int fieldBits) {
     LOOKAHEAD
   }
 
-  public static final int WIDTH = 8;
+  private static final int FLAG_WIDTH = 7;
+  public static final int WIDTH = FLAG_WIDTH + SelectionSketch.WIDTH;
   static final DifferenceLayout NONE = create(1, false, false);
 
   /** {@code hasFrozenShifts} tells whether earlier totals can differ in the run's frozen slots. */
@@ -34,7 +36,7 @@ public record DifferenceLayout(List<Part> parts, int fieldBits) {
 
   /** Returns how many earlier totals fit, including round 0, which is the first. */
   public int getTotalCount() {
-    int maxFlagCount = Math.min(Long.SIZE, (WIDTH - 1) * getFieldsPerWord() / 2);
+    int maxFlagCount = Math.min(Long.SIZE, FLAG_WIDTH * getFieldsPerWord() / 2);
     return parts.isEmpty() ? 0 : maxFlagCount / parts.size();
   }
 
@@ -42,8 +44,8 @@ public record DifferenceLayout(List<Part> parts, int fieldBits) {
     return parts.indexOf(part) * getTotalCount() + totalIndex;
   }
 
-  /** Returns the {@link #WIDTH} words of one reply. */
-  public long[] encodeReply(long flagsBefore, long flagsAfter, long lookaheadHashChange) {
+  /** Returns the {@link #WIDTH} words of one reply, given the keyed hashes of its lookahead. */
+  public long[] encodeReply(long flagsBefore, long flagsAfter, long hashBefore, long hashAfter) {
     long[] words = new long[WIDTH];
     int flagCount = getFlagCount();
     for (int flag = 0; flag < flagCount; flag++) {
@@ -51,12 +53,16 @@ public record DifferenceLayout(List<Part> parts, int fieldBits) {
       addToField(words, flagCount + flag, (flagsAfter >> flag) & 1);
     }
 
-    words[WIDTH - 1] = lookaheadHashChange;
+    System.arraycopy(SelectionSketch.encodeChange(hashBefore, hashAfter), 0, words, FLAG_WIDTH, SelectionSketch.WIDTH);
     return words;
   }
 
   public static long getLookaheadHashChange(long[] words) {
     return words[WIDTH - 1];
+  }
+
+  static long[] getLookaheadSketch(long[] words) {
+    return Arrays.copyOfRange(words, FLAG_WIDTH, WIDTH);
   }
 
   int getFlagCount() {

@@ -18,9 +18,19 @@ public final class SelectionSketch {
 
   private SelectionSketch() {}
 
-  /** Returns the bit position of a load with the keyed hash {@code loadHash}. */
-  public static int getPosition(long loadHash) {
-    return Math.floorMod(loadHash, (WIDTH - 1) * Long.SIZE);
+  /** Returns the words for a change from the load with {@code hashBefore} to {@code hashAfter}. */
+  static long[] encodeChange(long hashBefore, long hashAfter) {
+    long[] words = new long[WIDTH];
+    addLoad(words, hashBefore, -1);
+    addLoad(words, hashAfter, 1);
+    return words;
+  }
+
+  /** Adds {@code sign} (1 or -1) times the load with the keyed hash {@code loadHash}. */
+  public static void addLoad(long[] sketch, long loadHash, int sign) {
+    int position = Math.floorMod(loadHash, (WIDTH - 1) * Long.SIZE);
+    sketch[position / Long.SIZE] += (long) sign << (position % Long.SIZE);
+    sketch[WIDTH - 1] += sign * loadHash;
   }
 
   /** Returns the sketch at {@code index} of the concatenated {@code sketches}. */

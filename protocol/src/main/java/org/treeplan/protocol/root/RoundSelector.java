@@ -8,6 +8,7 @@ import org.treeplan.core.search.StopReport;
 import org.treeplan.protocol.message.RoundNotice;
 import org.treeplan.protocol.message.RoundProposal;
 import org.treeplan.protocol.privacy.LoadGuard;
+import org.treeplan.protocol.privacy.LookaheadGuard;
 import org.treeplan.protocol.privacy.PublicationGuard;
 
 /**
@@ -23,6 +24,7 @@ final class RoundSelector {
   private Candidate last;
   private PublicationGuard guard;
   private LoadGuard loadGuard;
+  private LookaheadGuard lookaheadGuard;
 
   /** The totals with the latest batch, which may have been subtracted since. */
   private WorkingTotals batchTotals;
@@ -41,7 +43,8 @@ final class RoundSelector {
    * The checkpoint of an inherited round is that of another search, so {@code loop} replaces it.
    */
   RoundSelector(
-      WorkingTotals committed, SearchLoop loop, PublicationGuard guard, LoadGuard loadGuard) {
+      WorkingTotals committed, SearchLoop loop, PublicationGuard guard, LoadGuard loadGuard, long[] lookaheadSketches) {
+    lookaheadGuard = new LookaheadGuard(committed.zones().size(), lookaheadSketches).addRound(committed.concatLookaheadSketches());
     this.loadGuard = loadGuard;
     batchTotals = committed;
     this.loop = loop;
@@ -87,11 +90,15 @@ final class RoundSelector {
   }
 
   boolean canPublish(WorkingTotals totals) {
-    return totals.isPermittedBy(guard)
+    return totals.isPermittedBy(guard, lookaheadGuard)
         && !cancelsOffsets(totals)
         // The operator can add a subtracted batch to any total.
         && (totals.batches().size() >= batchTotals.batches().size()
             || !cancelsOffsets(totals.withBatchesOf(batchTotals)));
+  }
+
+  boolean hidesLookahead(WorkingTotals totals, int zone) {
+    return totals.hidesLookahead(zone, lookaheadGuard);
   }
 
   void recordBatch(WorkingTotals working) {
@@ -185,7 +192,7 @@ final class RoundSelector {
       int iterationCount, Optional<Certificate> certificate, Optional<StopReport> report) {
     RootCheckpoint checkpoint =
         new RootCheckpoint(
-            report.isPresent() ? loop.getState() : last.state(), last.totals().concatSketches());
+            report.isPresent() ? loop.getState() : last.state(), last.totals().concatSketches(), lookaheadGuard.subtractLatestRound());
     return last.totals()
         .createRound(iterationCount, certificate, RootCheckpoint.CODEC.encode(checkpoint), report);
   }
@@ -199,6 +206,7 @@ final class RoundSelector {
     partlyRevised = Optional.empty();
     last = candidate;
     guard = guard.addSketches(candidate.totals().concatSketches());
+    lookaheadGuard = lookaheadGuard.addRound(candidate.totals().concatLookaheadSketches());
     loadGuard = loadGuard.revealTotal(candidate.totals().listLoads());
     return shifts;
   }

@@ -101,7 +101,7 @@ final class Search {
       loop.resume();
     }
 
-    rounds = new RoundSelector(totals, loop, baseline.guard(), baseline.loadGuard());
+    rounds = new RoundSelector(totals, loop, baseline.guard(), baseline.loadGuard(), checkpoint.filter(unused -> !isInherited).map(RootCheckpoint::lookaheadSketches).orElse(new long[0]));
   }
 
   RoundNotice proposeJoins(List<SealedContent.Proposal> joins, WithheldRounds withheld) {
@@ -270,7 +270,7 @@ final class Search {
                 DifferenceLayout.getLookaheadHashChange(
                             ReplyLayout.getDifferenceCounts(move.words()))
                         == 0
-                    || next.hidesLookahead(cohorts.getZone(move.pools()[0]))
+                    || rounds.hidesLookahead(next, cohorts.getZone(move.pools()[0]))
                     || rounds.canPublish(next))
         .toList();
   }

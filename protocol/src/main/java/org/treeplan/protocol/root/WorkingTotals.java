@@ -17,6 +17,7 @@ import org.treeplan.protocol.message.RoundProposal;
 import org.treeplan.protocol.privacy.DifferenceCounts;
 import org.treeplan.protocol.privacy.DifferenceLayout;
 import org.treeplan.protocol.privacy.LoadSketch;
+import org.treeplan.protocol.privacy.LookaheadGuard;
 import org.treeplan.protocol.privacy.OpeningPolicy;
 import org.treeplan.protocol.privacy.PublicationGuard;
 import org.treeplan.protocol.privacy.SelectionSketch;
@@ -179,15 +180,19 @@ record WorkingTotals(RunSpec spec, List<Zone> zones, List<Sums> batches, Origin 
     return zones.stream().flatMapToLong(zone -> Arrays.stream(zone.sketch())).toArray();
   }
 
+  long[] concatLookaheadSketches() {
+    return zones.stream().flatMapToLong(zone -> Arrays.stream(zone.differences().lookaheadSketch())).toArray();
+  }
+
   ZoneLoads listLoads() {
     return new ZoneLoads(zones.stream().map(Zone::loads).toList());
   }
 
-  boolean isPermittedBy(PublicationGuard guard) {
-    return IntStream.range(0, zones.size()).allMatch(index -> isZonePermittedBy(guard, index));
+  boolean isPermittedBy(PublicationGuard guard, LookaheadGuard lookaheads) {
+    return IntStream.range(0, zones.size()).allMatch(index -> isZonePermittedBy(guard, lookaheads, index));
   }
 
-  private boolean isZonePermittedBy(PublicationGuard guard, int index) {
+  private boolean isZonePermittedBy(PublicationGuard guard, LookaheadGuard lookaheads, int index) {
     OpeningPolicy policy = spec.request().tree().toOpeningPolicy();
     Zone zone = zones.get(index);
     if (guard.hasSketch(index, zone.sketch())) {
@@ -196,7 +201,7 @@ record WorkingTotals(RunSpec spec, List<Zone> zones, List<Sums> batches, Origin 
     // The shifts of a result of ledger format 4 are in no sketch, but in this count.
     long movedCount = Aggregate.getMovedCount(zone.total());
     return (movedCount <= 0 || movedCount >= policy.minMovers())
-        && hidesLookahead(index)
+        && hidesLookahead(index, lookaheads)
         && hidesPart(index, DifferenceLayout.Part.UNFROZEN_SLOTS)
         && guard.permitsSketch(policy, index, zone.sketch(), zone.previousSketch())
         // Under other costs the homes choose at random, so no earlier totals predict this one.
@@ -204,8 +209,9 @@ record WorkingTotals(RunSpec spec, List<Zone> zones, List<Sums> batches, Origin 
             || guard.permitsCombinations(policy, index, zone.sketch(), zone.previousSketch()));
   }
 
-  boolean hidesLookahead(int zone) {
-    return hidesPart(zone, DifferenceLayout.Part.LOOKAHEAD);
+  boolean hidesLookahead(int zone, LookaheadGuard guard) {
+    return hidesPart(zone, DifferenceLayout.Part.LOOKAHEAD)
+        && guard.permitsLookahead(spec.request().tree().toOpeningPolicy(), zone, zones.get(zone).differences());
   }
 
   private boolean hidesPart(int zone, DifferenceLayout.Part part) {

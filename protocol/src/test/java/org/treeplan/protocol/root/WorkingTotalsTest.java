@@ -10,6 +10,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.protocol.crypto.SplitMix;
 import org.treeplan.protocol.message.ReplyLayout;
+import org.treeplan.protocol.privacy.LookaheadGuard;
 import org.treeplan.protocol.privacy.PublicationGuard;
 import org.treeplan.protocol.privacy.SelectionSketch;
 import org.treeplan.protocol.run.TestSpecs;
@@ -35,6 +36,6 @@ class WorkingTotalsTest {
                 List.of())
             .addSums(new WorkingTotals.Sums(Map.of(0, ReplyLayout.getDeltaSection(words))));
 
-    assertThat(totals.isPermittedBy(PublicationGuard.EMPTY)).isEqualTo(isPermitted);
+    assertThat(totals.isPermittedBy(PublicationGuard.EMPTY, new LookaheadGuard(1, new long[0]))).isEqualTo(isPermitted);
   }
 }

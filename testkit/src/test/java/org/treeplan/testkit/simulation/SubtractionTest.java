@@ -1,6 +1,7 @@
 package org.treeplan.testkit.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.treeplan.testkit.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.treeplan.testkit.simulation.SimulatedDate.SLOT_COUNT;
 import static org.treeplan.testkit.simulation.SimulatedDate.addLoad;
@@ -107,11 +108,22 @@ class SubtractionTest {
     assertThat(date.getLatestRound().total()[EVENING] > 0).isEqualTo(isOffline);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lookaheadsOfOneRunHideOneHome(boolean restartsRoot) {
+    assertLookaheadsHide(1, restartsRoot);
+  }
+
   @Test
   @ExpectedToFail(
-      value = "the lookahead is not compared with the earlier rounds of the same run",
+      value = "the root proves only half of min_movers for the lookaheads of one run",
       withExceptions = AssertionError.class)
   void lookaheadsOfOneRunDifferInMinMoversHomes() {
+    assertLookaheadsHide(24, false);
+  }
+
+  /** All homes but {@code keptCount} return to the lookahead of an earlier round. */
+  private void assertLookaheadsHide(int keptCount, boolean restartsRoot) {
     int[][] loads = {{MORNING, 100}, {MORNING, 106}, {MORNING, 116}, {12, 106}};
     IntFunction<PlanSet> plansByCount =
         count ->
@@ -127,10 +139,14 @@ class SubtractionTest {
     waitUntilLoadStartsAt(106);
     date.submitPlans(IntStream.range(0, AGENT_COUNT), agent -> plansByCount.apply(3));
     waitUntilLoadStartsAt(116);
-    date.submitPlans(IntStream.range(1, AGENT_COUNT), agent -> plansByCount.apply(4));
+    if (restartsRoot) {
+      date.simulation.getHosts().forEach(host -> host.killFor(SECOND));
+      date.simulation.getEvents().runFor(20 * SECOND);
+    }
+    date.submitPlans(IntStream.range(keptCount, AGENT_COUNT), agent -> plansByCount.apply(4));
     date.cluster.awaitFinalRuns();
 
-    assertHidden(addLoad(addLoad(new int[144], 116, 4, 1000), 106, 4, -1000), SLOT_COUNT);
+    assertHidden(addLoad(addLoad(new int[144], 116, 4, 1000 * keptCount), 106, 4, -1000 * keptCount), SLOT_COUNT);
   }
 
   private void waitUntilLoadStartsAt(int slot) {
