@@ -12,6 +12,7 @@ package org.treeplan.core.optimize;
  * @param abstentionProbability with which a member keeps its working plan, whatever it would gain
  * @param retentionProbability with which a member keeps a counted shift that its latest plans lack
  * @param permitsReturn whether a member may move back to its inherited plan
+ * @param fixesDay whether a move may change only the slots after midnight
  */
 public record ChoiceRule(
     float noise,
@@ -20,7 +21,7 @@ public record ChoiceRule(
     float inheritedPlanPrice,
     float abstentionProbability,
     float retentionProbability,
-    boolean permitsReturn) {
+    boolean permitsReturn, boolean fixesDay) {
   /** Chooses the cheapest plan. */
   public static final ChoiceRule NONE = new ChoiceRule(0, 0, 0, 0);
 
@@ -28,22 +29,26 @@ public record ChoiceRule(
   public static final ChoiceRule NO_MOVE = new ChoiceRule(0, Float.MAX_VALUE, 0, 0);
 
   public ChoiceRule(float noise, float threshold, float damping, float inheritedPlanPrice) {
-    this(noise, threshold, damping, inheritedPlanPrice, 0, 0, false);
+    this(noise, threshold, damping, inheritedPlanPrice, 0, 0, false, false);
   }
 
   public ChoiceRule withAbstention(float probability) {
     return new ChoiceRule(
-        noise, threshold, damping, inheritedPlanPrice, probability, retentionProbability, permitsReturn);
+        noise, threshold, damping, inheritedPlanPrice, probability, retentionProbability, permitsReturn, fixesDay);
   }
 
   public ChoiceRule withRetention(float probability) {
     return new ChoiceRule(
-        noise, threshold, damping, inheritedPlanPrice, abstentionProbability, probability, permitsReturn);
+        noise, threshold, damping, inheritedPlanPrice, abstentionProbability, probability, permitsReturn, fixesDay);
   }
 
   public ChoiceRule withReturn(boolean isPermitted) {
     return new ChoiceRule(
-        noise, threshold, damping, inheritedPlanPrice, abstentionProbability, retentionProbability, isPermitted);
+        noise, threshold, damping, inheritedPlanPrice, abstentionProbability, retentionProbability, isPermitted, fixesDay);
+  }
+
+  public ChoiceRule withFixedDay(boolean isFixed) {
+    return new ChoiceRule(noise, threshold, damping, inheritedPlanPrice, abstentionProbability, retentionProbability, permitsReturn, isFixed);
   }
 
   ChoiceRule multiplyPrices(double factor) {
@@ -54,6 +59,6 @@ public record ChoiceRule(
         (float) (factor * inheritedPlanPrice),
         abstentionProbability,
         retentionProbability,
- permitsReturn);
+ permitsReturn, fixesDay);
   }
 }

@@ -176,10 +176,10 @@ public final class Member {
     }
     long[] words = computeMove(poll, current, next);
     boolean movesLookahead = latest.source().changesLookahead(words, false);
-    if (movesLookahead
+    if (changesFixedDay(poll, words) || (movesLookahead
         && poll.poll()
             .fixedLookaheadZones()
-            .get(context.getAuthority().getZone(context.getIndex()))) {
+            .get(context.getAuthority().getZone(context.getIndex())))) {
       next = status == MemberStatus.REVISED ? current : nearest;
       words = computeMove(poll, current, next);
       movesLookahead = false;
@@ -210,6 +210,11 @@ public final class Member {
     return plans.getCandidates().hasIndex(plans.getLatest().getDefaultIndex())
         && new SplittableRandom(~seed).nextDouble()
             < poll.signal().orElseThrow().rule().abstentionProbability();
+  }
+
+  private static boolean changesFixedDay(MemberPoll poll, long[] words) {
+    return poll.signal().orElseThrow().rule().fixesDay()
+        && Arrays.stream(words, 0, poll.request().getDaySlotCount()).anyMatch(watts -> watts != 0);
   }
 
   private long[] countDifferences(Shift current, Shift next, boolean movesLookahead) {
