@@ -24,5 +24,5 @@ A lower `power_limit_watts` is a public fact, and tightens the bound in proporti
 ## `FieldTest.endsWithinTwoPercentWhileHomesReviseUntilTheCutoff`
 
 I traced seed 3. The search is not the cause: the committed peak is 499 kW, at a gap of 1.05%. The instructions peak at 511 kW, a gap of 2.66%.
-Only 25 homes revise, fewer than `min_movers`, so no batch is opened and 24 homes are not counted exactly. No sum may show their offsets, so the other homes' plans cannot depend on them.
+Only 25 homes revise after the start, fewer than `min_movers`, so no batch is opened and 24 homes are not counted exactly. No sum may show their offsets, so the other homes' plans cannot depend on them.
 The test's limit can then be met only by chance. It keeps its expected failure.

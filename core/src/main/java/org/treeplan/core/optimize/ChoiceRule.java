@@ -21,7 +21,8 @@ public record ChoiceRule(
     float inheritedPlanPrice,
     float abstentionProbability,
     float retentionProbability,
-    boolean permitsReturn, boolean fixesDay) {
+    boolean permitsReturn,
+    boolean fixesDay) {
   /** Chooses the cheapest plan. */
   public static final ChoiceRule NONE = new ChoiceRule(0, 0, 0, 0);
 
@@ -34,21 +35,50 @@ public record ChoiceRule(
 
   public ChoiceRule withAbstention(float probability) {
     return new ChoiceRule(
-        noise, threshold, damping, inheritedPlanPrice, probability, retentionProbability, permitsReturn, fixesDay);
+        noise,
+        threshold,
+        damping,
+        inheritedPlanPrice,
+        probability,
+        retentionProbability,
+        permitsReturn,
+        fixesDay);
   }
 
   public ChoiceRule withRetention(float probability) {
     return new ChoiceRule(
-        noise, threshold, damping, inheritedPlanPrice, abstentionProbability, probability, permitsReturn, fixesDay);
+        noise,
+        threshold,
+        damping,
+        inheritedPlanPrice,
+        abstentionProbability,
+        probability,
+        permitsReturn,
+        fixesDay);
   }
 
   public ChoiceRule withReturn(boolean isPermitted) {
     return new ChoiceRule(
-        noise, threshold, damping, inheritedPlanPrice, abstentionProbability, retentionProbability, isPermitted, fixesDay);
+        noise,
+        threshold,
+        damping,
+        inheritedPlanPrice,
+        abstentionProbability,
+        retentionProbability,
+        isPermitted,
+        fixesDay);
   }
 
   public ChoiceRule withFixedDay(boolean isFixed) {
-    return new ChoiceRule(noise, threshold, damping, inheritedPlanPrice, abstentionProbability, retentionProbability, permitsReturn, isFixed);
+    return new ChoiceRule(
+        noise,
+        threshold,
+        damping,
+        inheritedPlanPrice,
+        abstentionProbability,
+        retentionProbability,
+        permitsReturn,
+        isFixed);
   }
 
   ChoiceRule multiplyPrices(double factor) {
@@ -59,6 +89,7 @@ public record ChoiceRule(
         (float) (factor * inheritedPlanPrice),
         abstentionProbability,
         retentionProbability,
- permitsReturn, fixesDay);
+        permitsReturn,
+        fixesDay);
   }
 }

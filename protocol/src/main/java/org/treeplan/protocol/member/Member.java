@@ -176,10 +176,11 @@ public final class Member {
     }
     long[] words = computeMove(poll, current, next);
     boolean movesLookahead = latest.source().changesLookahead(words, false);
-    if (changesFixedDay(poll, words) || (movesLookahead
-        && poll.poll()
-            .fixedLookaheadZones()
-            .get(context.getAuthority().getZone(context.getIndex())))) {
+    if (changesFixedDay(poll, words)
+        || (movesLookahead
+            && poll.poll()
+                .fixedLookaheadZones()
+                .get(context.getAuthority().getZone(context.getIndex())))) {
       next = status == MemberStatus.REVISED ? current : nearest;
       words = computeMove(poll, current, next);
       movesLookahead = false;

@@ -40,7 +40,8 @@ record ShiftHistory(DifferenceLayout layout, List<Optional<Entry>> entriesByTota
     return layout.encodeReply(
         computeFlags(new Entry(anchor, current)),
         computeFlags(new Entry(anchor, next)),
-        key.hashLoad(Long.hashCode(current.lookahead()), 4), key.hashLoad(Long.hashCode(next.lookahead()), 4));
+        key.hashLoad(Long.hashCode(current.lookahead()), 4),
+        key.hashLoad(Long.hashCode(next.lookahead()), 4));
   }
 
   private long computeFlags(Entry counted) {

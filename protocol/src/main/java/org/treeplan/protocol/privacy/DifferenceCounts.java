@@ -15,7 +15,11 @@ import org.treeplan.protocol.privacy.DifferenceLayout.Part;
  * @param lookaheadSketch 0 while no lookahead differs from the total at which the counting began
  * @param previousLookaheadSketch that before the last iteration that has changed it
  */
-public record DifferenceCounts(DifferenceLayout layout, int[] lowerBounds, long[] lookaheadSketch, long[] previousLookaheadSketch) {
+public record DifferenceCounts(
+    DifferenceLayout layout,
+    int[] lowerBounds,
+    long[] lookaheadSketch,
+    long[] previousLookaheadSketch) {
   public static final DifferenceCounts NONE = create(DifferenceLayout.NONE);
 
   public static DifferenceCounts create(DifferenceLayout layout) {
@@ -38,8 +42,13 @@ public record DifferenceCounts(DifferenceLayout layout, int[] lowerBounds, long[
             lowerBounds[flag]
                 + layout.countFlagsAfter(words, flag)
                 - layout.countFlagsBefore(words, flag));
-    long[] nextSketch = Aggregate.sum(List.of(lookaheadSketch, DifferenceLayout.getLookaheadSketch(words)));
-    return new DifferenceCounts(layout, next, nextSketch, Arrays.equals(nextSketch, lookaheadSketch) ? previousLookaheadSketch : lookaheadSketch);
+    long[] nextSketch =
+        Aggregate.sum(List.of(lookaheadSketch, DifferenceLayout.getLookaheadSketch(words)));
+    return new DifferenceCounts(
+        layout,
+        next,
+        nextSketch,
+        Arrays.equals(nextSketch, lookaheadSketch) ? previousLookaheadSketch : lookaheadSketch);
   }
 
   /** Returns whether enough homes differ in {@code part} from each earlier total. */

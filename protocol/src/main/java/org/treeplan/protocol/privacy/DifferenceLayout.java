@@ -53,7 +53,12 @@ public record DifferenceLayout(List<Part> parts, int fieldBits) {
       addToField(words, flagCount + flag, (flagsAfter >> flag) & 1);
     }
 
-    System.arraycopy(SelectionSketch.encodeChange(hashBefore, hashAfter), 0, words, FLAG_WIDTH, SelectionSketch.WIDTH);
+    System.arraycopy(
+        SelectionSketch.encodeChange(hashBefore, hashAfter),
+        0,
+        words,
+        FLAG_WIDTH,
+        SelectionSketch.WIDTH);
     return words;
   }
 

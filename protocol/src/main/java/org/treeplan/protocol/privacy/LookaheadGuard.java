@@ -18,7 +18,8 @@ public record LookaheadGuard(int zoneCount, long[] sketches) {
 
   /**
    * Returns whether the lookahead equals an earlier one, or provably differs from each in half of
-   * {@code minMovers} homes. Proving all would allow only one change to barely that many long plans.
+   * {@code minMovers} homes. Proving all would allow only one change to barely that many long
+   * plans.
    */
   public boolean permitsLookahead(OpeningPolicy policy, int zone, DifferenceCounts counts) {
     long[] sketch = counts.lookaheadSketch();

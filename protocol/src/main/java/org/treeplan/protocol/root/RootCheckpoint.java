@@ -22,7 +22,8 @@ public record RootCheckpoint(SearchState search, long[] sketches, long[] lookahe
     }
     try {
       RootCheckpoint decoded = CODEC.decode(checkpoint);
-      return CODEC.encode(new RootCheckpoint(decoded.search(), mapping.apply(decoded.sketches()), new long[0]));
+      return CODEC.encode(
+          new RootCheckpoint(decoded.search(), mapping.apply(decoded.sketches()), new long[0]));
     } catch (MalformedDataException e) {
       return new byte[0];
     }

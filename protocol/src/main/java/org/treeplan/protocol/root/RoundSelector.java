@@ -2,7 +2,6 @@ package org.treeplan.protocol.root;
 
 import java.util.Optional;
 import java.util.stream.IntStream;
-import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.core.optimize.Certificate;
 import org.treeplan.core.search.SearchLoop;
 import org.treeplan.core.search.SearchState;
@@ -12,6 +11,7 @@ import org.treeplan.protocol.message.RoundProposal;
 import org.treeplan.protocol.privacy.LoadGuard;
 import org.treeplan.protocol.privacy.LookaheadGuard;
 import org.treeplan.protocol.privacy.PublicationGuard;
+import org.treeplan.protocol.run.RunRequest;
 
 /**
  * Chooses the totals that become rounds: those that are no worse than the last round, that differ
@@ -45,8 +45,14 @@ final class RoundSelector {
    * The checkpoint of an inherited round is that of another search, so {@code loop} replaces it.
    */
   RoundSelector(
-      WorkingTotals committed, SearchLoop loop, PublicationGuard guard, LoadGuard loadGuard, long[] lookaheadSketches) {
-    lookaheadGuard = new LookaheadGuard(committed.zones().size(), lookaheadSketches).addRound(committed.concatLookaheadSketches());
+      WorkingTotals committed,
+      SearchLoop loop,
+      PublicationGuard guard,
+      LoadGuard loadGuard,
+      long[] lookaheadSketches) {
+    lookaheadGuard =
+        new LookaheadGuard(committed.zones().size(), lookaheadSketches)
+            .addRound(committed.concatLookaheadSketches());
     this.loadGuard = loadGuard;
     batchTotals = committed;
     this.loop = loop;
@@ -92,7 +98,8 @@ final class RoundSelector {
   }
 
   boolean canPublish(WorkingTotals totals) {
-    return hidesPlans(totals) && IntStream.range(0, totals.zones().size()).allMatch(zone -> hidesDay(totals, zone));
+    return hidesPlans(totals)
+        && IntStream.range(0, totals.zones().size()).allMatch(zone -> hidesDay(totals, zone));
   }
 
   /** Returns whether enough homes differ in {@code totals}, but too few before midnight. */
@@ -116,7 +123,8 @@ final class RoundSelector {
   private boolean hidesDay(WorkingTotals totals, int zone) {
     RunRequest request = totals.spec().request();
     return !request.includesLookahead()
-        || loadGuard.hidesDay(request.tree().toOpeningPolicy(), zone, totals.zones().get(zone).loads());
+        || loadGuard.hidesDay(
+            request.tree().toOpeningPolicy(), zone, totals.zones().get(zone).loads());
   }
 
   void recordBatch(WorkingTotals working) {
@@ -210,7 +218,9 @@ final class RoundSelector {
       int iterationCount, Optional<Certificate> certificate, Optional<StopReport> report) {
     RootCheckpoint checkpoint =
         new RootCheckpoint(
-            report.isPresent() ? loop.getState() : last.state(), last.totals().concatSketches(), lookaheadGuard.subtractLatestRound());
+            report.isPresent() ? loop.getState() : last.state(),
+            last.totals().concatSketches(),
+            lookaheadGuard.subtractLatestRound());
     return last.totals()
         .createRound(iterationCount, certificate, RootCheckpoint.CODEC.encode(checkpoint), report);
   }

@@ -104,7 +104,16 @@ final class Search {
       loop.resume();
     }
 
-    rounds = new RoundSelector(totals, loop, baseline.guard(), baseline.loadGuard(), checkpoint.filter(unused -> !isInherited).map(RootCheckpoint::lookaheadSketches).orElse(new long[0]));
+    rounds =
+        new RoundSelector(
+            totals,
+            loop,
+            baseline.guard(),
+            baseline.loadGuard(),
+            checkpoint
+                .filter(unused -> !isInherited)
+                .map(RootCheckpoint::lookaheadSketches)
+                .orElse(new long[0]));
   }
 
   RoundNotice proposeJoins(List<SealedContent.Proposal> joins, WithheldRounds withheld) {
@@ -207,7 +216,10 @@ final class Search {
   List<ZoneSignal> createZoneSignals() {
     // After a return, only the sketches prove that enough homes differ from the inherited result.
     boolean canProveDistance = request.tree().minMovers() <= SelectionSketch.MAX_DISTANCE;
-    return mapRules(rule -> rule.withAbstention(abstention.getProbability()).withReturn(rule.permitsReturn() && canProveDistance));
+    return mapRules(
+        rule ->
+            rule.withAbstention(abstention.getProbability())
+                .withReturn(rule.permitsReturn() && canProveDistance));
   }
 
   private List<ZoneSignal> mapRules(UnaryOperator<ChoiceRule> mapping) {
@@ -285,9 +297,14 @@ final class Search {
   List<SealedContent.Proposal> rejectExposedDays(List<SealedContent.Proposal> moves) {
     fixedDays.recordMove();
     WorkingTotals next = totals.addSums(sumByZone(moves));
-    moves.stream().filter(this::changesDay).mapToInt(this::getZone).distinct()
+    moves.stream()
+        .filter(this::changesDay)
+        .mapToInt(this::getZone)
+        .distinct()
         .forEach(zone -> fixedDays.recordChange(zone, rounds.exposesOnlyDay(next, zone)));
-    return moves.stream().filter(move -> !changesDay(move) || !fixedDays.fixesDay(getZone(move))).toList();
+    return moves.stream()
+        .filter(move -> !changesDay(move) || !fixedDays.fixesDay(getZone(move)))
+        .toList();
   }
 
   private boolean changesDay(SealedContent.Proposal move) {

@@ -181,7 +181,9 @@ record WorkingTotals(RunSpec spec, List<Zone> zones, List<Sums> batches, Origin 
   }
 
   long[] concatLookaheadSketches() {
-    return zones.stream().flatMapToLong(zone -> Arrays.stream(zone.differences().lookaheadSketch())).toArray();
+    return zones.stream()
+        .flatMapToLong(zone -> Arrays.stream(zone.differences().lookaheadSketch()))
+        .toArray();
   }
 
   ZoneLoads listLoads() {
@@ -189,7 +191,8 @@ record WorkingTotals(RunSpec spec, List<Zone> zones, List<Sums> batches, Origin 
   }
 
   boolean isPermittedBy(PublicationGuard guard, LookaheadGuard lookaheads) {
-    return IntStream.range(0, zones.size()).allMatch(index -> isZonePermittedBy(guard, lookaheads, index));
+    return IntStream.range(0, zones.size())
+        .allMatch(index -> isZonePermittedBy(guard, lookaheads, index));
   }
 
   private boolean isZonePermittedBy(PublicationGuard guard, LookaheadGuard lookaheads, int index) {
@@ -211,7 +214,8 @@ record WorkingTotals(RunSpec spec, List<Zone> zones, List<Sums> batches, Origin 
 
   boolean hidesLookahead(int zone, LookaheadGuard guard) {
     return hidesPart(zone, DifferenceLayout.Part.LOOKAHEAD)
-        && guard.permitsLookahead(spec.request().tree().toOpeningPolicy(), zone, zones.get(zone).differences());
+        && guard.permitsLookahead(
+            spec.request().tree().toOpeningPolicy(), zone, zones.get(zone).differences());
   }
 
   private boolean hidesPart(int zone, DifferenceLayout.Part part) {

@@ -128,7 +128,8 @@ class InheritedSketchTest {
             ZoneTotals.NONE);
     byte[] checkpoint =
         CHECKPOINT.encode(
-            new RootCheckpoint(CHECKPOINT.decode(new byte[0]).search(), totals[totals.length - 1], new long[0]));
+            new RootCheckpoint(
+                CHECKPOINT.decode(new byte[0]).search(), totals[totals.length - 1], new long[0]));
     ledger.execute(
         new Command.CommitRound(
             key, 0, 1, 0, content, 1, Optional.empty(), checkpoint, Optional.empty()));

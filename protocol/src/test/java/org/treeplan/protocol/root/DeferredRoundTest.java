@@ -36,7 +36,8 @@ class DeferredRoundTest {
             false,
             0);
     var loop = new SearchLoop(problem, initial.copyUnfrozenSlots(), Optional.empty());
-    var selector = new RoundSelector(initial, loop, PublicationGuard.EMPTY, LoadGuard.EMPTY, new long[0]);
+    var selector =
+        new RoundSelector(initial, loop, PublicationGuard.EMPTY, LoadGuard.EMPTY, new long[0]);
     for (long peakWatts : new long[] {610, 600, 630}) {
       selector.offerTotals(createTotals(peakWatts), false, RESERVE_SHARE);
     }

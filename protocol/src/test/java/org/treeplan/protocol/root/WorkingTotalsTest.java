@@ -36,6 +36,7 @@ class WorkingTotalsTest {
                 List.of())
             .addSums(new WorkingTotals.Sums(Map.of(0, ReplyLayout.getDeltaSection(words))));
 
-    assertThat(totals.isPermittedBy(PublicationGuard.EMPTY, new LookaheadGuard(1, new long[0]))).isEqualTo(isPermitted);
+    assertThat(totals.isPermittedBy(PublicationGuard.EMPTY, new LookaheadGuard(1, new long[0])))
+        .isEqualTo(isPermitted);
   }
 }

@@ -84,13 +84,17 @@ class ScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(value = "all other homes of a batch repeat their revisions in the next one", withExceptions = Violation.class)
+  @ExpectedToFail(
+      value = "all other homes of a batch repeat their revisions in the next one",
+      withExceptions = Violation.class)
   void repeatedRevisionsHideAnother() {
     assertFinalRun(Name.RANDOM, 970136);
   }
 
   @Test
-  @ExpectedToFail(value = "a first plan counts as a change of energy even if it has its profile's", withExceptions = Violation.class)
+  @ExpectedToFail(
+      value = "a first plan counts as a change of energy even if it has its profile's",
+      withExceptions = Violation.class)
   void aFirstPlanWithTheEnergyOfItsProfileHidesNoOther() {
     assertFinalRun(Name.RANDOM_GRID, 931233);
   }

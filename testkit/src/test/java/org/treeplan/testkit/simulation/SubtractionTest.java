@@ -1,8 +1,8 @@
 package org.treeplan.testkit.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.treeplan.testkit.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.treeplan.testkit.simulation.EventQueue.SECOND;
 import static org.treeplan.testkit.simulation.SimulatedDate.SLOT_COUNT;
 import static org.treeplan.testkit.simulation.SimulatedDate.addLoad;
 
@@ -146,7 +146,9 @@ class SubtractionTest {
     date.submitPlans(IntStream.range(keptCount, AGENT_COUNT), agent -> plansByCount.apply(4));
     date.cluster.awaitFinalRuns();
 
-    assertHidden(addLoad(addLoad(new int[144], 116, 4, 1000 * keptCount), 106, 4, -1000 * keptCount), SLOT_COUNT);
+    assertHidden(
+        addLoad(addLoad(new int[144], 116, 4, 1000 * keptCount), 106, 4, -1000 * keptCount),
+        SLOT_COUNT);
   }
 
   private void waitUntilLoadStartsAt(int slot) {
