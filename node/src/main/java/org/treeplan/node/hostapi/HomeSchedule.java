@@ -191,6 +191,11 @@ record HomeSchedule(ClusterConfig cluster, HostQueries host, PlanStore store, Ro
 
   /** Returns the instruction that new plans for {@code day} must continue. */
   FollowedPlan findFollowedPlan(AgentConfig agent, DeliveryDay day) {
+    return findFollowedPlan(agent, day, 0);
+  }
+
+  /** An instruction that has ended still applies until {@code minSlotCount} slots have elapsed. */
+  FollowedPlan findFollowedPlan(AgentConfig agent, DeliveryDay day, int minSlotCount) {
     long slot =
         Math.floorDiv(
             Duration.between(day.getStart(), getNow()).toMillis(), 1000L * day.slotSeconds());
@@ -203,7 +208,8 @@ record HomeSchedule(ClusterConfig cluster, HostQueries host, PlanStore store, Ro
     Optional<DayPlan> plan = findPlan(agent, day).filter(DayPlan::hasCalendarSlots);
     ServedPlan served = getServedPlan(agent, day);
     int[] watts = plan.map(DayPlan::watts).orElse(served.watts());
-    return slot >= Math.max(day.getSlotCount(), watts.length)
+    int endSlot = Math.max(watts.length, served.isPresent() ? minSlotCount : 0);
+    return slot >= Math.max(day.getSlotCount(), endSlot)
         ? FollowedPlan.createEmpty(day)
         : new FollowedPlan(
             day,

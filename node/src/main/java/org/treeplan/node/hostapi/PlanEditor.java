@@ -64,7 +64,7 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
                 agent.number(),
                 day.date().toString(),
                 isOptedOut,
-                latest -> markRequested(updateVersion(agent, day, latest))));
+                latest -> markRequested(prepareOptOut(agent, day, latest, isOptedOut))));
   }
 
   /** Opts out until the agent's next submission. Empty without plans. */
@@ -81,7 +81,7 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
                     markRequested(
                         latest.isOptedOut()
                             ? latest
-                            : updateVersion(agent, day, latest)
+                            : prepareOptOut(agent, day, latest, true)
                                 .withOptOut(PlanVersion.OptOut.UNTIL_NEXT_SUBMISSION))));
   }
 
@@ -284,7 +284,7 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
   }
 
   private PlanVersion createVersion(AgentConfig agent, DeliveryDay day, Submission received) {
-    FollowedPlan followed = findFollowedPlans(agent, day);
+    FollowedPlan followed = findFollowedPlans(agent, day, received);
     CarryOver carryOver = schedule.createCarryOver(agent, day);
     return new VersionRestorer(schedule, agent, day)
         .findCountedVersion(received, carryOver, followed)
@@ -303,9 +303,9 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
             });
   }
 
-  /** Returns the instruction of {@code day}, with that of the next day if it is final. */
-  private FollowedPlan findFollowedPlans(AgentConfig agent, DeliveryDay day) {
-    FollowedPlan followed = schedule.findFollowedPlan(agent, day);
+  /** Returns the instruction that {@code received} must continue, with that of a final next day. */
+  private FollowedPlan findFollowedPlans(AgentConfig agent, DeliveryDay day, Submission received) {
+    FollowedPlan followed = schedule.findFollowedPlan(agent, day, received.plans().getSlotCount());
     return followed.freezesNextDay()
         ? findNextPlan(agent, day)
             .map(next -> followed.withNextDay(next.toNextDay(0)))
@@ -345,7 +345,7 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
 
   private PlanVersion repeatVersion(
       AgentConfig agent, DeliveryDay day, PlanVersion known, Submission received) {
-    FollowedPlan followed = findFollowedPlans(agent, day);
+    FollowedPlan followed = findFollowedPlans(agent, day, received);
     if (known.getAlignedSlotCount() > followed.elapsedSlotCount().orElse(0)
         && schedule.getNow().isBefore(schedule.createDay(day.date().plusDays(1)).getStart())) {
       // A fast clock has overwritten slots that have not elapsed.
@@ -363,7 +363,7 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
     }
     return new VersionRestorer(schedule, agent, day)
         .findCountedVersion(received, schedule.createCarryOver(agent, day), followed)
-        .orElseGet(() -> carried.continueFrom(followed));
+        .orElseGet(() -> carried.keepRunningLoad(followed, false));
   }
 
   /** A version of another run keeps its own values, which show whether it can continue the day. */
@@ -372,6 +372,15 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
     return isForOtherRun(agent, day, version)
         ? carried
         : carried.continueFrom(schedule.findFollowedPlan(agent, day));
+  }
+
+  /** Like {@link #updateVersion}, for a request that starts or ends an opt-out. */
+  private PlanVersion prepareOptOut(
+      AgentConfig agent, DeliveryDay day, PlanVersion version, boolean isOptedOut) {
+    PlanVersion carried = refreshVersion(agent, day, version);
+    return isForOtherRun(agent, day, version)
+        ? carried
+        : carried.keepRunningLoad(schedule.findFollowedPlan(agent, day), isOptedOut);
   }
 
   private PlanVersion refreshVersion(AgentConfig agent, DeliveryDay day, PlanVersion version) {

@@ -53,8 +53,37 @@ record FinalNightCheck(
   /** Returns the watt-hours of a load that neither day's instruction has. */
   double computeAddedWattHours() {
     double wattHours = comparePlan(followed).computeAddedWattHours();
-    return Math.min(
-        wattHours, compareWithNextDay().map(Comparison::computeAddedWattHours).orElse(wattHours));
+    return followed
+        .nextDay()
+        .map(next -> comparePlan(omitOwnLoads(joinDays(next))))
+        .map(next -> Math.min(wattHours, next.computeAddedWattHours()))
+        .orElse(wattHours);
+  }
+
+  /**
+   * Removes the loads of the next day that neither the plan nor {@code followed} has. Their absence
+   * would offset a load that the plan adds.
+   */
+  private FollowedPlan omitOwnLoads(FollowedPlan joined) {
+    Setpoints own = parseSetpoints();
+    Setpoints current = followed.parseSetpoints();
+    Setpoints next = joined.parseSetpoints();
+    int[] nextLoad = next.omitSupply(joined.watts(), own);
+    int[] planLoad = own.omitSupply(getWatts(), next);
+    int[] currentLoad = current.omitSupply(followed.watts(), own);
+    int[] watts = joined.watts().clone();
+    for (int slot = 0; slot < Math.min(watts.length, planLoad.length); slot++) {
+      int knownWatts =
+          slot < currentLoad.length ? Math.max(currentLoad[slot], planLoad[slot]) : planLoad[slot];
+      if (nextLoad[slot] - knownWatts >= MovedEnergy.MIN_LONG_LOAD_WATTS) {
+        watts[slot] -= nextLoad[slot] - knownWatts;
+      }
+    }
+    return joined.withValues(
+        watts,
+        next.clearLoads(
+                (name, slot) -> own.getValue(name, slot) == 0 && current.getValue(name, slot) == 0)
+            .formatSeries());
   }
 
   /** A battery follows the forecasts, so it counts only as far as it changes the imported power. */

@@ -61,6 +61,41 @@ public record FollowedPlan(
     return new FollowedPlan(day, new int[0], Optional.empty(), OptionalInt.empty(), false);
   }
 
+  /**
+   * Returns this instruction with the current slot among the elapsed ones if it runs a load there
+   * that a plan of {@code version} lacks. A switch to that plan would repeat the load.
+   */
+  FollowedPlan fixRunningLoad(PlanVersion version) {
+    int slot = elapsedSlotCount.orElse(watts.length);
+    PlanVersion complete = version.withOptOut(PlanVersion.OptOut.NONE);
+    PlanSet plans = complete.getPlans();
+    if (slot >= Math.min(watts.length, plans.getSlotCount())) {
+      return this;
+    }
+    Setpoints current = parseSetpoints();
+    List<Setpoints> candidates =
+        IntStream.range(0, plans.getPlanCount())
+            .mapToObj(index -> complete.readSetpoints(index, day.getSlotCount()))
+            .toList();
+    // A load of the previous day has its setpoint in none of the plans.
+    boolean isRunning =
+        IntStream.range(0, plans.getPlanCount())
+                .anyMatch(index -> plans.getWatts(index)[slot] < watts[slot])
+            || current
+                .streamDeferrableLoads()
+                .filter(name -> current.getValue(name, slot) > 0)
+                .anyMatch(
+                    name ->
+                        candidates.stream()
+                                .map(own -> own.getValue(name, slot) > 0)
+                                .distinct()
+                                .count()
+                            > 1);
+    return isRunning
+        ? new FollowedPlan(day, watts, payload, OptionalInt.of(slot + 1), freezesNextDay, nextDay)
+        : this;
+  }
+
   /** Returns whether a plan may omit the slots before {@code firstSlot}. */
   boolean canFillSlots(int firstSlot) {
     return elapsedSlotCount.isPresent()

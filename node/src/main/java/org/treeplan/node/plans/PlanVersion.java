@@ -201,6 +201,18 @@ public final class PlanVersion {
         : withAdjustments(adjustments.continueFrom(followed, submitted));
   }
 
+  /**
+   * Like {@link #continueFrom}, but the start or the end of an opt-out stops no running load. One
+   * that ends in the slot in which it began returns to the plan before it.
+   */
+  public PlanVersion keepRunningLoad(FollowedPlan followed, boolean startsOptOut) {
+    int fixedCount = getFixedLoad().elapsedSlotCount();
+    int elapsedCount = followed.elapsedSlotCount().orElse(0);
+    boolean fixesLoad =
+        fixedCount > elapsedCount || (isOptedOut() ? fixedCount < elapsedCount : startsOptOut);
+    return continueFrom(fixesLoad ? followed.fixRunningLoad(this) : followed);
+  }
+
   /** Returns this version for a repeated submission of the same plans. */
   public PlanVersion withAnnotations(List<Submission.Annotation> annotations) {
     return new PlanVersion(

@@ -281,6 +281,20 @@ public record Setpoints(Optional<String> payload, SortedMap<String, List<Number>
     return new Setpoints(Optional.empty(), series);
   }
 
+  /** Returns the series with each deferrable load off where {@code isCleared} holds. */
+  Setpoints clearLoads(BiPredicate<String, Integer> isCleared) {
+    var cleared = new TreeMap<>(seriesByName);
+    cleared.replaceAll(
+        (name, series) ->
+            DEFERRABLE_LOAD.matcher(name).matches()
+                ? replaceValues(
+                    series,
+                    Collections.nCopies(series.size(), 0),
+                    slot -> isCleared.test(name, slot))
+                : series);
+    return new Setpoints(Optional.empty(), cleared);
+  }
+
   public boolean namesSupply() {
     return seriesByName.keySet().stream()
         .anyMatch(name -> name.startsWith(BATTERY) || name.startsWith(CURTAILMENT));

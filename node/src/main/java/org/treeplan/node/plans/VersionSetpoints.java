@@ -25,8 +25,13 @@ final class VersionSetpoints implements PlanSetpoints {
 
   @Override
   public long countDifferences(int index, ServedPlan served) {
+    // See FollowedPlan.fixRunningLoad.
+    boolean fixesCurrentSlot =
+        version.getFixedLoad().elapsedSlotCount() == served.elapsedSlotCount() + 1;
     return countDifferences(
-        index, Setpoints.parseSeries(served.setpoints()), served.elapsedSlotCount());
+        index,
+        Setpoints.parseSeries(served.setpoints()),
+        served.elapsedSlotCount() + (fixesCurrentSlot ? 1 : 0));
   }
 
   private long countDifferences(int index, Setpoints other, int slotCount) {

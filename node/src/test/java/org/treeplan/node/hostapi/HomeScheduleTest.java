@@ -539,7 +539,8 @@ class HomeScheduleTest {
             .isZero();
       }
       day.ledger.commitPlan(store, plans, index);
-      expected = keepElapsedSlots(day, before, plans.getWatts(index));
+      expected =
+          hasFaults ? keepElapsedSlots(day, before, plans.getWatts(index)) : plans.getWatts(index);
       day.ledger.backUpInstruction(store, expected);
     }
     unsynchronized = day;
@@ -630,7 +631,8 @@ class HomeScheduleTest {
         startHost();
       }
       KnownRound counted = day.ledger.createRound(now, List.of());
-      if (!includesKnownIssues
+      if (hasFaults
+          && !includesKnownIssues
           && !Arrays.equals(
               rounds.getServedPlan(0, day.date).watts(), instructions.get(planned.indexOf(day)))
           && rounds.getRounds(day.date).rounds().stream()
@@ -715,6 +717,11 @@ class HomeScheduleTest {
         .as("%s", history)
         .isEqualTo(
             keepElapsedSlots(day, plan.values(), followed.getPlans().getWatts(plan.planIndex())));
+    if (!hasFaults) {
+      assertThat(latest.getPlans().getWatts(plan.planIndex()))
+          .as("the plans for runs after %s", history)
+          .isEqualTo(plan.values());
+    }
     for (Slot slot : slots) {
       if (slot.end().isAfter(now)) {
         assertThat(slot.setpoints().getOrDefault("P_deferrable" + day.number, 0))

@@ -6,6 +6,7 @@ import static org.treeplan.node.hostapi.PlanBuilder.DEVICE;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -360,6 +361,54 @@ class RollingPlansTest extends TwoDayFixture {
     assertThat(fetchSlots(TODAY).at("/84/setpoints/P_batt").asInt()).isEqualTo(-3000);
     assertThat(fetchSlots(TOMORROW).findValues("watts"))
         .allMatch(watts -> watts.asInt() == PlanBuilder.BASE_WATTS);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"36,36,false", "48,36,false", "36,48,true"})
+  void theNextEveningsChargeHidesNoMoveOutOfAFinalNight(
+      int endHour, int revisedEndHour, boolean isPredicted) throws IOException {
+    finalizeNight(
+        planToday(0, endHour).addLoad(DEVICE, 26, 27, CAR_WATTS).addLoad(DEVICE, 44, 45, CAR_WATTS),
+        planTomorrow().addPower(2, 3, CAR_WATTS).addLoad(DEVICE, 20, 21, CAR_WATTS));
+    PlanBuilder revision =
+        planToday(16, revisedEndHour)
+            .addPower(16, 36, 10)
+            .addLoad(DEVICE, 21, 22, CAR_WATTS)
+            .addLoad(DEVICE, 44, 45, isPredicted ? CAR_WATTS : 0);
+
+    assertStatus(400, TODAY, revision);
+    assertStatus(200, TOMORROW, planTomorrow().addLoad(DEVICE, 20, 21, CAR_WATTS));
+    assertStatus(200, TODAY, revision);
+
+    assertChargingHours(21, 44);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {DEVICE, "unnamed"})
+  void aRunOfTheNextMorningHidesNoNewLoadInItsNight(String name) {
+    finalizeNight(
+        planToday(0, 36).addLoad(name, 0, 36, 0), planTomorrow().addLoad(name, 10, 11, CAR_WATTS));
+
+    assertStatus(400, TODAY, planToday(16, 36).addLoad(name, 26, 27, CAR_WATTS));
+    assertStatus(200, TODAY, planToday(16, 36).addLoad(name, 0, 36, 0).addPower(16, 36, 10));
+    assertStatus(200, TODAY, planToday(16, 36).addLoad(name, 34, 35, CAR_WATTS));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"P_deferrable0,true", "P_deferrable0,false", "unnamed,true", "unnamed,false"})
+  void aLongerRevisionIsCheckedAfterTheInstructionHasEnded(String name, boolean isNextDayFinal)
+      throws IOException {
+    assertStatus(200, TODAY, planToday(0, 24).addLoad(name, 10, 11, CAR_WATTS));
+    assertStatus(200, TOMORROW, planTomorrow());
+    if (isNextDayFinal) {
+      finalizeNextDay(0);
+    }
+    setHour(24);
+
+    assertStatus(400, TODAY, planToday(0, 36).addLoad(name, 26, 27, CAR_WATTS));
+    assertStatus(200, TODAY, planToday(0, 36).addLoad(name, 10, 11, CAR_WATTS));
+
+    assertChargingHours(List.of("/watts"), 10);
   }
 
   /** Returns the status of a revision at 16:48. */

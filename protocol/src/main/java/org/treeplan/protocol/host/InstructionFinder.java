@@ -394,9 +394,11 @@ public record InstructionFinder(
             .filter(other -> other == nearestIndex || chooser.choosePlan(other) == other)
             .findFirst()
             .orElse(nearestIndex);
-    // An opt-out gives the default plan another index.
+    // An opt-out gives the default plan, or the one that it keeps, another index.
     boolean isCommitted =
-        (index == committed.planIndex() || index == plans.getDefaultIndex())
+        (index == committed.planIndex()
+                || index == plans.getDefaultIndex()
+                || source.isOptedOut(identity.getNumber(), date))
             && HorizonPlans.agreeInUnfrozenSlots(
                 round.request(), served.keepElapsedSlots(plans.getWatts(index)), committed.watts());
     Source other = plans.getPlanCount() == 1 ? Source.DEFAULT : Source.NEAREST;

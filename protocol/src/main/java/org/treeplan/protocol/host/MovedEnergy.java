@@ -31,7 +31,7 @@ public record MovedEnergy(FixedLoad followed, int daySlotCount, int slotSeconds)
   public static final int FORECAST_TOLERANCE_FACTOR = 5;
 
   /** A car charges with at least 6 A at 230 V. */
-  private static final int MIN_LONG_LOAD_WATTS = 1300;
+  public static final int MIN_LONG_LOAD_WATTS = 1300;
 
   /** Appliances of less power, such as a dishwasher, finish within this time. */
   private static final int MAX_SMALL_LOAD_SECONDS = 3 * 3600 + 1800;
@@ -99,6 +99,16 @@ public record MovedEnergy(FixedLoad followed, int daySlotCount, int slotSeconds)
     if (!hasFinalNight()) {
       return 0;
     }
+    // A device's run in the next afternoon must not offset one that has left the night.
+    double wattHours = computeCoveredWattHours(plan, loads);
+    return wattHours != 0
+        ? wattHours
+        : findMovedWattHours(
+            cropDevices(loads, cropAtNoon(plan).length), slot -> slot >= daySlotCount);
+  }
+
+  /** Compares only the slots of {@code plan}. */
+  private double computeCoveredWattHours(int[] plan, LoadChanges loads) {
     int[] changes = computeImportChanges(plan);
     if (sumWatts(changes, slot -> true) != 0) {
       changes =
@@ -106,7 +116,13 @@ public record MovedEnergy(FixedLoad followed, int daySlotCount, int slotSeconds)
               ? selectMovedLoads(omitNamedLoads(changes, loads))
               : selectSwitchedLoads(changes, 0);
     }
-    return findMovedWattHours(changes, loads, slot -> slot >= daySlotCount && slot < plan.length);
+    return findMovedWattHours(
+        Stream.concat(cropDevices(loads, plan.length), Stream.of(changes)),
+        slot -> slot >= daySlotCount);
+  }
+
+  private static Stream<int[]> cropDevices(LoadChanges loads, int slotCount) {
+    return loads.wattsByDevice().stream().map(watts -> Arrays.copyOf(watts, slotCount));
   }
 
   /**
@@ -279,10 +295,15 @@ public record MovedEnergy(FixedLoad followed, int daySlotCount, int slotSeconds)
         : findMovedWattHours(computeUnnamedChanges(plan, loads, isFixed), loads, isFixed);
   }
 
-  /** A load has moved by as much as its fixed and its other slots change in opposite directions. */
   private double findMovedWattHours(int[] unnamedChanges, LoadChanges loads, IntPredicate isFixed) {
+    return findMovedWattHours(
+        Stream.concat(loads.wattsByDevice().stream(), Stream.of(unnamedChanges)), isFixed);
+  }
+
+  /** A load has moved by as much as its fixed and its other slots change in opposite directions. */
+  private double findMovedWattHours(Stream<int[]> changes, IntPredicate isFixed) {
     return findSignificantWattHours(
-        Stream.concat(loads.wattsByDevice().stream(), Stream.of(unnamedChanges)),
+        changes,
         watts -> {
           long fixedSum = sumWatts(watts, isFixed);
           int sign = Long.signum(fixedSum);
