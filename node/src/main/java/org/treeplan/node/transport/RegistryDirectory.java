@@ -23,7 +23,7 @@ public final class RegistryDirectory extends ClusterDirectory {
 
   @Override
   public long getKeyVersion() {
-    return state.getRevocationCount();
+    return state.getRevocationHash();
   }
 
   /** A home can connect before this replica has applied its enrollment. */

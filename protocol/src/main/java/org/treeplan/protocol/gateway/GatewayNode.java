@@ -151,7 +151,7 @@ public final class GatewayNode {
                     list.runs(),
                     list.runCount(),
                     list.ledgerTimeMillis() + ageMillis,
-                    list.revocationCount(),
+                    list.revocationHash(),
                     list.gatewayListHash(),
                     list.hostCount()));
   }

@@ -21,7 +21,7 @@ public final class StandaloneGateway {
   private final GatewayNode gateway;
   private final LedgerClient ledger;
   private final Runnable onKeysChanged;
-  private int revocationCount;
+  private int revocationHash;
 
   /** {@code onKeysChanged} runs whenever the key of a connected host may have become invalid. */
   public StandaloneGateway(
@@ -60,8 +60,8 @@ public final class StandaloneGateway {
     } else {
       // While there was no leader, a restore may have replaced the registry.
       if (message instanceof Message.RunList list
-          && (list.revocationCount() != revocationCount || !hasLeader())) {
-        revocationCount = list.revocationCount();
+          && (list.revocationHash() != revocationHash || !hasLeader())) {
+        revocationHash = list.revocationHash();
         onKeysChanged.run();
       }
       gateway.receiveFromReplica(peer, message);

@@ -277,7 +277,7 @@ public final class HostNode implements HostQueries {
     uplink.setQueueingNanos(queueingNanos);
     ledger.setQueueingNanos(queueingNanos, uplink::isAttached);
     gatewayWatcher.ifPresent(watcher -> watcher.compareHash(list.gatewayListHash()));
-    secretCheck.compareRevocationCount(list.revocationCount());
+    secretCheck.compareRevocationHash(list.revocationHash());
     Set<Long> unfinished = new HashSet<>();
     for (Message.RunSummary summary : list.runs()) {
       if (!summary.isClosed()) {

@@ -34,7 +34,7 @@ final class SecretCheck {
   private final List<Runnable> waitingActions = new ArrayList<>();
   private volatile EnrolledKeys enrolledKeys;
   private volatile Set<Integer> removedAgents = Set.of();
-  private int revocationCount;
+  private int revocationHash;
   private boolean isDone;
 
   SecretCheck(
@@ -74,13 +74,10 @@ final class SecretCheck {
                 });
   }
 
-  /**
-   * A host whose only agent is removed has a revoked key, so it need not ask. A restore can lower
-   * the count.
-   */
-  void compareRevocationCount(int count) {
-    if (count != revocationCount && identities.size() > 1) {
-      revocationCount = count;
+  /** A host whose only agent is removed has a revoked key, so it need not ask. */
+  void compareRevocationHash(int hash) {
+    if (hash != revocationHash && identities.size() > 1) {
+      revocationHash = hash;
       start();
     }
   }

@@ -129,7 +129,7 @@ public final class LedgerNode {
             .toList(),
         runs.getAll().size(),
         nowMillis,
-        state.getRevocationCount(),
+        state.getRevocationHash(),
         GatewayRecord.computeListHash(state.readRegistry(Registry::listGateways)),
         hostCount);
   }

@@ -63,7 +63,7 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
 
   private ClockReadings clocks = ClockReadings.NONE;
   private WriteOutcomes writeOutcomes = new WriteOutcomes();
-  private volatile int revocationCount;
+  private volatile int revocationHash;
 
   /** Creates a state that keeps encrypted backups on the heap. */
   public LedgerState(Registry initialRegistry, int firstEnrolledHost) {
@@ -112,7 +112,7 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
   public synchronized void readSnapshot(InputStream input) throws IOException {
     LedgerFormat.Loaded snapshot = LedgerFormat.readSnapshot(input, bufferFactory);
     registry = snapshot.registry();
-    revocationCount = registry.getRevocationCount();
+    revocationHash = registry.getRevocationHash();
     settings.clear();
     snapshot.head().settings().forEach(setting -> settings.put(setting.key(), setting.value()));
     runs.getAll().forEach(run -> run.getBackupTable().clear());
@@ -236,9 +236,9 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
     return new RosterIndex(roster, firstEnrolledHost);
   }
 
-  /** Returns {@link Registry#getRevocationCount} without taking this object's lock. */
-  public int getRevocationCount() {
-    return revocationCount;
+  /** Returns {@link Registry#getRevocationHash} without taking this object's lock. */
+  public int getRevocationHash() {
+    return revocationHash;
   }
 
   /** Returns the number of stand-in hosts, which precede all enrolled homes. */
@@ -364,7 +364,7 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
       boolean deletesByTime = administer.command() instanceof RegistryCommand.Invite;
       registry.apply(
           administer.command(), deletesByTime ? getConfirmedMillis(nowMillis) : nowMillis);
-      revocationCount = registry.getRevocationCount();
+      revocationHash = registry.getRevocationHash();
     } else if (command instanceof Command.PutSetting setting) {
       putSetting(setting);
     } else if (command instanceof Command.Reconfigure change) {

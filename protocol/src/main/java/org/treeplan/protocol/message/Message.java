@@ -26,7 +26,7 @@ public sealed interface Message {
   /**
    * The unfinished runs, and the final runs that are in force.
    *
-   * @param revocationCount changes when a gateway must check its hosts' keys again, and a host its
+   * @param revocationHash changes when a gateway must check its hosts' keys again, and a host its
    *     agents
    * @param gatewayListHash changes when a host must fetch the list of gateways again
    * @param hostCount the hosts that may all send a request at the same time
@@ -35,7 +35,7 @@ public sealed interface Message {
       List<RunSummary> runs,
       int runCount,
       long ledgerTimeMillis,
-      int revocationCount,
+      int revocationHash,
       int gatewayListHash,
       int hostCount)
       implements Message {}

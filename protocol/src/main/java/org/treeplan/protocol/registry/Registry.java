@@ -270,9 +270,10 @@ public final class Registry {
     return removedAgents.get(agentNumber);
   }
 
-  /** Returns the number of revoked TLS keys and removed agents. */
-  public int getRevocationCount() {
-    return revokedKeys.size() + removedAgents.cardinality();
+  /** Changes with the number of revoked TLS keys and the set of removed agents; 0 without any. */
+  public int getRevocationHash() {
+    return revokedKeys.size()
+        + 31 * removedAgents.stream().reduce(0, (hash, agent) -> 31 * hash + agent + 1);
   }
 
   public int getAgentCount() {

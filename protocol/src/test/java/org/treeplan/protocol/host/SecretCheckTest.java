@@ -75,11 +75,11 @@ class SecretCheckTest {
                         new AgentIdentity(
                             agent, new byte[AgentIdentity.SECRET_BYTES], 1, 10_000, true))
                 .collect(Collectors.toMap(AgentIdentity::getNumber, identity -> identity)));
-    check.compareRevocationCount(1);
+    check.compareRevocationHash(1);
     answerLookups(true);
     assertThat(check.isRemoved(0)).isTrue();
 
-    check.compareRevocationCount(0);
+    check.compareRevocationHash(0);
     answerLookups(false);
 
     assertThat(check.isRemoved(0)).isFalse();

@@ -22,7 +22,7 @@ class GatewayStoreTest {
 
     assertThat(restored.listGateways())
         .containsExactly(new GatewayRecord(1, "north", "a.example:7420", "key-2"));
-    assertThat(restored.getRevocationCount()).isEqualTo(1);
+    assertThat(restored.getRevocationHash()).isEqualTo(1);
   }
 
   @Test

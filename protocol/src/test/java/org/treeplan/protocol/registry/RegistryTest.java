@@ -49,6 +49,20 @@ class RegistryTest {
     assertThat(registry.findAgent("a").orElseThrow().fallbackWatts()).isEqualTo(curve);
   }
 
+  /** A host can miss both a restore and the next removal. */
+  @Test
+  void theRevocationHashTellsTwoRemovalsApart() {
+    applyCommands(createHost("first", "a", "b", "c"));
+    Registry restored = new Registry(registry.createSnapshot());
+    int initialHash = registry.getRevocationHash();
+
+    applyCommands(new RemoveAgent(0));
+    restored.apply(new RemoveAgent(1), 0);
+
+    assertThat(List.of(initialHash, registry.getRevocationHash(), restored.getRevocationHash()))
+        .doesNotHaveDuplicates();
+  }
+
   @Test
   void splitsRosterRangesAtRemovedAgents() {
     applyCommands(
