@@ -26,6 +26,14 @@ public record FixedLoad(int[] watts, int elapsedSlotCount, Optional<Integer> nex
         .sum();
   }
 
+  /** Returns whether {@code plan} has exactly the fixed slots of the next day, if any. */
+  public boolean hasSameNextDay(int[] plan) {
+    return nextDaySlot
+        .filter(start -> start <= Math.min(watts.length, plan.length))
+        .map(start -> Arrays.equals(watts, start, watts.length, plan, start, plan.length))
+        .orElse(true);
+  }
+
   /** Returns {@code plan} cropped or extended to the fixed slots of the next day, if any. */
   public int[] fitLength(int[] plan) {
     int[] fitted = (nextDaySlot.isPresent() ? watts : plan).clone();

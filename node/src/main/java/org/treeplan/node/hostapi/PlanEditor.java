@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.treeplan.core.calendar.DeliveryDay;
@@ -121,6 +122,9 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
           updateCarryOver(agent, schedule.createDay(date));
         }
         updateCarryOver(agent, next);
+        if (schedule.isFinal(date)) {
+          alignReservedPlans(agent, previous);
+        }
         lowerReservations(agent, schedule.createDay(date));
       } catch (IOException | RefusedException e) {
         LOG.error(
@@ -205,13 +209,15 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
       int filledSlotCount,
       boolean startsInCurrentStep,
       CarryOver carryOver) {
-    followed.checkNearestPlan(
-        new Submission(
+    followed.checkNearestPlan(createSubmission(version, filledSlotCount, startsInCurrentStep), carryOver);
+  }
+
+  private static Submission createSubmission(PlanVersion version, int filledSlotCount, boolean startsInCurrentStep) {
+    return new Submission(
             version.withOptOut(PlanVersion.OptOut.NONE).getPlans(),
             version.getSubmitted().annotations(),
             filledSlotCount,
-            startsInCurrentStep),
-        carryOver);
+            startsInCurrentStep);
   }
 
   /** Corrects the reservations that a disconnected host has made by a fast clock. */
@@ -228,6 +234,40 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
     }
   }
 
+  /**
+   * Gives the plans that wait for an amendment of {@code day} the night of the final next day, as
+   * if they were submitted now. An amendment skips those that would be refused.
+   */
+  private void alignReservedPlans(AgentConfig agent, DeliveryDay day) throws IOException {
+    if (store.listLatest(agent.number(), day.date().toString()).size() > 1) {
+      revisePlans(
+          agent,
+          day,
+          version -> !version.isEquivalentTo(alignReservedVersion(agent, day, version)),
+          version -> alignReservedVersion(agent, day, version));
+    }
+  }
+
+  private PlanVersion alignReservedVersion(
+      AgentConfig agent, DeliveryDay day, PlanVersion version) {
+    if (!version.isReserved() || version.freezesNextDay() || !isForOtherRun(agent, day, version)) {
+      return version;
+    }
+    FollowedPlan followed = findFollowedPlans(agent, day);
+    if (followed.watts().length == 0) {
+      return version;
+    }
+    Submission offered = createSubmission(version, version.getAlignedSlotCount(), false);
+    try {
+      followed.checkNearestPlan(offered, schedule.createCarryOver(agent, day));
+      followed.checkAddedLoad(offered);
+      checkOmittedLoads(agent, day, offered);
+      return version.continueFrom(followed);
+    } catch (RefusedException conflict) {
+      return version;
+    }
+  }
+
   private void updateCarryOver(AgentConfig agent, DeliveryDay day) throws IOException {
     reviseOutdatedPlans(
         agent, day, latest -> !latest.isEquivalentTo(schedule.addCarryOver(agent, day, latest)));
@@ -235,12 +275,17 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
 
   private void reviseOutdatedPlans(
       AgentConfig agent, DeliveryDay day, Predicate<PlanVersion> isOutdated) throws IOException {
+    revisePlans(agent, day, isOutdated, latest -> updateVersion(agent, day, latest));
+  }
+
+  private void revisePlans(
+      AgentConfig agent, DeliveryDay day, Predicate<PlanVersion> isOutdated, UnaryOperator<PlanVersion> revision) throws IOException {
     String date = day.date().toString();
     if (store.listLatest(agent.number(), date).stream().anyMatch(isOutdated)
         && host.hasEnrolledSecret(agent.number())
         && !followsBackup(agent, day)) {
       pinCountedVersions(agent, day);
-      store.revisePlans(agent.number(), date, latest -> updateVersion(agent, day, latest));
+      store.revisePlans(agent.number(), date, revision);
       host.notifyPlans(agent.number(), date);
       schedule.recordPlans(List.of(agent), day.date());
     }
@@ -294,11 +339,7 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
                   followed.watts().length == 0
                       ? PlanVersion.of(received).withCarryOver(carryOver)
                       : PlanVersion.createAligned(received, followed, carryOver);
-              schedule
-                  .findPlan(agent, day)
-                  .filter(DayPlan::hasCalendarSlots)
-                  .filter(plan -> plan.watts().length > received.plans().getSlotCount())
-                  .ifPresent(plan -> checkOmittedLoads(agent, plan, received));
+              checkOmittedLoads(agent, day, received);
               return version;
             });
   }
@@ -317,6 +358,14 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
     return schedule
         .findPlan(agent, schedule.createDay(day.date().plusDays(1)))
         .filter(DayPlan::hasCalendarSlots);
+  }
+
+  private void checkOmittedLoads(AgentConfig agent, DeliveryDay day, Submission received) {
+    schedule
+        .findPlan(agent, day)
+        .filter(DayPlan::hasCalendarSlots)
+        .filter(plan -> plan.watts().length > received.plans().getSlotCount())
+        .ifPresent(plan -> checkOmittedLoads(agent, plan, received));
   }
 
   /** Checks a revision that ends before {@code current}. */

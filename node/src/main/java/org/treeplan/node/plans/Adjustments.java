@@ -126,7 +126,8 @@ record Adjustments(
             ? submitted.getDefaultIndex()
             : followed.findNearestPlan(carried, continuing);
     return IntStream.range(0, current.getPlanCount())
-            .anyMatch(index -> load.computeDistanceWatts(current.getWatts(index)) == 0)
+            .mapToObj(current::getWatts)
+            .anyMatch(plan -> load.computeDistanceWatts(plan) == 0 && load.hasSameNextDay(plan))
         ? new Adjustments(
             carryOver,
             alignment,

@@ -175,7 +175,7 @@ public record FollowedPlan(
    * Refuses a load in a final next day that neither this instruction nor that day's has, since it
    * would run on neither day.
    */
-  private void checkAddedLoad(Submission submission) {
+  public void checkAddedLoad(Submission submission) {
     int reference = findReference(submission);
     double wattHours =
         new FinalNightCheck(this, submission, reference, (name, slot) -> false)

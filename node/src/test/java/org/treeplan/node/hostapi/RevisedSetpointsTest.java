@@ -368,6 +368,9 @@ class RevisedSetpointsTest extends HomeRoutesFixture {
           Map.of(DEVICE, createSeries(18 + index), "P_batt", createLoad(batteryHour, -3000)));
       assertThat(submitPlans(TODAY, "?next_run=" + (index == 1), plan)).isEqualTo(200);
       setHour(index);
+      if (index == 1) {
+        storeRound(new TestRounds(AGENT, TOMORROW).openRun(now, false).createRound(now, List.of()));
+      }
       storeRound(ledger.openRun(now, index == 1).createRound(now, List.of()));
     }
 

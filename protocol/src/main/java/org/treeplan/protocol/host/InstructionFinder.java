@@ -227,12 +227,12 @@ public record InstructionFinder(
   }
 
   private Optional<Instruction> followRound(KnownRound round) {
-    Optional<Version> latest =
-        createVersionChooser()
-            .chooseForRound(round, count -> findFixedLoad(round.request(), count));
     Token token = getToken(round);
     SelectionReader reader = createReader(round);
     Selection committed = reader.resolve(token, 0);
+    Optional<Version> latest =
+        createVersionChooser()
+            .chooseForRound(round, committed.plans(), count -> findFixedLoad(round.request(), count));
     if (committed.kind() == Selection.Kind.UNRESOLVED) {
       committed =
           rounds

@@ -34,11 +34,12 @@ record VersionChooser(
   Optional<Version> chooseForRun(
       RunRequest request, long openedAtMillis, IntFunction<FixedLoad> findFixedLoad) {
     return findNewest(
-        openedAtMillis, version -> canJoinRun(version, request, openedAtMillis, findFixedLoad));
+        openedAtMillis, version -> canJoinRun(version, request, openedAtMillis, findFixedLoad)
+ && keepsNextDay(version, request, findFixedLoad));
   }
 
-  /** Returns the version to follow while {@code round} is in force. */
-  Optional<Version> chooseForRound(KnownRound round, IntFunction<FixedLoad> findFixedLoad) {
+  /** Returns the version to follow while {@code round}, which counts {@code countedPlans}, is in force. */
+  Optional<Version> chooseForRound(KnownRound round, Optional<PlanSet> countedPlans, IntFunction<FixedLoad> findFixedLoad) {
     boolean isServedRound =
         served.run() == round.run() && served.round() == round.findRoundNumber(agent).orElse(0);
     Optional<Version> current = findServedVersion();
@@ -50,6 +51,7 @@ record VersionChooser(
                     round.openedAtMillis(),
                     version ->
                         canJoinRun(version, round.request(), round.openedAtMillis(), findFixedLoad)
+  && (countedPlans.filter(version.plans()::hasSameContent).isPresent() || keepsNextDay(version, round.request(), findFixedLoad))
                             && canTakeOver(version, round, findFixedLoad)
                             && continuesRecord(version, round.request())))
         .or(() -> current);
@@ -113,6 +115,18 @@ record VersionChooser(
             request,
             findFixedLoad.apply(request.getFrozenSlotCount()),
             KnownRound.countElapsedSlots(request, openedAtMillis));
+  }
+
+  /** The host would carry any change of a frozen night into the next day's instruction. */
+  private boolean keepsNextDay(
+      Version version, RunRequest request, IntFunction<FixedLoad> findFixedLoad) {
+    if (!version.isReserved() || isServed(version)) {
+      return true;
+    }
+    FixedLoad fixed = findFixedLoad.apply(request.getFrozenSlotCount());
+    PlanSet plans = version.plans();
+    return fixed.hasSameNextDay(
+        plans.getWatts(plans.findNearestPlan(fixed.watts(), fixed::isFixed)));
   }
 
   /** A host can learn {@code round} after its frozen slots have ended. */
