@@ -6,6 +6,8 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.core.calendar.Horizon;
@@ -48,11 +50,11 @@ public class DailyInputs {
   }
 
   /**
-   * Replaces the fields that {@code overrides} sets. Another cost drops the prices or target, and
-   * another kind of curve drops the cost.
+   * Replaces the fields that {@code overrides} sets. Another cost drops the prices, and a target
+   * unless it requires one. Another kind of curve drops the cost.
    */
   void applyOverrides(DailyInputs overrides) {
-    if (overrides.hasCurve() || (overrides.cost != null && !overrides.cost.equals(selectCost()))) {
+    if (overrides.hasCurve() || (overrides.cost != null && !keepsCurveFor(overrides.cost))) {
       cost = hasSameCurveKind(overrides) ? cost : null;
       prices = overrides.prices;
       targetWatts = overrides.targetWatts;
@@ -66,6 +68,17 @@ public class DailyInputs {
     if (overrides.upperLimitWatts != null) {
       upperLimitWatts = overrides.upperLimitWatts;
     }
+  }
+
+  /** Returns the parts that are set independently: the cost with its curve, and each limit. */
+  List<DailyInputs> splitInputs() {
+    List<DailyInputs> parts = Stream.generate(DailyInputs::new).limit(3).toList();
+    parts.get(0).cost = cost;
+    parts.get(0).prices = prices;
+    parts.get(0).targetWatts = targetWatts;
+    parts.get(1).lowerLimitWatts = lowerLimitWatts;
+    parts.get(2).upperLimitWatts = upperLimitWatts;
+    return parts;
   }
 
   /** Refuses {@code overrides} that would change this cost without naming another. */
@@ -128,6 +141,19 @@ public class DailyInputs {
         new Limits(
             requireNonNullElse(lowerLimitWatts, absent),
             requireNonNullElse(upperLimitWatts, absent)));
+  }
+
+  private boolean keepsCurveFor(String costName) {
+    return costName.equals(selectCost()) || (targetWatts != null && requiresTarget(costName));
+  }
+
+  private static boolean requiresTarget(String costName) {
+    try {
+      Objective.of(costName);
+      return false;
+    } catch (IllegalArgumentException missingCurve) {
+      return !costName.equals("price");
+    }
   }
 
   private boolean hasCurve() {

@@ -85,10 +85,11 @@ final class RunRoutes {
     if (base.isPresent()) {
       completed.inheritSettings(base.get());
     } else if (body.date != null && abandoned.isPresent()) {
-      DailyInputs inputs = StoredSettings.getInputs(state, body.date);
       // The abandoned run may have replaced inputs that an earlier run has used.
-      if (RunRequests.areInputsUnused(state, body.date, inputs, now)) {
-        completed.applyDefaults(inputs);
+      for (DailyInputs part : StoredSettings.getInputs(state, body.date).splitInputs()) {
+        if (RunRequests.areInputsUnused(state, body.date, part, now)) {
+          completed.applyDefaults(part);
+        }
       }
       completed.setImpliedCost();
       completed.inheritSettings(abandoned.get());

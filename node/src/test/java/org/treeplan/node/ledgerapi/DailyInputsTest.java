@@ -321,6 +321,20 @@ class DailyInputsTest {
     assertThat(objective.limits().lowerWatts()).containsOnly(9);
   }
 
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void keepsTheStoredTargetForAnotherCostThatRequiresOne(boolean hasSchedule) {
+    if (hasSchedule) {
+      readSuccess(putSchedule("'cost': 'rss', " + formatCurve("target_watts", 1)));
+    }
+    readSuccess(patchInputs("target_watts", 2));
+
+    readSuccess(openRun(CUTOFF, "'cost': 'rss'"));
+
+    assertThat(replica.getObjective(RUN_ID).name()).isEqualTo("rss");
+    assertThat(replica.getObjective(RUN_ID).curve()).containsOnly(2);
+  }
+
   private HttpResponse<String> openRun(String cutoff, String fields) {
     return replica.sendRequest(
         "POST", "/v1/runs", "{'date': '2027-01-12', 'cutoff': '%s', %s}".formatted(cutoff, fields));

@@ -77,6 +77,24 @@ class InheritedSettingsTest {
   }
 
   @Test
+  void keepsTheCapOfAnAbandonedAmendmentIfOnlyTheStoredPricesHaveChanged() {
+    patchInputs("'upper_limit_watts': " + Collections.nCopies(96, 2 * CAP_WATTS));
+    replica.includeLookahead();
+    replica.advanceClock(BASE_CUTOFF);
+    openRun(
+        "2027-01-11T15:00:00+01:00",
+        ", 'upper_limit_watts': " + Collections.nCopies(96, CAP_WATTS));
+    replica.append(LedgerFormat.encodeCommand(new Command.MarkRestored())).join();
+    patchInputs("'cost': 'price', 'prices': " + Collections.nCopies(96, 0.25));
+
+    openRun("2027-01-11T15:00:00+01:00", "");
+
+    Objective repeated = replica.getObjective("2027-01-12-3");
+    assertThat(repeated.limits().upperWatts()).containsOnly(CAP_WATTS);
+    assertThat(repeated.name()).isEqualTo("price");
+  }
+
+  @Test
   void inheritsNothingFromAnAbandonedFreshRun() {
     replica.advanceClock(BASE_CUTOFF);
     openRun("2027-01-11T15:00:00+01:00", ", 'fresh': true");
@@ -93,6 +111,10 @@ class InheritedSettingsTest {
       assertThat(replica.getObjective("2027-01-12-3").limits().upperWatts())
           .containsOnly(CAP_WATTS);
     }
+  }
+
+  private void patchInputs(String fields) {
+    readSuccess(replica.sendRequest("PATCH", "/v1/inputs/2027-01-12", "{" + fields + "}"));
   }
 
   private void openRun(String cutoff, String fields) {
