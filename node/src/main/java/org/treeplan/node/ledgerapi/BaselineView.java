@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  * @param run the run whose round 0 holds the date's default plans
  * @param previousRun the previous day's result, whose moved load is taken out; null if there is
  *     none with a lookahead
- * @param nodes the nodes that {@code run} enforces
+ * @param nodes those that {@code run} and the queried run both enforce, with the subtrees of the
+ *     latter
  */
 public record BaselineView(
     String run,

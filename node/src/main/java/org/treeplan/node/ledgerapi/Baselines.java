@@ -2,9 +2,13 @@ package org.treeplan.node.ledgerapi;
 
 import java.time.LocalDate;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.treeplan.core.grid.Grid;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.protocol.ledger.LedgerState;
 import org.treeplan.protocol.run.RunPhase;
@@ -16,20 +20,39 @@ import org.treeplan.protocol.run.RunStatus;
  * moves, and a day's plans include the load that the previous day's result moved past midnight.
  */
 record Baselines(LedgerState state) {
+  /** The node {@code id} of {@code tree}, the grid of the run that the baseline is for. */
+  private record TreeNode(Grid tree, Map<String, Integer> indexes, String id) {
+    /** A zone of an {@code earlier} grid stays with its lowest node that {@code tree} has. */
+    boolean suppliesZone(Grid earlier, int zone) {
+      int lowest =
+          Arrays.stream(earlier.findPath(zone))
+              .map(node -> indexes.getOrDefault(earlier.nodes().get(node).id(), Grid.NO_NODE))
+              .filter(node -> node != Grid.NO_NODE)
+              .findFirst()
+              .orElse(Grid.NO_NODE);
+      return IntStream.iterate(
+              lowest, node -> node != Grid.NO_NODE, node -> tree.nodes().get(node).parentIndex())
+          .anyMatch(node -> tree.nodes().get(node).id().equals(id));
+    }
+  }
+
   /** Requires that {@code run} has a round. */
   BaselineView createBaseline(RunStatus run) {
     RunStatus first = findFirstRun(run);
     Optional<RunStatus> previous = findPreviousResult(first);
-    Function<Optional<String>, long[]> computeWatts =
-        nodeId -> {
-          long[] watts = findWatts(first, listRoundZeroTotals(first), nodeId).orElseThrow();
+    Function<Optional<TreeNode>, long[]> computeWatts =
+        node -> {
+          long[] watts = findWatts(first, listRoundZeroTotals(first), node).orElseThrow();
           long[] carried =
-              previous.flatMap(result -> findCarriedWatts(result, nodeId)).orElse(new long[0]);
+              previous.flatMap(result -> findCarriedWatts(result, node)).orElse(new long[0]);
           for (int slot = 0; slot < Math.min(carried.length, watts.length); slot++) {
             watts[slot] -= carried[slot];
           }
           return watts;
         };
+    Grid tree = run.runGrid().grid();
+    Map<String, Integer> indexes = new HashMap<>();
+    tree.nodes().forEach(node -> indexes.put(node.id(), indexes.size()));
     RunRequest request = first.request();
     long[] total = computeWatts.apply(Optional.empty());
     return new BaselineView(
@@ -37,8 +60,14 @@ record Baselines(LedgerState state) {
         previous.map(RunStatus::id).orElse(null),
         Arrays.copyOf(total, request.getDaySlotCount()),
         request.computeDayPeakWatts(total),
-        listNodeIds(first).stream()
-            .map(id -> RoundView.NodeTotal.create(id, computeWatts.apply(Optional.of(id)), request))
+        listNodeIds(tree).stream()
+            .filter(listNodeIds(first.runGrid().grid())::contains)
+            .map(
+                id ->
+                    RoundView.NodeTotal.create(
+                        id,
+                        computeWatts.apply(Optional.of(new TreeNode(tree, indexes, id))),
+                        request))
             .toList());
   }
 
@@ -66,9 +95,9 @@ record Baselines(LedgerState state) {
         .filter(other -> other.request().slotSeconds() == run.request().slotSeconds());
   }
 
-  private Optional<long[]> findCarriedWatts(RunStatus result, Optional<String> nodeId) {
+  private Optional<long[]> findCarriedWatts(RunStatus result, Optional<TreeNode> node) {
     RunRequest request = result.request();
-    return findShiftWatts(result, nodeId)
+    return findShiftWatts(result, node)
         .map(
             shift ->
                 CarriedLoad.computeWatts(
@@ -79,15 +108,15 @@ record Baselines(LedgerState state) {
   }
 
   /** Without a stored sum of the anchors, the estimate includes later homes and revisions. */
-  private Optional<long[]> findShiftWatts(RunStatus result, Optional<String> nodeId) {
+  private Optional<long[]> findShiftWatts(RunStatus result, Optional<TreeNode> node) {
     List<long[]> shifts = state.sumLatestShifts(result.id());
     if (!shifts.isEmpty()) {
-      return findWatts(result, shifts, nodeId);
+      return findWatts(result, shifts, node);
     }
     RunStatus first = findFirstRun(result);
-    Optional<long[]> before = findWatts(first, listRoundZeroTotals(first), nodeId);
+    Optional<long[]> before = findWatts(first, listRoundZeroTotals(first), node);
     Optional<long[]> after =
-        findWatts(result, result.latestRound().orElseThrow().listZoneTotals(), nodeId);
+        findWatts(result, result.latestRound().orElseThrow().listZoneTotals(), node);
     if (before.isEmpty() || after.isEmpty()) {
       return Optional.empty();
     }
@@ -100,19 +129,24 @@ record Baselines(LedgerState state) {
     return state.getRounds(run.id()).get(0).listZoneTotals();
   }
 
-  /** Returns a copy of the total of the node {@code nodeId}, or of all homes if that is empty. */
+  /** Returns a copy of the total of {@code node}, or of all homes if that is empty. */
   private static Optional<long[]> findWatts(
-      RunStatus run, List<long[]> zoneTotals, Optional<String> nodeId) {
-    if (nodeId.isEmpty()) {
+      RunStatus run, List<long[]> zoneTotals, Optional<TreeNode> node) {
+    if (node.isEmpty()) {
       return Optional.of(Aggregate.getWatts(Aggregate.sum(zoneTotals)));
     }
-    return Optional.of(listNodeIds(run).indexOf(nodeId.get()))
-        .filter(index -> index >= 0)
-        .map(index -> run.runGrid().grid().computeNodeTotals(zoneTotals).get(index))
-        .map(total -> Arrays.copyOf(total, run.request().getSlotCount()));
+    Grid grid = run.runGrid().grid();
+    if (!listNodeIds(grid).contains(node.get().id())) {
+      return Optional.empty();
+    }
+    long[] total = new long[zoneTotals.get(0).length];
+    IntStream.range(0, grid.getZoneCount())
+        .filter(zone -> node.get().suppliesZone(grid, zone))
+        .forEach(zone -> Aggregate.add(total, zoneTotals.get(zone)));
+    return Optional.of(Arrays.copyOf(total, run.request().getSlotCount()));
   }
 
-  private static List<String> listNodeIds(RunStatus run) {
-    return run.runGrid().grid().nodes().stream().map(node -> node.id()).toList();
+  private static List<String> listNodeIds(Grid grid) {
+    return grid.nodes().stream().map(Grid.Node::id).toList();
   }
 }

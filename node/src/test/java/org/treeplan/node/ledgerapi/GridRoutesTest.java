@@ -165,6 +165,29 @@ class GridRoutesTest {
   }
 
   @Test
+  void movesTheBaselineOfAFeederToItsNewParent() {
+    List<String> cutoffs = List.of(CUTOFF, "2027-01-11T16:00:00+01:00");
+    for (int index = 0; index < cutoffs.size(); index++) {
+      readSuccess(
+          putGrid(
+              createNode("substation", null, HIGH_LIMIT_WATTS, 0, 1000),
+              createNode(
+                  "feeder", index == 0 ? null : "substation", HIGH_LIMIT_WATTS, 1000, 2000)));
+      openRun(cutoffs.get(index));
+      if (index == 0) {
+        replica.joinFirstAgent();
+      }
+      replica.advanceClock(cutoffs.get(index));
+    }
+
+    JsonNode baseline = replica.getJson("/v1/runs/2027-01-12-2/baseline");
+    assertThat(baseline.get("run").asText()).isEqualTo("2027-01-12-1");
+    assertThat(baseline.get("nodes"))
+        .hasSize(2)
+        .isEqualTo(replica.getJson("/v1/runs/2027-01-12-2/rounds/latest").get("nodes"));
+  }
+
+  @Test
   void refusesInvalidGridsAndKeepsTheStoredOne() {
     GridBody.Node valid = createNode("a", null, 1, 0, 1000);
     JsonNode stored = readSuccess(putGrid(valid));

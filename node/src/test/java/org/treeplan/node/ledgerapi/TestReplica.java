@@ -21,6 +21,7 @@ import org.treeplan.node.config.Endpoint;
 import org.treeplan.node.http.TestServer;
 import org.treeplan.node.raft.ReplicaHealth;
 import org.treeplan.node.tls.CertificateAuthority;
+import org.treeplan.protocol.admission.OfferTable;
 import org.treeplan.protocol.attendance.AttendanceUpdate;
 import org.treeplan.protocol.authority.DropCounter;
 import org.treeplan.protocol.crypto.Keys;
@@ -148,16 +149,29 @@ final class TestReplica implements ReplicatedLog, AutoCloseable {
     tokens.set(0, new Token(1, (byte) 0, 7, 0).withBlindedChecksum(0));
     long[] total = new long[Aggregate.getWidth(spec.request().getSlotCount())];
     Arrays.fill(total, 0, spec.request().getSlotCount(), 400);
+    int zoneCount = spec.getGrid().getZoneCount();
+    List<long[]> zoneTotals =
+        IntStream.range(0, zoneCount)
+            .mapToObj(zone -> zone == spec.getZone(0) ? total : new long[total.length])
+            .toList();
     var joins =
         new Command.RoundContent(
             total,
             -LinearChecksum.compute(total),
             tokens.computeUpdates(TokenTable.create(tokens.getSize())),
             400,
-            ZoneTotals.NONE,
-            new long[0],
+            spec.runGrid().packTotals(zoneTotals),
+            spec.getGrid().isEmpty()
+                ? new long[0]
+                : zoneTotals.stream().mapToLong(zone -> -LinearChecksum.compute(zone)).toArray(),
             ZoneTotals.NONE);
     ledger.execute(new Command.CommitJoins(spec.key(), 0, joins)).join();
+  }
+
+  /** Records {@code batches} for the oldest unfinished run. */
+  void releaseBatches(OfferTable... batches) {
+    long run = createNode().checkRuns().get(0).key();
+    ledger.execute(new Command.ReleaseBatches(run, 0, List.of(batches))).join();
   }
 
   /** Commits observations for the oldest unfinished run. */
