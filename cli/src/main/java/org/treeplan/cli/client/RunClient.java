@@ -39,9 +39,16 @@ public final class RunClient {
     return api.sendJson("GET", "/v1/current-runs", null, RunView.Listing.class).runs();
   }
 
+  /** Returns the newest run that is not cancelled. */
   public Optional<RunView> findNewestRun() throws IOException, InterruptedException {
-    return api.sendJson("GET", "/v1/runs?limit=1", null, RunView.Listing.class).runs().stream()
-        .findFirst();
+    for (int limit = 1; ; limit *= 2) {
+      List<RunView> runs =
+          api.sendJson("GET", "/v1/runs?limit=" + limit, null, RunView.Listing.class).runs();
+      Optional<RunView> newest = runs.stream().filter(run -> !run.isCancelled()).findFirst();
+      if (newest.isPresent() || runs.size() < limit) {
+        return newest;
+      }
+    }
   }
 
   public RoundView getLatestRound(String id) throws IOException, InterruptedException {

@@ -106,6 +106,20 @@ class ExportCommandTest {
     assertThat(errors.toString()).contains("unfinished in the restored backup");
   }
 
+  @Test
+  void listsTheHomesOfTheRunBeforeACancelledOne() {
+    serveRuns(formatAbandonedRun("cancelled"), RESULT);
+    serveJson("/v1/runs/2027-01-12-1/agents.csv", "agent_id");
+
+    int exitCode =
+        Main.createCommandLine()
+            .execute(
+                "homes", "--credentials=" + directory, "--output=" + directory.resolve("output"));
+
+    assertThat(exitCode).isZero();
+    assertThat(directory.resolve("output")).hasContent("agent_id");
+  }
+
   private static String formatAbandonedRun(String warningCode) {
     return """
         {"id": "2027-01-12-3", "state": "abandoned", "date": "2027-01-12", "warnings": [{"code": "%s"}]}
