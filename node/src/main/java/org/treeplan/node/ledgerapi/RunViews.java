@@ -163,6 +163,7 @@ final class RunViews {
                 violations,
                 nodes,
                 offsetCount,
+                state.countLeftOutHomes(run.id()),
                 state.getOmittedHomeCount(run.id())),
         NodeView.filterExactNodes(run.runGrid(), nodes),
         run.runGrid().omittedNodeIds(),

@@ -40,6 +40,7 @@ final class RunWarnings {
       List<Limits.Violation> violations,
       List<NodeView> nodes,
       int offsetCount,
+      int leftOutCount,
       int omittedHomeCount) {
     if (replacement.isPresent()) {
       return List.of(
@@ -61,7 +62,7 @@ final class RunWarnings {
     finder.warnings.addAll(UncheckedLimits.listWarnings(run));
     finder.checkRoster(omittedHomeCount);
     finder.checkDevices();
-    finder.checkParticipation(offsetCount);
+    finder.checkParticipation(offsetCount, leftOutCount);
     return finder.warnings;
   }
 
@@ -167,7 +168,7 @@ final class RunWarnings {
             + repeatStep);
   }
 
-  private void checkParticipation(int offsetCount) {
+  private void checkParticipation(int offsetCount, int leftOutCount) {
     int minMovers = run.request().tree().minMovers();
     addHomes(
         "too_few_enrolled",
@@ -199,13 +200,24 @@ final class RunWarnings {
           AgentStatus.WAITING,
           offsetCount,
           "waiting with late or revised plans, which the total counts only by an estimate",
-          "These homes follow their own plans. Late plans are counted in batches of at least %s per zone. %s"
-              .formatted(
-                  formatCount(minMovers, "home"),
-                  run.phase().isActive()
-                      ? "If that many still wait at the cutoff, " + repeatStep
-                      : "If that many are waiting, " + repeatStep));
+          "These homes follow their own plans. " + describeWaitingStep(offsetCount, leftOutCount));
     }
+  }
+
+  private String describeWaitingStep(int offsetCount, int leftOutCount) {
+    String leftOut =
+        leftOutCount == 0
+            ? ""
+            : "No repeat counts the %s left out for privacy after a restore, until their plans' energy changes."
+                .formatted(formatCount(leftOutCount, "home"));
+    String batches =
+        "Late plans are counted in batches of at least %s per zone. If that many %s%s, %s"
+            .formatted(
+                formatCount(run.request().tree().minMovers(), "home"),
+                leftOutCount == 0 ? "" : "others ",
+                run.phase().isActive() ? "still wait at the cutoff" : "are waiting",
+                repeatStep);
+    return leftOutCount == offsetCount ? leftOut : (leftOut + " " + batches).strip();
   }
 
   /** A final run's statuses are no longer updated, so its warnings name their time. */

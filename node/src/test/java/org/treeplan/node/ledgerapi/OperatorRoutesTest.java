@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.treeplan.node.raft.ReplicaHealth;
+import org.treeplan.protocol.admission.OfferTable;
 import org.treeplan.protocol.attendance.AgentCondition;
 import org.treeplan.protocol.attendance.AttendanceUpdate;
 
@@ -67,6 +68,20 @@ class OperatorRoutesTest {
             "no_plans",
             "waiting");
     assertThat(run.at("/warnings/3/next_step").asText()).contains("at least 64 homes");
+  }
+
+  @Test
+  void advisesNoRepeatForHomesThatAreLeftOutAfterARestore() {
+    openRun(12);
+    var offers = new OfferTable(new int[] {1, 2, 3}, new long[3], new byte[3], new byte[0]);
+    replica.releaseBatches(offers.addUnknownOffer(), offers.filterRows(row -> row == 0));
+    replica.recordAttendance(createChange(AgentCondition.HAS_PLANS, "1.0", 1, 2, 3));
+    finalizeRun(12);
+
+    assertThat(replica.getJson(RUN).get("warnings").findValuesAsText("next_step"))
+        .last()
+        .asString()
+        .contains("No repeat counts the 2 homes", "If that many others are waiting, repeat");
   }
 
   @Test

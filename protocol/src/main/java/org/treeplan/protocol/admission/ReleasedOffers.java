@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * The offsets of one date that may have been opened but are not committed, by agent number. Those
@@ -64,6 +65,15 @@ public record ReleasedOffers(List<OfferTable> groups, Reversals reversals) {
 
   boolean hasUnknownOffer(int trait) {
     return groups.stream().anyMatch(group -> group.hasUnknownOffer(trait));
+  }
+
+  /** Returns the agents that share a group with an unknown offer, and so are in no later batch. */
+  public IntStream streamLeftOutAgents() {
+    return groups.stream()
+        .filter(group -> Arrays.stream(group.agents()).anyMatch(agent -> agent < 0))
+        .flatMapToInt(group -> Arrays.stream(group.agents()))
+        .filter(agent -> agent >= 0)
+        .distinct();
   }
 
   public OfferTable findOffersOf(int[] agents) {

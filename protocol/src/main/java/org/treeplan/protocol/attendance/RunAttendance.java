@@ -2,6 +2,7 @@ package org.treeplan.protocol.attendance;
 
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.treeplan.protocol.run.RunGrid;
 import org.treeplan.protocol.token.TokenTable;
 import org.treeplan.protocol.topology.Roster;
@@ -114,6 +115,14 @@ public final class RunAttendance {
 
   public int countAgents(AgentStatus status) {
     return statusCounts[status.ordinal()];
+  }
+
+  public int countWaitingAgents(IntStream agentNumbers) {
+    return (int)
+        agentNumbers
+            .map(this::findIndex)
+            .filter(agent -> agent >= 0 && offsetAgents.get(agent))
+            .count();
   }
 
   /** Counts the joined agents that are disconnected or silent; none before the first report. */

@@ -263,6 +263,15 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
     return runs.getByKey(run).getAnchors().released();
   }
 
+  /**
+   * Counts the waiting homes that run {@code id} leaves out to hide a sum that a restore has lost.
+   */
+  public synchronized int countLeftOutHomes(String id) {
+    RunRecord run = runs.getById(id);
+    return run.getAttendance()
+        .countWaitingAgents(run.getAnchors().released().streamLeftOutAgents());
+  }
+
   /** Returns the head of an unfinished run, or throws {@link RefusedException}. */
   public synchronized RunHead getHead(long run) {
     return runs.getByKey(run).getHead(KnownParts.computeHashes(runs, runs.getByKey(run)));
