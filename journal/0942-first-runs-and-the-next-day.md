@@ -13,5 +13,5 @@ and opens that run again without it once the first is final: `NextDayGuardTest.s
 
 **Tests.** `NextDayGuardTest.freezesAFirstRunBesideARunOfTheNextDay` and `letsAFirstRunSearchUntilAJoinPeriodBeforeTheNextDayStarts`; both fail without the fix.
 
-**Cost.** Of two adjacent dates that are opened together, the first cannot move load past midnight. A model tester got 360 kW for 78 kW beside a next day that could have waited: `NextDayGuardTest.freezesNoFirstRunForANextDayThatCouldWait`, an expected failure.
-That total is true, so the fix stays. Delaying a joining next day instead was not built. The second starts up to 30 s after the first is final.
+**Cost.** Of two adjacent dates that are opened together, the first cannot move load past midnight. A model tester got 360 kW for 78 kW beside a next day that could have waited; journal 1145 fixes that.
+The second starts up to 30 s after the first is final.

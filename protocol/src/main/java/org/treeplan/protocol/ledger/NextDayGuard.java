@@ -52,6 +52,38 @@ final class NextDayGuard {
     return runs.findResult(nextDate).isPresent() || (includesOpenRuns && mayEndFirst);
   }
 
+  /** Like {@link #freezesNextDay}, but ignores the runs that can wait for the run {@code first}. */
+  static boolean freezesFirstRun(RunCatalog runs, RunRequest first, long nowMillis) {
+    return freezesNextDay(runs, first, false, true)
+        || streamNextRuns(runs, first)
+            .anyMatch(
+                next ->
+                    mayCloseFirst(next.getRequest(), first) && !canWait(next, first, nowMillis));
+  }
+
+  /**
+   * Returns whether {@code next} can open again with a start that is a join period after the cutoff
+   * of {@code first}, and keep its own start or half of its window.
+   */
+  private static boolean canWait(RunRecord next, RunRequest first, long nowMillis) {
+    RunRequest request = next.getRequest();
+    return next.getPhase() == RunPhase.JOINING
+        && next.getSpec().wasOpenedInFormat6()
+        && !next.hasReleasedBatches()
+        && request.cutoffMillis() - first.cutoffMillis() >= MIN_CUTOFF_DISTANCE_MILLIS
+        && first.cutoffMillis() + computeJoinMillis(request, nowMillis)
+            <= Math.max(request.startAtMillis(), (nowMillis + request.cutoffMillis()) / 2);
+  }
+
+  /**
+   * Returns whether {@code next} may get a round and close before the homes follow {@code first}.
+   */
+  static boolean needsDelay(RunRequest next, RunRequest first, long nowMillis) {
+    return mayCloseFirst(next, first)
+        && (!next.waitsForStart()
+            || next.startAtMillis() < first.cutoffMillis() + computeJoinMillis(next, nowMillis));
+  }
+
   /** Returns the amendment that could still change load on the date of {@code next}. */
   static Optional<RunRecord> findUnfrozenAmendment(RunCatalog runs, RunRequest next) {
     String previousDate = getPreviousDate(next);
@@ -107,8 +139,8 @@ final class NextDayGuard {
 
   /**
    * Returns {@code next} with a start that leaves the homes a join period to carry over the load of
-   * {@code previous}, which has a round. A first or fresh run may search for up to half of the
-   * window of {@code next}. Another run ends at once.
+   * {@code previous}. A first or fresh run may search for up to half of the window of {@code next}.
+   * Another run ends at once.
    */
   static RunRequest delayStart(RunRequest next, RunRecord previous, long nowMillis) {
     long joinMillis = computeJoinMillis(next, nowMillis);

@@ -227,7 +227,34 @@ record RunLifecycle(
                     run ->
                         run.getPhase() == RunPhase.JOINING
                             || !NextDayGuard.startsFromDefaultPlans(run))
-                .ifPresent(this::freezeNextDay));
+                .ifPresent(this::protectNextDay));
+    requests.forEach(request -> runs.findByNonce(request.nonce()).ifPresent(this::checkFirstRun));
+  }
+
+  private void checkFirstRun(RunRecord run) {
+    if (usesFormat6()
+        && run.getPhase() == RunPhase.JOINING
+        && NextDayGuard.isUnfrozenFirstRun(run)) {
+      protectNextDay(run);
+    }
+  }
+
+  /** Delays the next day's runs for a first {@code run} if they can wait, or else freezes it. */
+  private void protectNextDay(RunRecord run) {
+    RunRequest request = run.getRequest();
+    if (!NextDayGuard.isUnfrozenFirstRun(run)
+        || NextDayGuard.freezesFirstRun(runs, request, nowMillis)) {
+      freezeNextDay(run);
+      return;
+    }
+    for (RunRecord next : NextDayGuard.listJoiningNextRuns(runs, request)) {
+      if (NextDayGuard.needsDelay(next.getRequest(), request, nowMillis)) {
+        openRun(
+            NextDayGuard.delayStart(next.getRequest(), run, nowMillis),
+            next.getSpec().roster(),
+            findRequestedStart(next.getRequest()));
+      }
+    }
   }
 
   /**
@@ -393,11 +420,7 @@ record RunLifecycle(
    */
   void setHorizon(RunRecord run, boolean includesLookahead) {
     run.setHorizon(includesLookahead);
-    if (usesFormat6()
-        && NextDayGuard.isUnfrozenFirstRun(run)
-        && NextDayGuard.freezesNextDay(runs, run.getRequest(), true, true)) {
-      freezeNextDay(run);
-    }
+    checkFirstRun(run);
   }
 
   private boolean canCancel(RunRecord run) {
@@ -466,15 +489,19 @@ record RunLifecycle(
     if (base.isEmpty() && hasLookaheadInForce(request)) {
       boolean isFrozen =
           request.cutoffMillis() > request.getSlotStartMillis(request.getDaySlotCount())
-              || NextDayGuard.freezesNextDay(runs, request, true, true);
+              || NextDayGuard.freezesFirstRun(runs, request, nowMillis);
       return request.withAmendment(new Amendment(List.of(), false, isFrozen));
+    }
+    if (base.isEmpty() && usesFormat6() && NextDayGuard.tracksNextDay(request)) {
+      return request.withAmendment(
+          new Amendment(List.of(), false, NextDayGuard.freezesFirstRun(runs, request, nowMillis)));
     }
     boolean freezesNextDay =
         isAmendment
             && NextDayGuard.freezesNextDay(
                 runs,
                 request,
-                (base.isPresent() || usesFormat6()) && NextDayGuard.tracksNextDay(request),
+                base.isPresent() && NextDayGuard.tracksNextDay(request),
                 usesFormat6());
     if (base.isPresent()) {
       return Inheritance.createRequest(base.get(), request, freezesNextDay);

@@ -9,7 +9,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.core.calendar.StandardProfile;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.optimize.SearchSettings;
@@ -166,15 +165,51 @@ class NextDayGuardTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "every run that ends at convergence may close first",
-      withExceptions = AssertionError.class)
   void freezesNoFirstRunForANextDayThatCouldWait() {
     endsAtConvergence = true;
     openRun("2027-01-21", 90_000_000, Amendment.REQUESTED);
     openRun("2027-01-20", 1_000_000, Amendment.REQUESTED);
 
     assertThat(isFrozen("2027-01-20-1")).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void postponesANextDayThatCanWaitUntilAFirstRunIsFinal(boolean isNextDayFirst) {
+    endsAtConvergence = true;
+    if (isNextDayFirst) {
+      openRun("2027-01-21", 90_000_000, Amendment.REQUESTED);
+    }
+    openRun("2027-01-20", 1_000_000, Amendment.REQUESTED);
+    if (!isNextDayFirst) {
+      openRun("2027-01-21", 90_000_000, Amendment.REQUESTED);
+    }
+    long nextKey = getKey("2027-01-21-1");
+    apply(new Command.SetHorizon(getKey("2027-01-20-1"), 0, true));
+
+    assertThat(isFrozen("2027-01-20-1")).isFalse();
+    assertThat(getKey("2027-01-21-1")).isEqualTo(nextKey);
+    assertThat(state.getRun("2027-01-21-1").request().waitsForStart()).isTrue();
+    assertThat(state.getRun("2027-01-21-1").request().startAtMillis()).isEqualTo(1_030_000);
+
+    state.readRuns(runs -> runs.getById("2027-01-20-1")).startWithoutRoot(nowMillis);
+    apply(new Command.FinalizeRun(getKey("2027-01-20-1"), 0));
+
+    assertThat(state.getRun("2027-01-21-1").request().startAtMillis())
+        .isEqualTo(nowMillis + 30_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1900000,false", "90000000,true"})
+  void freezesAFirstRunIfTheNextDayCannotWait(long nextCutoffMillis, boolean hasRound) {
+    endsAtConvergence = true;
+    openRun("2027-01-21", nextCutoffMillis, Amendment.REQUESTED);
+    if (hasRound) {
+      state.readRuns(runs -> runs.getById("2027-01-21-1")).startWithoutRoot(nowMillis);
+    }
+    openRun("2027-01-20", 1_000_000, Amendment.REQUESTED);
+
+    assertThat(isFrozen("2027-01-20-1")).isTrue();
   }
 
   private void finalizeTheNextDay() {
