@@ -209,15 +209,17 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
       int filledSlotCount,
       boolean startsInCurrentStep,
       CarryOver carryOver) {
-    followed.checkNearestPlan(createSubmission(version, filledSlotCount, startsInCurrentStep), carryOver);
+    followed.checkNearestPlan(
+        createSubmission(version, filledSlotCount, startsInCurrentStep), carryOver);
   }
 
-  private static Submission createSubmission(PlanVersion version, int filledSlotCount, boolean startsInCurrentStep) {
+  private static Submission createSubmission(
+      PlanVersion version, int filledSlotCount, boolean startsInCurrentStep) {
     return new Submission(
-            version.withOptOut(PlanVersion.OptOut.NONE).getPlans(),
-            version.getSubmitted().annotations(),
-            filledSlotCount,
-            startsInCurrentStep);
+        version.withOptOut(PlanVersion.OptOut.NONE).getPlans(),
+        version.getSubmitted().annotations(),
+        filledSlotCount,
+        startsInCurrentStep);
   }
 
   /** Corrects the reservations that a disconnected host has made by a fast clock. */
@@ -279,7 +281,11 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
   }
 
   private void revisePlans(
-      AgentConfig agent, DeliveryDay day, Predicate<PlanVersion> isOutdated, UnaryOperator<PlanVersion> revision) throws IOException {
+      AgentConfig agent,
+      DeliveryDay day,
+      Predicate<PlanVersion> isOutdated,
+      UnaryOperator<PlanVersion> revision)
+      throws IOException {
     String date = day.date().toString();
     if (store.listLatest(agent.number(), date).stream().anyMatch(isOutdated)
         && host.hasEnrolledSecret(agent.number())

@@ -232,7 +232,8 @@ public record InstructionFinder(
     Selection committed = reader.resolve(token, 0);
     Optional<Version> latest =
         createVersionChooser()
-            .chooseForRound(round, committed.plans(), count -> findFixedLoad(round.request(), count));
+            .chooseForRound(
+                round, committed.plans(), count -> findFixedLoad(round.request(), count));
     if (committed.kind() == Selection.Kind.UNRESOLVED) {
       committed =
           rounds

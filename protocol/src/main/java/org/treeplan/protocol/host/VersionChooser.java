@@ -34,12 +34,18 @@ record VersionChooser(
   Optional<Version> chooseForRun(
       RunRequest request, long openedAtMillis, IntFunction<FixedLoad> findFixedLoad) {
     return findNewest(
-        openedAtMillis, version -> canJoinRun(version, request, openedAtMillis, findFixedLoad)
- && keepsNextDay(version, request, findFixedLoad));
+        openedAtMillis,
+        version ->
+            canJoinRun(version, request, openedAtMillis, findFixedLoad)
+                && keepsNextDay(version, request, findFixedLoad));
   }
 
-  /** Returns the version to follow while {@code round}, which counts {@code countedPlans}, is in force. */
-  Optional<Version> chooseForRound(KnownRound round, Optional<PlanSet> countedPlans, IntFunction<FixedLoad> findFixedLoad) {
+  /**
+   * Returns the version to follow while {@code round}, which counts {@code countedPlans}, is in
+   * force.
+   */
+  Optional<Version> chooseForRound(
+      KnownRound round, Optional<PlanSet> countedPlans, IntFunction<FixedLoad> findFixedLoad) {
     boolean isServedRound =
         served.run() == round.run() && served.round() == round.findRoundNumber(agent).orElse(0);
     Optional<Version> current = findServedVersion();
@@ -51,7 +57,8 @@ record VersionChooser(
                     round.openedAtMillis(),
                     version ->
                         canJoinRun(version, round.request(), round.openedAtMillis(), findFixedLoad)
-  && (countedPlans.filter(version.plans()::hasSameContent).isPresent() || keepsNextDay(version, round.request(), findFixedLoad))
+                            && (countedPlans.filter(version.plans()::hasSameContent).isPresent()
+                                || keepsNextDay(version, round.request(), findFixedLoad))
                             && canTakeOver(version, round, findFixedLoad)
                             && continuesRecord(version, round.request())))
         .or(() -> current);

@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.treeplan.core.grid.Grid;
 import org.treeplan.core.plan.Aggregate;
+import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.attendance.RunAttendance;
 import org.treeplan.protocol.grid.GridDefinition;
 import org.treeplan.protocol.host.Selections;
@@ -41,6 +42,11 @@ final class HouseholdChecker {
   HouseholdChecker(Simulation simulation) {
     this.simulation = simulation;
     state = simulation.getLog().getCommittedState();
+  }
+
+  /** A fresh run counts the removed {@code device} at the default plan of {@code plans}. */
+  void dropShift(int device, PlanSet plans) {
+    answeredWatts.put(device, plans.getWatts(plans.getDefaultIndex()));
   }
 
   /** Checks the final run {@code id}, while {@code devicesByHousehold} are enrolled and running. */

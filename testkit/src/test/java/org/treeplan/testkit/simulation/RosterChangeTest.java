@@ -1,11 +1,13 @@
 package org.treeplan.testkit.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.treeplan.testkit.simulation.EventQueue.SECOND;
 
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -23,6 +25,7 @@ import org.treeplan.core.calendar.StandardProfile;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.grid.Grid;
 import org.treeplan.core.optimize.SearchSettings;
+import org.treeplan.core.plan.Aggregate;
 import org.treeplan.protocol.grid.GridDefinition;
 import org.treeplan.protocol.ledger.LedgerState;
 import org.treeplan.protocol.message.Command;
@@ -32,6 +35,7 @@ import org.treeplan.protocol.registry.RegistryCommand;
 import org.treeplan.protocol.run.Amendment;
 import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.run.RunRequest;
+import org.treeplan.protocol.run.RunStatus;
 import org.treeplan.protocol.run.TreeSettings;
 
 /**
@@ -99,6 +103,60 @@ class RosterChangeTest {
     revision++;
     IntStream.range(0, 3).forEach(this::submitPlans);
     return state.getRun(completeRun(0)).waitingCount();
+  }
+
+  @Test
+  void aFreshRunAfterAReplacedDeviceEqualsTheSelections() {
+    HouseholdChecker checker = completeRevisedDay(0);
+    String household = Population.formatAgentId(0);
+    removeDevice(household);
+    enrollDevice(household);
+    checker.dropShift(0, simulation.getPopulation().generatePlans(0, revision));
+
+    checker.checkResult(completeRun(0, true), devicesByHousehold);
+  }
+
+  @Test
+  void aRunAfterABatchUnderAFreezeEqualsTheSelectionsAndInstructions() {
+    HouseholdChecker checker = completeRevisedDay(12);
+    assertThatThrownBy(() -> completeRun(0, true)).hasMessageContaining("frozen slots");
+
+    String id = completeRun(0);
+
+    checker.checkResult(id, devicesByHousehold);
+    RunStatus run = state.getRun(id);
+    long[] instructed = new long[DAY.getSlotCount()];
+    for (int device = 0; device < HOME_COUNT; device++) {
+      int[] watts =
+          simulation
+              .getHosts()
+              .get(device)
+              .findInstruction(
+                  simulation.getPopulation().getIdentity(device), DAY.date().toString())
+              .orElseThrow()
+              .plan()
+              .watts();
+      Arrays.setAll(instructed, slot -> instructed[slot] + watts[slot]);
+    }
+    Objective objective = run.request().search().objective();
+    assertThat(objective.dropFrozenSlots(instructed))
+        .isEqualTo(
+            objective.dropFrozenSlots(Aggregate.getWatts(run.latestRound().orElseThrow().total())));
+  }
+
+  /** Completes a first run, and an amendment that counts a revision of every home. */
+  private HouseholdChecker completeRevisedDay(int frozenSlotCount) {
+    startCluster(0);
+    hasGrid = false;
+    var checker = new HouseholdChecker(simulation);
+    devicesByHousehold.values().forEach(this::submitPlans);
+    checker.checkResult(completeRun(0), devicesByHousehold);
+    revision++;
+    devicesByHousehold.values().forEach(this::submitPlans);
+    String id = completeRun(frozenSlotCount);
+    assertThat(state.getRun(id).waitingCount()).isZero();
+    checker.checkResult(id, devicesByHousehold);
+    return checker;
   }
 
   @ParameterizedTest
@@ -171,8 +229,12 @@ class RosterChangeTest {
         device, DAY.date().toString(), simulation.getPopulation().generatePlans(device, revision));
   }
 
-  /** Returns the id of a final run on the current grid. The leader crashes in a third of them. */
   private String completeRun(int frozenSlotCount) {
+    return completeRun(frozenSlotCount, false);
+  }
+
+  /** Returns the id of a final run on the current grid. The leader crashes in a third of them. */
+  private String completeRun(int frozenSlotCount, boolean isFresh) {
     execute(
         new Command.Reconfigure(
             state.getRevision(), List.of(), List.of(), Optional.of(createGrid())));
@@ -190,9 +252,9 @@ class RosterChangeTest {
                 true,
                 TreeSettings.create(4, 16, 2, 1),
                 SearchSettings.create(Objective.of(random.nextBoolean() ? "peak" : "variance")))
-            .withAmendment(Amendment.REQUESTED)
             .withFrozenSlotCount(frozenSlotCount);
-    String id = ((Reply.Opened) execute(new Command.OpenRun(request))).id();
+    var open = new Command.OpenRun(isFresh ? request : request.withAmendment(Amendment.REQUESTED));
+    String id = ((Reply.Opened) execute(open)).id();
     if (random.nextInt(3) == 0) {
       simulation.getEvents().runFor(random.nextLong(6 * SECOND));
       simulation.getLog().findLeader().orElseThrow().crashFor(SECOND);
