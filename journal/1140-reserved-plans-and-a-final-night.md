@@ -15,6 +15,9 @@ if a submission of them would be accepted then. Plans that a round has counted s
 | Skip only switched loads | A forecast would still change the final day |
 | Align when the amendment's round arrives | The member has offered the other digest by then |
 
+**Two bugs of the first version**, in 750 new random histories. It cropped longer plans to an instruction that ends at midnight, which erased a candidate's night load. And it checked the night of one candidate and the elapsed slots of another.
+The host now aligns only the night, only if no candidate has it, and only if cropping erases no difference. One candidate must pass both checks.
+
 **Tests.** `ReservedNightTest`, of which six cases failed before. `RevisedSetpointsTest.anAmendmentTakesReservedPlansWhoseBatteryMovesInAFinalNight` had never given the next day a result, and now does.
 
 **Cost.** An amendment that is frozen by an unfinished run of the next day skips reserved plans with another night; the next one takes them. So does every amendment, until they are submitted again, if the host crashes between storing that result and aligning them.

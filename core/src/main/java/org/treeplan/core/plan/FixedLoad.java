@@ -26,12 +26,10 @@ public record FixedLoad(int[] watts, int elapsedSlotCount, Optional<Integer> nex
         .sum();
   }
 
-  /** Returns whether {@code plan} has exactly the fixed slots of the next day, if any. */
+  /** Returns whether {@code plan} has every fixed slot of the next day, with the same value. */
   public boolean hasSameNextDay(int[] plan) {
-    return nextDaySlot
-        .filter(start -> start <= Math.min(watts.length, plan.length))
-        .map(start -> Arrays.equals(watts, start, watts.length, plan, start, plan.length))
-        .orElse(true);
+    return IntStream.range(nextDaySlot.orElse(watts.length), watts.length)
+        .allMatch(slot -> slot < plan.length && plan[slot] == watts[slot]);
   }
 
   /** Returns {@code plan} cropped or extended to the fixed slots of the next day, if any. */

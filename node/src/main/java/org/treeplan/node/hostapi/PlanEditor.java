@@ -255,11 +255,14 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
     if (!version.isReserved() || version.freezesNextDay() || !isForOtherRun(agent, day, version)) {
       return version;
     }
-    FollowedPlan followed = findFollowedPlans(agent, day);
-    if (followed.watts().length == 0) {
+    // The amendment checks the elapsed slots, for which the plans must keep their own values.
+    FollowedPlan followed =
+        findFollowedPlans(agent, day)
+            .withElapsedSlotCount(version.getFixedLoad().elapsedSlotCount());
+    Submission offered = createSubmission(version, version.getAlignedSlotCount(), false);
+    if (!followed.canAlignNextDay(offered.plans())) {
       return version;
     }
-    Submission offered = createSubmission(version, version.getAlignedSlotCount(), false);
     try {
       followed.checkNearestPlan(offered, schedule.createCarryOver(agent, day));
       followed.checkAddedLoad(offered);

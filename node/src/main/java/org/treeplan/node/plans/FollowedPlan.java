@@ -1,5 +1,6 @@
 package org.treeplan.node.plans;
 
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
@@ -50,6 +51,25 @@ public record FollowedPlan(
   public FollowedPlan withNextDay(NextDay next) {
     return new FollowedPlan(
         day, watts, payload, elapsedSlotCount, freezesNextDay, Optional.of(next));
+  }
+
+  public FollowedPlan withElapsedSlotCount(int count) {
+    return new FollowedPlan(day, watts, payload, OptionalInt.of(count), freezesNextDay, nextDay);
+  }
+
+  /**
+   * Returns whether each of {@code plans} differs from a final next day, and cropping them to this
+   * instruction erases no difference between them.
+   */
+  public boolean canAlignNextDay(PlanSet plans) {
+    int[] first = plans.getWatts(0);
+    int start = Math.min(watts.length, first.length);
+    return IntStream.range(0, plans.getPlanCount())
+        .mapToObj(plans::getWatts)
+        .allMatch(
+            plan ->
+                !toFixedLoad().hasSameNextDay(plan)
+                    && Arrays.equals(plan, start, plan.length, first, start, first.length));
   }
 
   FollowedPlan withValues(int[] otherWatts, Optional<String> otherPayload) {

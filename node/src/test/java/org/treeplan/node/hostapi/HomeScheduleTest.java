@@ -198,7 +198,9 @@ class HomeScheduleTest {
     "7330,false",
     "5093,true",
     "6617,true",
-    "8657,true"
+    "8657,true",
+    "20126,true",
+    "20215,true"
   })
   void historiesWithReservedPlansAndLateOrLostRunsHold(int seed, boolean hasNewForecasts)
       throws IOException {

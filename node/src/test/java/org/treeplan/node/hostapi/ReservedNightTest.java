@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -54,6 +55,28 @@ class ReservedNightTest extends TwoDayFixture {
     storeRound(ledger.openRun(now, true).createRound(now, List.of()));
 
     assertThat(fetchSlots(TOMORROW)).isEqualTo(expected);
+  }
+
+  @Test
+  void anAmendmentTakesTheCandidateThatKeepsTheNight() throws IOException {
+    Object[] plans =
+        IntStream.of(22, 26)
+            .mapToObj(
+                hour ->
+                    planToday(0, 36)
+                        .addPower(0, 36, FORECAST_RISE_WATTS)
+                        .addPower(hour, hour + 1, CAR_WATTS)
+                        .toSchedule())
+            .toArray();
+    assertThat(submitPlans(TODAY, "?next_run=true", plans)).isEqualTo(200);
+    setHour(15);
+    finalizeNextDay(0);
+    JsonNode expected = fetchSlots(TOMORROW);
+
+    storeRound(ledger.openRun(now, true).createRound(now, List.of()));
+
+    assertThat(fetchSlots(TOMORROW)).isEqualTo(expected);
+    assertThat(fetchRiseWatts(4 * 22)).isEqualTo(FORECAST_RISE_WATTS);
   }
 
   /** A frozen amendment of an earlier release may have counted such plans. */

@@ -277,6 +277,18 @@ public record MovedEnergy(FixedLoad followed, int daySlotCount, int slotSeconds)
         .anyMatch(index -> permitsPlan(plans.getWatts(index), loads.get(index), firstSlot));
   }
 
+  /** Returns whether one of {@code plans} can take over without any change of a final next day. */
+  boolean permitsPlanWithSameNextDay(PlanSet plans, IntFunction<LoadChanges> compareLoads) {
+    return IntStream.range(0, plans.getPlanCount())
+        .filter(index -> followed.hasSameNextDay(plans.getWatts(index)))
+        .anyMatch(
+            index -> {
+              LoadChanges loads = compareLoads.apply(index);
+              return computeAddedWattHours(plans.getWatts(index), loads) == 0
+                  && permitsPlan(plans.getWatts(index), loads, followed.elapsedSlotCount());
+            });
+  }
+
   private boolean permitsPlan(int[] plan, LoadChanges loads, int firstSlot) {
     int lastSlot = Math.min(followed.elapsedSlotCount(), followed.watts().length);
     // No alignment overwrites the next day of such a plan, so no named load may move within it.

@@ -9,6 +9,7 @@ import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.member.PlanSetpoints;
 import org.treeplan.protocol.member.PlanSource;
 import org.treeplan.protocol.member.ServedPlan;
+import org.treeplan.protocol.run.Amendment;
 import org.treeplan.protocol.run.RunRequest;
 
 /**
@@ -127,13 +128,16 @@ record VersionChooser(
   /** The host would carry any change of a frozen night into the next day's instruction. */
   private boolean keepsNextDay(
       Version version, RunRequest request, IntFunction<FixedLoad> findFixedLoad) {
-    if (!version.isReserved() || isServed(version)) {
+    if (!version.isReserved()
+        || isServed(version)
+        || request.amendment().filter(Amendment::freezesNextDay).isEmpty()) {
       return true;
     }
+    PlanSetpoints setpoints = getSetpoints(version, request.getDaySlotCount());
     FixedLoad fixed = findFixedLoad.apply(request.getFrozenSlotCount());
-    PlanSet plans = version.plans();
-    return fixed.hasSameNextDay(
-        plans.getWatts(plans.findNearestPlan(fixed.watts(), fixed::isFixed)));
+    return new MovedEnergy(fixed, request.getDaySlotCount(), request.slotSeconds())
+        .permitsPlanWithSameNextDay(
+            version.plans(), index -> setpoints.compareLoads(index, served));
   }
 
   /** A host can learn {@code round} after its frozen slots have ended. */
