@@ -62,8 +62,26 @@ public record BatchRule(OpeningPolicy policy, ReleasedOffers released) {
   private boolean permitsSplit(ReleasedOffers.Split split) {
     return split.inside().getSize() == 0
         || (canOpen(split.inside())
-            && (split.outside().getSize() == 0 || canOpen(split.outside()))
+            && (split.outside().getSize() == 0
+                || canOpen(split.outside())
+                || hidesUnknownMoves(split))
             && hidesRepeatedLookahead(split));
+  }
+
+  /**
+   * Returns whether the moved loads outside hide the unknown members of a lost batch. They hide no
+   * energy, so the offers inside must have none to subtract from that batch.
+   */
+  private boolean hidesUnknownMoves(ReleasedOffers.Split split) {
+    OfferTable known = split.outside().removeUnknownOffers();
+    return split.inside().countTrait(MOVE) == split.inside().getSize()
+        && known.countTrait(MOVE) >= Math.max(policy.minMovers(), known.getSize())
+        && (countDayMoves(split.inside()) == 0 || countDayMoves(known) > 0)
+        && canOpen(known);
+  }
+
+  private static int countDayMoves(OfferTable offers) {
+    return offers.countTrait(MOVE) - offers.countTrait(MOVE | Offer.KEEPS_DAY);
   }
 
   /** Returns whether the lookahead of {@code split} differs enough from each that was opened. */
@@ -164,7 +182,7 @@ public record BatchRule(OpeningPolicy policy, ReleasedOffers released) {
         && offers.countTrait(Offer.CHANGES_ONLY_COST) == offers.getSize()) {
       return true;
     }
-    int dayMoveCount = offers.countTrait(MOVE) - offers.countTrait(MOVE | Offer.KEEPS_DAY);
+    int dayMoveCount = countDayMoves(offers);
     boolean hidesDay = dayMoveCount == 0 || dayMoveCount >= policy.minMovers();
     return policy.canOpenOffsets(
         new SumSize(

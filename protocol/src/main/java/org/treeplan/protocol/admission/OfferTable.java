@@ -93,6 +93,10 @@ public record OfferTable(int[] agents, long[] ids, byte[] traits, byte[] highTra
             new byte[0]));
   }
 
+  OfferTable removeUnknownOffers() {
+    return filterRows(row -> agents[row] != UNKNOWN_AGENT);
+  }
+
   boolean hasUnknownOffer(int trait) {
     return streamRows().anyMatch(row -> agents[row] == UNKNOWN_AGENT && hasTrait(row, trait));
   }

@@ -6,6 +6,8 @@ import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.treeplan.protocol.privacy.OpeningPolicy;
 
 class BatchRuleTest {
@@ -43,6 +45,22 @@ class BatchRuleTest {
     assertThat(rule.selectBatch(createOffers(0, 13, ENERGY)).getSize()).isEqualTo(12);
     assertThat(rule.permitsBatch(createOffers(1, 12, ENERGY))).isFalse();
     assertThat(rule.selectBatch(createOffers(1, 12, ENERGY)).getSize()).isEqualTo(12 - MIN_MOVERS);
+  }
+
+  @Test
+  void omitsMinMoversKnownMovedLoadsOfALostBatch() {
+    OfferTable moves = createOffers(0, 12, Offer.MOVES_LOAD);
+    BatchRule rule = createRule(moves.addUnknownOffer());
+    assertThat(rule.selectBatch(moves).getSize()).isEqualTo(12 - MIN_MOVERS);
+    assertThat(rule.permitsBatch(createOffers(MIN_MOVERS - 1, 12, Offer.MOVES_LOAD))).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {ENERGY, Offer.MOVES_LOAD})
+  void movesAfterMidnightHideNoDeliveryDayOfALostBatch(int traits) {
+    OfferTable batch = createOffers(0, 6, traits);
+    OfferTable lost = batch.appendRows(createOffers(6, 12, Offer.MOVES_LOAD | Offer.KEEPS_DAY));
+    assertThat(createRule(lost.addUnknownOffer()).permitsBatch(batch)).isFalse();
   }
 
   @Test

@@ -95,9 +95,6 @@ class LostRunTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the unknown offer of a lost batch is no moved load, so no split is permitted",
-      withExceptions = AssertionError.class)
   void countsMovedLoadsOfALostBatch() {
     moveLoad(original, HOME_COUNT, 7);
     moveLoad(restored, HOME_COUNT, 7);
