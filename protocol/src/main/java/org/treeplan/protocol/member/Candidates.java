@@ -57,6 +57,12 @@ final class Candidates {
     return agreeing.getRank(index) >= 0;
   }
 
+  /** Returns whether the home would leave its default plan for plan {@code index} at some price. */
+  boolean acceptsLocalCost(int index) {
+    return !plans.refusesHigherLocalCost()
+        || plans.getLocalCost(index) <= plans.getLocalCost(plans.getDefaultIndex());
+  }
+
   IntStream streamIndexes() {
     return Arrays.stream(agreeing.indexes());
   }

@@ -25,13 +25,7 @@ record ReferenceChooser(
       PlanChain chain = counted.source().getChain();
       if (revised.source().hasWatts(stored.getDefaultIndex(), chain.computeReferenceWatts())) {
         return Optional.empty();
-      } else if (streamIndexes(counted)
-              .anyMatch(
-                  index ->
-                      revised
-                          .source()
-                          .hasWatts(stored.getDefaultIndex(), chain.plans().getWatts(index)))
-          && shifts.stream().anyMatch(shift -> hasCountedLoad(chain, shift))) {
+      } else if (shifts.stream().anyMatch(shift -> keepsCountedLoad(counted, shift))) {
         return Optional.of(chain.keepReference(stored));
       }
     }
@@ -50,8 +44,13 @@ record ReferenceChooser(
                                 .includeShift(stored, included.index())));
   }
 
-  /** Returns whether a candidate is the reference of {@code chain} plus {@code shift}. */
-  private boolean hasCountedLoad(PlanChain chain, Shift shift) {
+  /**
+   * Returns whether a candidate is the reference of {@code counted} plus {@code shift}. An offset
+   * would then need a move that undoes it. A home that refuses that candidate's cost needs the
+   * offset, unless it has only reordered its plans.
+   */
+  private boolean keepsCountedLoad(LoadedPlans counted, Shift shift) {
+    PlanChain chain = counted.source().getChain();
     PlanChain shiftChain = shift.set().source().getChain();
     int[] watts = chain.computeReferenceWatts().clone();
     int[] selectedWatts = shiftChain.plans().getWatts(shift.index());
@@ -59,7 +58,22 @@ record ReferenceChooser(
     for (int slot = 0; slot < Math.min(watts.length, selectedWatts.length); slot++) {
       watts[slot] += selectedWatts[slot] - referenceWatts[slot];
     }
-    return candidates.streamIndexes().anyMatch(index -> revised.source().hasWatts(index, watts));
+    return candidates
+        .streamIndexes()
+        .filter(index -> revised.source().hasWatts(index, watts))
+        .anyMatch(
+            index ->
+                hasRevisedDefault(counted)
+                    || (revised.source().toEligibleIndex(index) == index
+                        && candidates.acceptsLocalCost(index)));
+  }
+
+  /** Returns whether the revised default plan is a candidate of {@code counted}. */
+  private boolean hasRevisedDefault(LoadedPlans counted) {
+    PlanSet plans = counted.source().getStored();
+    return streamIndexes(counted)
+        .anyMatch(
+            index -> revised.source().hasWatts(revised.getDefaultIndex(), plans.getWatts(index)));
   }
 
   /** Finds a revised plan that is the default plan without {@code included}, also in its cost. */

@@ -13,7 +13,6 @@ final class RevisionPolicy {
   private final AbstentionPolicy retention;
   private int pendingCount;
   private int attemptCount;
-  private float abstentionProbability;
 
   RevisionPolicy(int minMovers) {
     this.minMovers = minMovers;
@@ -31,28 +30,17 @@ final class RevisionPolicy {
   }
 
   /**
-   * Returns false if the moves are rejected. Twice {@code minMovers} random homes then take their
-   * default plans instead, and at last all. If that fails too, some keep their counted shifts for
+   * Returns false if the moves are rejected. Some random homes then keep their counted shifts for
    * one attempt.
    */
   boolean recordAttempt(int moverCount, boolean canPublish) {
-    if (!canPublish && abstentionProbability < 1) {
-      abstentionProbability =
-          abstentionProbability > 0 ? 1 : Math.min(1, 2f * minMovers / moverCount);
-      return false;
-    }
     if (!canPublish && retention.claimRetry(moverCount)) {
       return false;
     }
     retention.recordApproval();
-    abstentionProbability = 0;
     pendingCount -= moverCount;
     attemptCount++;
     return true;
-  }
-
-  float getAbstentionProbability() {
-    return abstentionProbability;
   }
 
   float getRetentionProbability() {

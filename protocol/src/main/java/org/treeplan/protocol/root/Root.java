@@ -381,8 +381,7 @@ public final class Root {
 
   private List<ZoneSignal> createZoneSignals() {
     return state == State.REVISING
-        ? search.createRevisionSignals(
-            revisions.getAbstentionProbability(), revisions.getRetentionProbability())
+        ? search.createRevisionSignals(revisions.getRetentionProbability())
         : search.createZoneSignals();
   }
 }

@@ -11,20 +11,27 @@ import org.treeplan.testkit.simulation.check.RunTruth;
 /**
  * The load at which a total counts one home, split by the home's true plans.
  *
- * @param anchor {@code counted} less the shift from the default plan to the selected one
+ * @param anchor {@code counted} less the shift from the reference to the selected plan
  * @param isProfile whether {@code anchor} is the home's public standard profile
  */
 record HomeLoad(int[] counted, int[] anchor, boolean isProfile) {
   /** The specified RMS above which a site may be opened alone, kept apart from the product's. */
   private static final double MAX_PROTECTED_RMS_WATTS = 25_000;
 
-  static HomeLoad create(RunTruth run, int agent, Selection selection) {
+  static HomeLoad create(RunTruth run, int agent, Token token, Selection selection) {
     RunRequest request = run.getRequest();
     int[] counted = selection.countedWatts();
     int[] anchor = counted.clone();
-    selection.plans().ifPresent(plans -> subtractShift(anchor, selection.watts(), plans, request));
-    int[] profile = run.resolveToken(agent, Token.STANDARD_PROFILE).countedWatts();
     int start = request.getFrozenSlotCount();
+    if (run.hasRevisedReference(agent, token)) {
+      int[] reference = run.resolveToken(agent, token.withoutShift()).countedWatts();
+      System.arraycopy(reference, start, anchor, start, anchor.length - start);
+    } else {
+      selection
+          .plans()
+          .ifPresent(plans -> subtractShift(anchor, selection.watts(), plans, request));
+    }
+    int[] profile = run.resolveToken(agent, Token.STANDARD_PROFILE).countedWatts();
     boolean isProfile = Arrays.equals(anchor, start, anchor.length, profile, start, profile.length);
     // The frozen slots of anchor still include a shift, which is not public.
     return new HomeLoad(counted, isProfile ? profile : anchor, isProfile);

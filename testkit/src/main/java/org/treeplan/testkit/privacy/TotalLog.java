@@ -73,7 +73,7 @@ final class TotalLog {
         Token token = cohort.tokens().get(row);
         if (!token.equals(polledTokens[agent])) {
           polledTokens[agent] = token;
-          isChanged |= setLoad(agent, run.resolveToken(agent, token));
+          isChanged |= setLoad(agent, token, run.resolveToken(agent, token));
         }
       }
     }
@@ -82,16 +82,16 @@ final class TotalLog {
   private void loadCommittedSelections() {
     Arrays.fill(polledTokens, null);
     for (int agent = 0; agent < loads.length; agent++) {
-      setLoad(agent, run.getLatestSelection(agent));
+      setLoad(agent, run.getToken(agent), run.getLatestSelection(agent));
     }
   }
 
   /** Returns whether the load has changed. */
-  private boolean setLoad(int agent, Selection selection) {
+  private boolean setLoad(int agent, Token token, Selection selection) {
     if (selection.kind() == Selection.Kind.UNRESOLVED) {
       return false;
     }
-    HomeLoad load = HomeLoad.create(run, agent, selection);
+    HomeLoad load = HomeLoad.create(run, agent, token, selection);
     HomeLoad interned =
         new HomeLoad(internWatts(load.counted()), internWatts(load.anchor()), load.isProfile());
     boolean differs = loads[agent] == null || !interned.isEqualTo(loads[agent], false);

@@ -8,6 +8,7 @@ import static org.treeplan.testkit.simulation.SimulatedDate.addLoad;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -15,10 +16,12 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.run.TreeSettings;
+import org.treeplan.testkit.benchmark.Workload;
 
 /** Revisions that move a load and keep its energy are counted, and isolate no home. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -57,7 +60,7 @@ class MovedLoadTest {
     submitPlans(changingCount, revisingCount, NOON, NIGHT);
     date.executeRun(createPrices(NIGHT));
 
-    assertExactAndHidden(0);
+    assertOnlyChangedHomesLeaveTheNight(changingCount);
   }
 
   @ParameterizedTest
@@ -71,7 +74,16 @@ class MovedLoadTest {
     date.cluster.awaitFinalRuns();
     date.executeRun(createPrices(NIGHT));
 
-    assertExactAndHidden(0);
+    assertOnlyChangedHomesLeaveTheNight(1);
+  }
+
+  /** Fewer than {@code min_movers} changed homes wait, unless the total hides them. */
+  private void assertOnlyChangedHomesLeaveTheNight(int changingCount) {
+    assertHidden(0);
+    assertThat(date.streamEstimatedAgents()).allMatch(agent -> agent < changingCount);
+    assertThat(IntStream.range(changingCount, AGENT_COUNT))
+        .allMatch(agent -> date.getCountedWatts(agent)[NIGHT] > 0)
+        .allMatch(agent -> date.getInstructedWatts(agent)[NIGHT] > 0);
   }
 
   @Test
@@ -83,19 +95,58 @@ class MovedLoadTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "revised homes take their default plans to hide the changed home",
-      withExceptions = AssertionError.class)
   void homesKeepAnUnchangedSelectionBesideOneChangedHome() {
     mostHomesKeepTheirSelectedLoad(60, 1);
+    date.executeRun(createPrices(NIGHT));
 
-    assertThat(IntStream.range(1, 60)).allMatch(agent -> date.getCountedWatts(agent)[NIGHT] > 0);
+    assertOnlyChangedHomesLeaveTheNight(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {60, 120})
+  void homesThatReturnToAnEarlierLoadKeepTheNightBesideOneChangedHome(int revisingCount) {
+    createDate(EVENING, NIGHT);
+    date.executeRun(createPrices(NIGHT));
+    submitBaseLoad(0, revisingCount, EVENING + 1, 100);
+    date.executeRun(createPrices(NIGHT));
+    submitBaseLoad(0, 1, EVENING - 1, 200);
+    submitBaseLoad(1, revisingCount, EVENING - 1, 0);
+    date.executeRun(createPrices(NIGHT));
+
+    assertHidden(0);
+    assertThat(IntStream.range(0, AGENT_COUNT))
+        .allMatch(agent -> date.getInstructedWatts(agent)[NIGHT] > 0);
+  }
+
+  /** Submits a default plan in {@code defaultSlot} and the night plan, both with a base load. */
+  private void submitBaseLoad(int firstAgent, int endAgent, int defaultSlot, int baseWatts) {
+    date.submitPlans(
+        IntStream.range(firstAgent, endAgent),
+        agent -> {
+          PlanSet plans = createPlans(agent, defaultSlot, NIGHT);
+          return plans.withWatts(index -> addLoad(plans.getWatts(index), NOON, 4, baseWatts));
+        });
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the sketch proves fewer homes than have changed",
-      withExceptions = AssertionError.class)
+  void homesThatRefuseTheCostOfTheirCountedLoadGetTheirNewDefaultPlan() {
+    createDate(EVENING);
+    date.executeRun(createPrices(EVENING));
+    date.submitPlans(
+        IntStream.range(0, 60),
+        agent ->
+            new PlanSet(
+                Workload.listWatts(createPlans(agent, NOON, EVENING)),
+                new long[] {0, 1},
+                0,
+                Optional.of(1.0)));
+    date.executeRun(createPrices(EVENING));
+
+    assertExactAndHidden(0);
+    assertThat(date.getCountedWatts(0)[NOON]).isPositive();
+  }
+
+  @Test
   void aFirstRunCountsABatchInWhichBarelyMinMoversHomesChange() {
     assertFirstRunCountsRevisedDefaults(33);
   }
@@ -127,9 +178,9 @@ class MovedLoadTest {
   void movesAfterAFreshRunUndoNoBatch() {
     createDate(EVENING);
     date.executeRun(createPrices(NOON));
-    submitPlans(0, 1, NOON);
-    submitPlans(1, AGENT_COUNT, NOON, EVENING);
+    submitPlans(0, AGENT_COUNT, NOON);
     date.executeRun(createPrices(NOON));
+    submitPlans(1, AGENT_COUNT, NOON, EVENING);
     date.executeRun(date.createFreshRequest(createPrices(EVENING), 300, true));
 
     assertExactAndHidden(0);
@@ -141,9 +192,9 @@ class MovedLoadTest {
     createDate(MORNING, NIGHT);
     submitPlans(0, 60, EVENING);
     date.executeRun(createPrices(MORNING));
-    submitPlans(0, 1, AFTERNOON);
-    submitPlans(1, 60, AFTERNOON, EVENING);
+    submitPlans(0, 60, AFTERNOON);
     date.executeRun(createPrices(NIGHT));
+    submitPlans(1, 60, AFTERNOON, EVENING);
     date.executeRun(date.createRequest(createPrices(EVENING), 300, true).withFrozenSlotCount(NOON));
 
     assertExactAndHidden(NOON);
@@ -173,8 +224,13 @@ class MovedLoadTest {
         LongStream.range(0, SLOT_COUNT).map(slot -> Math.abs(slot - cheapestSlot)).toArray());
   }
 
-  /** Requires that any two rounds differ in no home or in enough, from {@code firstSlot} on. */
   private void assertExactAndHidden(int firstSlot) {
+    assertHidden(firstSlot);
+    assertThat(date.streamEstimatedAgents()).isEmpty();
+  }
+
+  /** Requires that any two rounds differ in no home or in enough, from {@code firstSlot} on. */
+  private void assertHidden(int firstSlot) {
     List<int[][]> rounds = new ArrayList<>();
     date.cluster
         .getRounds()
@@ -184,7 +240,6 @@ class MovedLoadTest {
       assertThat(rounds.stream().map(second -> countDifferences(first, second, firstSlot)))
           .allMatch(count -> count == 0 || count >= TreeSettings.DEFAULT_MIN_MOVERS);
     }
-    assertThat(date.streamEstimatedAgents()).isEmpty();
   }
 
   private static long countDifferences(int[][] first, int[][] second, int firstSlot) {

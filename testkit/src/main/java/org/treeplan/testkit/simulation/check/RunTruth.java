@@ -98,7 +98,7 @@ public final class RunTruth {
   }
 
   /** Returns whether {@code token} names plans whose reference is not their default plan. */
-  boolean hasRevisedReference(int agent, Token token) {
+  public boolean hasRevisedReference(int agent, Token token) {
     return token.isJoined()
         && Stream.of(token.withoutShift(), new Token(0, (byte) 0, token.digest(), 0))
             .anyMatch(anchor -> resolveToken(agent, anchor).kind() == Selection.Kind.ESTIMATE);

@@ -36,5 +36,11 @@ class ReferenceCheckerTest {
         .allMatch(watts -> checker.isReference(watts, revised));
     assertThat(List.of(first.getWatts(0), revised.getWatts(1), new int[] {6, 1, 2}))
         .noneMatch(watts -> checker.isReference(watts, revised));
+
+    PlanSet keeping = new PlanSet(new int[][] {{0, 7, 0}, {0, 0, 5}}, new long[2], 0);
+    assertThat(
+            new ReferenceChecker(request, List.of(keeping, first))
+                .isReference(first.getWatts(0), keeping))
+        .isTrue();
   }
 }
