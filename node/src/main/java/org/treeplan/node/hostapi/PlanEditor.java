@@ -255,11 +255,11 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
     if (!version.isReserved() || version.freezesNextDay() || !isForOtherRun(agent, day, version)) {
       return version;
     }
+    Submission offered = createSubmission(version, version.getAlignedSlotCount(), false);
     // The amendment checks the elapsed slots, for which the plans must keep their own values.
     FollowedPlan followed =
-        findFollowedPlans(agent, day)
+        findFollowedPlans(agent, day, offered)
             .withElapsedSlotCount(version.getFixedLoad().elapsedSlotCount());
-    Submission offered = createSubmission(version, version.getAlignedSlotCount(), false);
     if (!followed.canAlignNextDay(offered.plans())) {
       return version;
     }
