@@ -36,7 +36,7 @@ import org.treeplan.protocol.runtime.SoftwareReport;
 /** Lists the homes of a run, as JSON or CSV. */
 record AgentRoutes(Ledger ledger, InstantSource clock) {
   private static final String ESTIMATE_REASON =
-      "its late or revised plans are counted by an estimate";
+      "counted by an estimate: its plans are late, revised, or left out after a restore";
 
   /** The query parameters. {@code search} is in lower case. */
   private record AgentQuery(

@@ -162,11 +162,7 @@ record InputRoutes(
     boolean opensLater =
         scheduler.findSchedule(state, date).isPresent()
             && RunScheduler.findScheduledRun(state, date).isEmpty();
-    // A run that a restore has abandoned hides the earlier result, so the next is a first run.
-    boolean hasStarted =
-        runs.stream().anyMatch(run -> run.phase() == RunPhase.OPTIMIZING)
-            || !state.listResults(List.of(date.toString())).isEmpty();
-    if (hasStarted && joining.isEmpty() && !opensLater) {
+    if (RunRequests.hasStartedRun(state, date) && joining.isEmpty() && !opensLater) {
       throw new RefusedException(
           Reason.CONFLICT,
           "run %s has started, so its inputs are fixed; amend the day with %s"

@@ -143,6 +143,13 @@ final class RunRequests {
     return Json.MAPPER.convertValue(fields, OpenRunBody.class);
   }
 
+  /** A run that a restore has abandoned hides the earlier result, so the next is a first run. */
+  static boolean hasStartedRun(LedgerState state, LocalDate date) {
+    return state.listRuns(date.toString()).stream()
+            .anyMatch(run -> run.phase() == RunPhase.OPTIMIZING)
+        || !state.listResults(List.of(date.toString())).isEmpty();
+  }
+
   /** Returns the run that the request with {@code nonce} has opened. */
   static Optional<RunStatus> findRun(LedgerState state, long nonce) {
     return state.listRuns().stream()

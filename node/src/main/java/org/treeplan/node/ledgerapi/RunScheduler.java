@@ -151,7 +151,10 @@ final class RunScheduler {
                     "with the inputs of " + date,
                     () -> {
                       DailyInputs inputs = StoredSettings.getInputs(state, date);
-                      schedule.createBody().requireNamedCostChange(inputs);
+                      // The operator can no longer name the cost of a date that has started.
+                      if (!RunRequests.hasStartedRun(state, date)) {
+                        schedule.createBody().requireNamedCostChange(inputs);
+                      }
                       return createRequest(state, schedule, date, inputs);
                     }));
     Command.PutSetting setting = StoredSettings.encodeSchedule(schedule);

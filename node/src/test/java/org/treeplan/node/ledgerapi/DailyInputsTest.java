@@ -335,6 +335,19 @@ class DailyInputsTest {
     assertThat(replica.getObjective(RUN_ID).curve()).containsOnly(2);
   }
 
+  @Test
+  void acceptsAScheduleWithAnotherCostOnceTheStoredPricesAreFixed() {
+    readSuccess(patchInputs("prices", 2));
+    assertProblem(putSchedule(""), 400, "--cost price");
+    readSuccess(openRun("2027-01-11T10:00:00+01:00", "'finalize': 'cutoff'"));
+    replica.advanceClock("2027-01-11T10:00:00+01:00");
+
+    readSuccess(putSchedule(""));
+
+    replica.advanceClock(OPEN_AT);
+    assertThat(replica.getObjective("2027-01-12-2").name()).isEqualTo("price");
+  }
+
   private HttpResponse<String> openRun(String cutoff, String fields) {
     return replica.sendRequest(
         "POST", "/v1/runs", "{'date': '2027-01-12', 'cutoff': '%s', %s}".formatted(cutoff, fields));
