@@ -17,6 +17,7 @@ public record BatchRule(OpeningPolicy policy, ReleasedOffers released) {
   private static final int ENERGY = Offer.CHANGES_ENERGY;
   private static final int MOVE = Offer.MOVES_LOAD;
   private static final int LOOKAHEAD = Offer.CHANGES_LOOKAHEAD;
+  private static final int SHIFT = Offer.SHIFTS_LOOKAHEAD;
 
   public boolean permitsBatch(OfferTable batch) {
     return canOpen(batch) && released.splitGroups(batch).stream().allMatch(this::permitsSplit);
@@ -56,7 +57,12 @@ public record BatchRule(OpeningPolicy policy, ReleasedOffers released) {
       return earlier.countTrait(LOOKAHEAD) == 0;
     }
     int count = offers.countTrait(LOOKAHEAD) + offers.countTrait(Offer.OMITS_LOOKAHEAD);
-    return count > 0 && count < (hasUnrecordedRelease ? 2 : 1) * policy.minMovers();
+    int shiftCount = offers.countTrait(SHIFT);
+    int defaultCount = count - offers.countTrait(SHIFT | LOOKAHEAD);
+    // A released offer keeps its id and its recorded traits, so it must not gain a shift.
+    return defaultCount + shiftCount > 0
+        && defaultCount + (earlier.getSize() == 0 ? shiftCount : 0)
+            < (hasUnrecordedRelease ? 2 : 1) * policy.minMovers();
   }
 
   private boolean permitsSplit(ReleasedOffers.Split split) {
@@ -93,9 +99,15 @@ public record BatchRule(OpeningPolicy policy, ReleasedOffers released) {
       return true;
     }
     if (split.isReleased()) {
-      // An unrecorded batch may have had all of these lookahead changes and one more.
+      // An unrecorded batch may have had all of these lookahead changes and one more, with or
+      // without the shifts.
+      int outsideCount = split.outside().countTrait(LOOKAHEAD);
+      int differenceWithoutShifts =
+          outsideCount
+              - split.outside().countTrait(SHIFT | LOOKAHEAD)
+              + inside.countTrait(SHIFT | LOOKAHEAD);
       return !split.outside().hasUnknownOffer(0)
-          || split.outside().countTrait(LOOKAHEAD) >= policy.minMovers();
+          || Math.min(outsideCount, differenceWithoutShifts) >= policy.minMovers();
     }
     return inside.countTrait(LOOKAHEAD) - inside.countTrait(LOOKAHEAD | Offer.REPEATS_LOOKAHEAD)
             >= policy.minMovers()
@@ -164,6 +176,9 @@ public record BatchRule(OpeningPolicy policy, ReleasedOffers released) {
     inside
         .streamRows()
         .filter(row -> (inside.getTraits(row) & (ENERGY | MOVE | LOOKAHEAD)) == movedTraits)
+        .boxed()
+        // A shift distinguishes the batch from an unrecorded one while it stays inside.
+        .sorted(Comparator.comparing(row -> inside.hasTrait(row, SHIFT | LOOKAHEAD)))
         .limit(Math.max(0, policy.minMovers() - outsideCount))
         .forEach(rows::set);
     return moveOutside(split, rows::get);

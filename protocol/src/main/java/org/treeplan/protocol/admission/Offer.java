@@ -46,6 +46,12 @@ public record Offer(long id, long anchorDigest, int traits, boolean isReplied) {
   /** It has {@link #MOVES_LOAD}, but changes no slot of the delivery day. */
   public static final int KEEPS_DAY = 1 << 11;
 
+  /**
+   * Only the shift with which it would join round 0 changes the lookahead. It has {@link
+   * #CHANGES_LOOKAHEAD} if it includes that shift.
+   */
+  public static final int SHIFTS_LOOKAHEAD = 1 << 12;
+
   /** The bits of an id that depend only on the load, and not on its cost. */
   public static final long LOAD_ID_MASK = 0xFFFFL << 32;
 

@@ -78,7 +78,6 @@ final class MemberOffset {
       return Optional.empty();
     }
     LoadedPlans nextAnchor = selectNextAnchor(poll);
-    HorizonPlans latest = nextAnchor.source();
     long[] words = computeOffset(poll, nextAnchor, nextAnchor.getDefaultIndex());
     // A total also counts the local costs, so another cost of the default plan is an offset too.
     if (token.isAnchored() && Arrays.stream(words).allMatch(word -> word == 0)) {
@@ -99,8 +98,7 @@ final class MemberOffset {
         Offer.HAS_ID_FIELDS
             | (changesEnergy ? Offer.CHANGES_ENERGY : traitWithoutEnergy)
             | classifyCarryOver(poll, words)
-            | (latest.changesLookahead(words, true) ? Offer.CHANGES_LOOKAHEAD : 0)
-            | (nextAnchor.digest() == plans.getLatest().digest() ? 0 : Offer.OMITS_LOOKAHEAD)
+            | classifyLookahead(poll, nextAnchor, words)
             | (identity.isExposed(
                     plans.getLatest().source().getStored(), context.getRosterPolicy().roster())
                 ? Offer.IS_EXPOSED
@@ -114,6 +112,21 @@ final class MemberOffset {
             token.getAnchorDigest(),
             context.getRosterPolicy().countsTowardMinMovers(context.getIndex()) ? traits : 0,
             false));
+  }
+
+  private int classifyLookahead(MemberPoll poll, LoadedPlans nextAnchor, long[] offset) {
+    LoadedPlans latest = plans.getLatest();
+    int trait = nextAnchor.source().changesLookahead(offset, true) ? Offer.CHANGES_LOOKAHEAD : 0;
+    if (nextAnchor.digest() != latest.digest()) {
+      return trait | Offer.OMITS_LOOKAHEAD;
+    } else if (trait != 0 || !joinsWithShift(poll)) {
+      return trait;
+    }
+    long[] shift = Member.createWords(poll);
+    new Shift(latest, findNearestIndex()).addTo(shift, 1);
+    return latest.source().changesLookahead(shift, false)
+        ? Offer.SHIFTS_LOOKAHEAD | (isDayOnly(poll) ? 0 : Offer.CHANGES_LOOKAHEAD)
+        : 0;
   }
 
   private int classifyCarryOver(MemberPoll poll, long[] offset) {
@@ -195,20 +208,20 @@ final class MemberOffset {
    * round could correct those slots, or raise the cost for the load that is still to come.
    */
   private int selectJoinedIndex(MemberPoll poll, Offer offer) {
-    LoadedPlans latest = plans.getLatest();
-    if (poll.poll().hasRounds()
-        || !poll.request().hasFrozenSlots()
-        || offer.hasTrait(Offer.OMITS_LOOKAHEAD)) {
-      return latest.getDefaultIndex();
-    }
-    int index = latest.source().toEligibleIndex(plans.findNearestShift().index());
-    long[] shift = Member.createWords(poll);
-    new Shift(latest, index).addTo(shift, 1);
-    boolean revealsLookahead =
-        context.getRosterPolicy().countsTowardMinMovers(context.getIndex())
-            && latest.source().changesLookahead(shift, false)
-            && !offer.hasTrait(Offer.CHANGES_LOOKAHEAD);
-    return revealsLookahead ? latest.getDefaultIndex() : index;
+    boolean omitsShift =
+        offer.hasTrait(Offer.OMITS_LOOKAHEAD)
+            || (offer.hasTrait(Offer.SHIFTS_LOOKAHEAD) && !offer.hasTrait(Offer.CHANGES_LOOKAHEAD));
+    return joinsWithShift(poll) && !omitsShift
+        ? findNearestIndex()
+        : plans.getLatest().getDefaultIndex();
+  }
+
+  private static boolean joinsWithShift(MemberPoll poll) {
+    return !poll.poll().hasRounds() && poll.request().hasFrozenSlots();
+  }
+
+  private int findNearestIndex() {
+    return plans.getLatest().source().toEligibleIndex(plans.findNearestShift().index());
   }
 
   /** Round 0 is the only sum that has the frozen slots. */

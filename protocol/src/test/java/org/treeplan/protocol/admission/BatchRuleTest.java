@@ -101,6 +101,18 @@ class BatchRuleTest {
         .isEqualTo(10 - MIN_MOVERS);
   }
 
+  /** The unrecorded batch may have had the default plans of all these homes. */
+  @Test
+  void shiftsThatAreLeftOutHideNoLookaheadFromAnUnrecordedBatch() {
+    OfferTable offers =
+        createOffers(0, 5, LOOKAHEAD | Offer.SHIFTS_LOOKAHEAD)
+            .appendRows(createOffers(5, 10, LOOKAHEAD));
+    BatchRule rule = createRule(offers.addUnknownOffer());
+
+    assertThat(rule.permitsBatch(offers.filterRows(row -> row >= MIN_MOVERS))).isFalse();
+    assertThat(rule.selectBatch(offers).agents()).containsExactly(0, 1, 2, 3, 4, 9);
+  }
+
   @Test
   void revisionsOfReleasedOffsetsHideNoOtherLookahead() {
     OfferTable offers = createOffers(0, 5, LOOKAHEAD).appendRows(createOffers(5, 9, ENERGY));

@@ -2,14 +2,18 @@ package org.treeplan.testkit.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.treeplan.testkit.simulation.EnrolledCluster.HOME_COUNT;
+import static org.treeplan.testkit.simulation.EnrolledCluster.MIN_MOVERS;
 
 import java.util.Optional;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.optimize.SearchSettings;
+import org.treeplan.protocol.attendance.AgentStatus;
 import org.treeplan.protocol.member.ServedPlan;
+import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunStatus;
 
@@ -35,9 +39,6 @@ class ServedPlanCountTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a home joins at its default plan if only the served one changes the lookahead",
-      withExceptions = AssertionError.class)
   void aFirstRunCountsALoadThatALostRunHasMovedPastMidnight() {
     submitPlans(7, 26);
     servePlan(26);
@@ -46,6 +47,35 @@ class ServedPlanCountTest {
         cluster.completeRun(createPricedRequest(12).withFrozenSlotCount(FROZEN_SLOT_COUNT));
 
     assertThat(run.latestRound().orElseThrow().total()[26]).isEqualTo(LOAD_WATTS * HOME_COUNT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, MIN_MOVERS - 1})
+  void tooFewLoadsPastMidnightAreHiddenAndWait(int movedCount) {
+    submitPlans(7, 26);
+    servePlan(7);
+    servePlan(26, movedCount);
+
+    RunStatus run =
+        cluster.completeRun(createPricedRequest(12).withFrozenSlotCount(FROZEN_SLOT_COUNT));
+
+    assertThat(run.latestRound().orElseThrow().total()[26]).isZero();
+    assertThat(cluster.state.getAttendance(run.id()).countAgents(AgentStatus.WAITING))
+        .isEqualTo(movedCount);
+  }
+
+  @Test
+  void theFirstRunAfterARestoreCountsLoadsPastMidnightOfAllButMinMoversHomes() {
+    submitPlans(7, 26);
+    servePlan(26);
+    cluster.execute(new Command.MarkRestored(1));
+
+    RunStatus run =
+        cluster.completeRun(createPricedRequest(12).withFrozenSlotCount(FROZEN_SLOT_COUNT));
+
+    assertThat(run.latestRound().orElseThrow().total()[26])
+        .isGreaterThanOrEqualTo(LOAD_WATTS * (HOME_COUNT - MIN_MOVERS));
+    assertThat(run.waitingCount()).isEqualTo(MIN_MOVERS);
   }
 
   /** The price rises with the slot. */
@@ -70,7 +100,11 @@ class ServedPlanCountTest {
   }
 
   private void servePlan(int loadSlot) {
-    for (int home = 0; home < HOME_COUNT; home++) {
+    servePlan(loadSlot, HOME_COUNT);
+  }
+
+  private void servePlan(int loadSlot, int homeCount) {
+    for (int home = 0; home < homeCount; home++) {
       cluster
           .simulation
           .getHosts()
