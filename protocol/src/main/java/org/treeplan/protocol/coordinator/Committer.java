@@ -48,6 +48,7 @@ final class Committer {
 
   private WorkingTokens deferredTokens;
   private final List<SubtractedBatch> unstoredBatches = new ArrayList<>();
+  private final List<ZoneLoads> unstoredLoads = new ArrayList<>();
   private long[] recordedSketches = {};
   private ZoneLoads recordedLoads = ZoneLoads.ROUND_ZERO;
   private @Nullable Queued queued;
@@ -92,10 +93,11 @@ final class Committer {
   }
 
   /**
-   * Stores {@code batches} before the next action of {@link #whenIdle}, which may close the run.
+   * Stores the small {@code batches} and the {@code loads} of all subtracted ones before the next action of {@link #whenIdle}, which may close the run.
    */
-  void storeBatches(List<SubtractedBatch> batches) {
+  void storeBatches(List<SubtractedBatch> batches, List<ZoneLoads> loads) {
     unstoredBatches.addAll(batches);
+    unstoredLoads.addAll(loads);
     sendQueued();
   }
 
@@ -157,10 +159,12 @@ final class Committer {
       queued = null;
       recordSketches(
           next.notice(), () -> root.requestRound(next.notice(), round -> sendRound(next, round)));
-    } else if (!isInFlight && !unstoredBatches.isEmpty()) {
+    } else if (!isInFlight && !unstoredLoads.isEmpty()) {
       List<SubtractedBatch> batches = List.copyOf(unstoredBatches);
+      List<ZoneLoads> loads = List.copyOf(unstoredLoads);
       unstoredBatches.clear();
-      execute(new Command.StoreBatches(run.spec.key(), epoch, batches));
+      unstoredLoads.clear();
+      execute(new Command.StoreBatches(run.spec.key(), epoch, batches, loads));
     } else if (!isInFlight && action != null) {
       onIdle = null;
       action.run();

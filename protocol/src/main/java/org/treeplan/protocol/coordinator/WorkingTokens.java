@@ -12,6 +12,7 @@ import org.treeplan.protocol.admission.Offer;
 import org.treeplan.protocol.admission.OfferTable;
 import org.treeplan.protocol.admission.SubtractedBatch;
 import org.treeplan.protocol.message.ReplyLayout;
+import org.treeplan.protocol.privacy.ZoneLoads;
 import org.treeplan.protocol.run.ZoneTotals;
 import org.treeplan.protocol.token.LinearChecksum;
 import org.treeplan.protocol.token.Token;
@@ -131,6 +132,16 @@ final class WorkingTokens {
             batch ->
                 batch.offers().getSize() < 2 * run.openingPolicy.minMovers()
                     && batch.offers().countTrait(Offer.IS_EXPOSED) < batch.offers().getSize())
+        .toList();
+  }
+
+  /** Returns the sketches of each batch after {@code batchCount}, except for round 0. */
+  List<ZoneLoads> listLoadsAfter(int batchCount) {
+    return batches.stream()
+        .skip(batchCount)
+        .map(AddedBatch::sumsByZone)
+        .filter(sums -> !sums.isEmpty())
+        .map(ReplyLayout::getBatchLoads)
         .toList();
   }
 

@@ -490,6 +490,7 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
       }
     } else if (command instanceof Command.StoreBatches store) {
       run.storeBatches(store.batches());
+      run.recordSubtractedLoads(store.loads());
     } else if (command instanceof Command.AddStoredBatch add) {
       run.addStoredBatch(add.batch());
     } else if (command instanceof Command.OpenJoins) {

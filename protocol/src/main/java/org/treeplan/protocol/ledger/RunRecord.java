@@ -270,6 +270,10 @@ final class RunRecord {
             .toList();
   }
 
+  void recordSubtractedLoads(List<ZoneLoads> batches) {
+    loadGuard = loadGuard.addSubtractedBatches(batches);
+  }
+
   private boolean canAddBatch(SubtractedBatch batch) {
     return state == RunState.INHERITING
         && batch.frozenSlotCount() <= getRequest().getFrozenSlotCount()
@@ -379,7 +383,7 @@ final class RunRecord {
         planLengths,
         revealedSketches,
         subtractedBatches,
-        Optional.of(loadGuard).filter(known -> !known.revealed().isEmpty()),
+        Optional.of(loadGuard).filter(known -> !known.revealed().isEmpty() || !known.subtracted().isEmpty()),
         isCancelled,
         hasRevisedShifts,
         startDelayMillis);

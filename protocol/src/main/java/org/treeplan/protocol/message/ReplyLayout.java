@@ -1,12 +1,14 @@
 package org.treeplan.protocol.message;
 
 import java.util.Arrays;
+import java.util.Map;
 import java.util.Optional;
 import org.treeplan.core.optimize.PlanChooser;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.protocol.privacy.DifferenceLayout;
 import org.treeplan.protocol.privacy.LoadSketch;
 import org.treeplan.protocol.privacy.SelectionSketch;
+import org.treeplan.protocol.privacy.ZoneLoads;
 import org.treeplan.protocol.privacy.SumSize;
 import org.treeplan.protocol.token.LinearChecksum;
 import org.treeplan.protocol.token.Token;
@@ -166,6 +168,17 @@ public final class ReplyLayout {
   public static long[] getLoadSketch(long[] deltaSection) {
     int start = getAggregateEnd(deltaSection.length) + DifferenceLayout.WIDTH;
     return Arrays.copyOfRange(deltaSection, start, start + LoadSketch.WIDTH);
+  }
+
+  /** Returns the sketches of a batch that has these delta sections. */
+  public static ZoneLoads getBatchLoads(Map<Integer, long[]> wordsByZone) {
+    ZoneLoads loads = ZoneLoads.ROUND_ZERO;
+    for (Map.Entry<Integer, long[]> zone : wordsByZone.entrySet()) {
+      loads =
+          loads.updateZone(
+              zone.getKey(), sketch -> sketch.addOffsets(getLoadSketch(zone.getValue())));
+    }
+    return loads;
   }
 
   public static long[] getSketch(long[] deltaSection) {

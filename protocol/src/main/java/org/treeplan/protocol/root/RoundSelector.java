@@ -6,6 +6,7 @@ import org.treeplan.core.optimize.Certificate;
 import org.treeplan.core.search.SearchLoop;
 import org.treeplan.core.search.SearchState;
 import org.treeplan.core.search.StopReport;
+import org.treeplan.protocol.message.ReplyLayout;
 import org.treeplan.protocol.message.RoundNotice;
 import org.treeplan.protocol.message.RoundProposal;
 import org.treeplan.protocol.privacy.LoadGuard;
@@ -129,6 +130,16 @@ final class RoundSelector {
 
   void recordBatch(WorkingTotals working) {
     batchTotals = working;
+  }
+
+  /** Records that the batches of {@code working} which the last round lacks are subtracted. */
+  void recordSubtraction(WorkingTotals working) {
+    loadGuard =
+        loadGuard.addSubtractedBatches(
+            working.batches().stream()
+                .skip(last.totals().batches().size())
+                .map(batch -> ReplyLayout.getBatchLoads(batch.wordsByZone()))
+                .toList());
   }
 
   boolean fitsLatestBatch() {

@@ -254,6 +254,7 @@ final class Search {
             && rounds.hasNewBatches(totals)
             && !loop.resumeToward(rounds.getLastTotals().copyUnfrozenSlots());
     if (isUnfit) {
+      rounds.recordSubtraction(totals);
       totals = totals.withBatchesOf(rounds.getLastTotals());
       rounds.discardDeferredRound();
       loop.replaceTotals(totals.copyUnfrozenSlots());

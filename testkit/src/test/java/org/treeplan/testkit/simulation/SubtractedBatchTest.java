@@ -13,7 +13,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.message.Command;
@@ -60,9 +59,6 @@ class SubtractedBatchTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the guard can lose the sketch of a subtracted batch within one epoch",
-      withExceptions = AssertionError.class)
   void twoMovesThatUndoItHideAnotherHome() {
     assertReturnIsHidden();
   }
@@ -75,9 +71,6 @@ class SubtractedBatchTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a new root lacks the sketch of a subtracted batch",
-      withExceptions = AssertionError.class)
   void twoMovesThatUndoItHideAnOfflineHomeUnderANewRoot() {
     date.simulation.getAgentFaults().crashAgent(root, 5 * SECOND);
 
