@@ -93,7 +93,8 @@ final class Committer {
   }
 
   /**
-   * Stores the small {@code batches} and the {@code loads} of all subtracted ones before the next action of {@link #whenIdle}, which may close the run.
+   * Stores the small {@code batches} and the {@code loads} of all subtracted ones before the next
+   * action of {@link #whenIdle}, which may close the run.
    */
   void storeBatches(List<SubtractedBatch> batches, List<ZoneLoads> loads) {
     unstoredBatches.addAll(batches);

@@ -185,7 +185,9 @@ final class Epoch {
       Optional.ofNullable(iteration).ifPresent(last -> last.recordApproval(approved));
     }
     decision.round().ifPresent(this::commitRound);
-    committer.storeBatches(tokens.listSmallBatchesAfter(decision.batchCount()), tokens.listLoadsAfter(decision.batchCount()));
+    committer.storeBatches(
+        tokens.listSmallBatchesAfter(decision.batchCount()),
+        tokens.listLoadsAfter(decision.batchCount()));
     // The root's batch count omits round 0.
     BitSet subtractedAgents =
         hasRounds ? tokens.subtractBatchesAfter(decision.batchCount()) : new BitSet();

@@ -383,7 +383,8 @@ final class RunRecord {
         planLengths,
         revealedSketches,
         subtractedBatches,
-        Optional.of(loadGuard).filter(known -> !known.revealed().isEmpty() || !known.subtracted().isEmpty()),
+        Optional.of(loadGuard)
+            .filter(known -> !known.revealed().isEmpty() || !known.subtracted().isEmpty()),
         isCancelled,
         hasRevisedShifts,
         startDelayMillis);

@@ -102,7 +102,8 @@ public sealed interface Command extends Request {
   record ReleaseBatches(long run, int epoch, List<OfferTable> batches) implements Fenced {}
 
   /** Keeps {@code batches} for the amendments of the run. */
-  record StoreBatches(long run, int epoch, List<SubtractedBatch> batches, List<ZoneLoads> loads) implements Fenced {}
+  record StoreBatches(long run, int epoch, List<SubtractedBatch> batches, List<ZoneLoads> loads)
+      implements Fenced {}
 
   /**
    * Adds {@code batch} to the result from which an amendment without rounds starts, at most once.

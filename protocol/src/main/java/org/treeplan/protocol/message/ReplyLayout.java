@@ -8,8 +8,8 @@ import org.treeplan.core.plan.Aggregate;
 import org.treeplan.protocol.privacy.DifferenceLayout;
 import org.treeplan.protocol.privacy.LoadSketch;
 import org.treeplan.protocol.privacy.SelectionSketch;
-import org.treeplan.protocol.privacy.ZoneLoads;
 import org.treeplan.protocol.privacy.SumSize;
+import org.treeplan.protocol.privacy.ZoneLoads;
 import org.treeplan.protocol.token.LinearChecksum;
 import org.treeplan.protocol.token.Token;
 
