@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,6 +19,7 @@ import org.treeplan.node.plans.PlanStore;
 import org.treeplan.node.plans.PlanVersion;
 import org.treeplan.node.plans.Submission;
 import org.treeplan.protocol.host.HostQueries;
+import org.treeplan.protocol.host.KnownRound;
 import org.treeplan.protocol.runtime.RefusedException;
 
 /**
@@ -100,6 +102,7 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
         .setInterceptor(
             (dateText, update) -> {
               LocalDate date = LocalDate.parse(dateText);
+              List<KnownRound> earlier = schedule.rounds().getRounds(dateText).rounds();
               try {
                 schedule.recordPlans(agents, date);
               } finally {
@@ -107,6 +110,7 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
               }
               schedule.recordPlans(agents, date);
               updateAdjacentDays(agents, date);
+              restoreCarryOvers(agents, date, earlier);
             });
   }
 
@@ -467,6 +471,44 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
             .findBackup()
             .filter(backup -> backup.planIndex() >= 0)
             .isPresent();
+  }
+
+  /**
+   * Corrects the plans of {@code date} and of the next day when a new or old disk learns a round
+   * that its home has followed.
+   *
+   * @param earlier the rounds of {@code date} before that update
+   */
+  private void restoreCarryOvers(
+      List<AgentConfig> agents, LocalDate date, List<KnownRound> earlier) {
+    List<KnownRound> current = schedule.rounds().getRounds(date.toString()).rounds();
+    for (AgentConfig agent : agents) {
+      ToLongFunction<List<KnownRound>> countFollowed =
+          rounds -> rounds.stream().filter(round -> round.wasFollowedBy(agent.number())).count();
+      try {
+        if (countFollowed.applyAsLong(current) > countFollowed.applyAsLong(earlier)) {
+          restoreCarryOver(agent, schedule.createDay(date));
+          restoreCarryOver(agent, schedule.createDay(date.plusDays(1)));
+        }
+      } catch (IOException | RefusedException e) {
+        LOG.error(
+            "Cannot restore the plans that follow {}; check the data directory's disk: {}",
+            date,
+            e.toString());
+      }
+    }
+  }
+
+  private void restoreCarryOver(AgentConfig agent, DeliveryDay day) throws IOException {
+    String date = day.date().toString();
+    var restorer = new VersionRestorer(schedule, agent, day);
+    if (store.listLatest(agent.number(), date).stream()
+        .anyMatch(latest -> restorer.findCountedCarryOver(latest).isPresent())) {
+      store.revisePlans(
+          agent.number(), date, latest -> restorer.findCountedCarryOver(latest).orElse(latest));
+      host.notifyPlans(agent.number(), date);
+      schedule.recordPlans(List.of(agent), day.date());
+    }
   }
 
   private boolean followsBackup(AgentConfig agent, DeliveryDay day) {

@@ -13,7 +13,9 @@ import org.treeplan.node.plans.CarryOver;
 import org.treeplan.node.plans.FollowedPlan;
 import org.treeplan.node.plans.PlanVersion;
 import org.treeplan.node.plans.Submission;
+import org.treeplan.protocol.host.Instruction;
 import org.treeplan.protocol.host.InstructionFinder;
+import org.treeplan.protocol.host.KnownRound;
 import org.treeplan.protocol.member.AgentIdentity;
 import org.treeplan.protocol.member.Selection;
 
@@ -99,6 +101,31 @@ record VersionRestorer(HomeSchedule schedule, AgentConfig agent, DeliveryDay day
                               .withCarryOver(carryOver)
                               .continueFrom(followed);
                         }));
+  }
+
+  /**
+   * Returns the counted form of {@code version} if a disconnected host has taken it to include
+   * another instruction of the previous day than the selection that its run already knew.
+   */
+  Optional<PlanVersion> findCountedCarryOver(PlanVersion version) {
+    long openedAtMillis =
+        schedule.rounds().getRounds(day.date().toString()).rounds().stream()
+            .findFirst()
+            .filter(round -> round.wasFollowedBy(agent.number()))
+            .map(KnownRound::openedAtMillis)
+            .orElse(Long.MIN_VALUE);
+    return schedule
+        .findPreviousPlan(agent, day)
+        .filter(previous -> previous.getSource() == Instruction.Source.SELECTION)
+        .filter(previous -> previous.round().orElseThrow().openedAtMillis() <= openedAtMillis)
+        .filter(unused -> version.findCarryOver().isPresent() && !isCounted(addCarryOver(version)))
+        .map(
+            previous ->
+                version.withCarryOver(
+                    previous.createCarryOver(
+                        agent.powerLimitWatts(),
+                        version.findCarryOver().orElseThrow().mayRemoveLoads())))
+        .filter(this::isCounted);
   }
 
   private PlanVersion addCarryOver(PlanVersion version) {

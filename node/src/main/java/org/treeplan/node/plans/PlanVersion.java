@@ -2,6 +2,7 @@ package org.treeplan.node.plans;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.treeplan.core.plan.FixedLoad;
 import org.treeplan.core.plan.PlanSet;
 
@@ -96,12 +97,30 @@ public final class PlanVersion {
     // A payload without series is not filled with the setpoints of the slots that its plan omits.
     int filledEnd = own.seriesByName().isEmpty() ? adjustments.filledSlotCount() : 0;
     return own.keepSlots(
-        Setpoints.parsePayload(
-            adjustments.fixedPayload(), filledEnd > 0 ? 1 : daySlotCount, load.watts().length),
+        isOptedOut() && planIndex == 0 && adjustments.fixedPayload().isEmpty()
+            ? findFollowedSetpoints(daySlotCount)
+            : Setpoints.parsePayload(
+                adjustments.fixedPayload(), filledEnd > 0 ? 1 : daySlotCount, load.watts().length),
         slot ->
             load.isFixed(slot)
                 || (slot < filledEnd
                     && own.mayBeFilled(slot, plans.getWatts(planIndex), load.watts())));
+  }
+
+  /**
+   * Returns the setpoints of the first plan that has the power of {@link #getFixedLoad}, unless the
+   * kept plan has it. An opt-out gives that plan this power, for which a backup has no setpoints.
+   */
+  private Setpoints findFollowedSetpoints(int daySlotCount) {
+    PlanSet unaligned = adjustments.clearAlignment().applyTo(submitted.plans());
+    int kept = adjustments.keptIndex();
+    return IntStream.concat(IntStream.of(kept), IntStream.range(0, unaligned.getPlanCount()))
+        .filter(index -> getFixedLoad().computeDistanceWatts(unaligned.getWatts(index)) == 0)
+        .limit(1)
+        .filter(index -> index != kept)
+        .mapToObj(index -> submitted.parseSetpoints(index, daySlotCount))
+        .findFirst()
+        .orElse(Setpoints.NONE);
   }
 
   /** Returns whether the runs that were open at the submission use an earlier version. */
