@@ -24,3 +24,4 @@ Proving 32 homes takes about 39. With 40 long plans, a search can then hardly le
 **Tests.** `SubtractionTest.lookaheadsOfOneRunHideOneHome` is the former expected failure, also with a new root. `lookaheadsOfOneRunDifferInMinMoversHomes` now keeps 24 homes, and is an expected failure.
 
 **Cost.** A reply has 8 more words, 64 bytes. A checkpoint has up to 1,080 more bytes per zone.
+In 18 further runs of 200 homes, with cars that have two plans or charge only overnight, every peak was unchanged.

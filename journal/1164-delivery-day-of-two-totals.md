@@ -1,26 +1,25 @@
-# 1164: Two totals differed in one home on the delivery day (open in part)
+# 1164: Two totals differ in one home on the delivery day (open)
 
 **Found by** a model tester of the core. 25b67d8 has it too.
 
-**How it showed.** 160 homes moved a charge within the lookahead, and one of them also a dishwasher. `total_watts` of 39 rounds minus round 0 was that home's change.
+**How it shows.** 160 homes move a charge within the lookahead, and one of them also a dishwasher. `total_watts` of 39 rounds minus round 0 is that home's change, without its name.
 
-**Cause.** The mirror image of 0796: moves after midnight counted toward `min_movers`, but hide nothing before it.
+**Cause.** The mirror image of 0796: moves after midnight count toward `min_movers`, but hide nothing before it.
 
-**Fix.** `LoadSketch` already covers the moves of the delivery day for every revealed total, so replies and the ledger are unchanged. In a run with a lookahead, a total must equal a revealed one in those buckets, or differ from each in half of `min_movers`.
-32 homes change only about 26 buckets, so the full number would withhold ordinary moves.
+**Attempt, landed and undone.** `LoadSketch` already covers the delivery day's moves for every revealed total. With a lookahead, a total had to equal a revealed one in those buckets, or differ from each in half of `min_movers`.
+The root rejected a sum that exposed only the day, and the next 2 to 32 moves could change only the lookahead. The tester's script then held on real processes, and nine runs with cars that can start at any time kept their peaks within 0.5%.
 
-That alone would withhold every total, since the few homes repeat their moves. So the root rejects sums that expose only the day, and the zone's next moves may change only the lookahead (`FixedDayPolicy`).
-The period starts at two moves, because the coordinator answers a rejection by forbidding changes of the lookahead for one. It doubles with each rejection, up to 32.
+It failed where cars charge in the evening by default, and after midnight in all other plans. Simulated `peak` runs, against the same code without the rule:
 
-| option | why not |
-| --- | --- |
-| Reject whenever the day is exposed | A total that is also too close in whole plans has its own remedy, the abstention of 0767 |
-| Reject only after that abstention | Built. Under `price`, 80 and 160 of 160 homes kept their expensive charge |
-| Holders count the movers of the day | Not built. It would also protect the opened sums, but takes a third count in every mask and pool |
+| the root rejects | homes, runs | peak |
+| --- | --- | --- |
+| Every such sum | 150 and 500, 6 | Up to +151%; over +30% in three runs |
+| Only a sum with few changes of the day | 150 and 400, 24 | Up to +51%; over +25% in seven runs |
 
-**Left.** Two totals can differ in 16 to 31 homes on the delivery day, and a sum that a collector opens in one.
+The descent reveals a round in which nearly all cars have left the evening. The first variant then rejected every large move back to nearly that day, so the search stayed at its evening peak, which I traced.
+I did not trace the second. The likely cause is that the best day lies within a few cars of a revealed one, so no total near it may be published.
+Charging overnight is the lookahead's ordinary use, so this was worse than the leak.
 
-**Tests.** Four cases of `DeliveryDayPrivacyTest` failed before. `deliveryDaysDifferInMinMoversHomes` is an expected failure.
+**What a fix needs.** A signal that returns the delivery day of every home to its committed plan, so that the search can always reach a day that may be published.
 
-**Cost.** Fewer than about 19 homes that alone want to change the day keep their plans, also their lookahead. One more field in `ChoiceRule`.
-In nine simulated `peak` runs of 200 generated homes with 40 to 200 cars, this change and 1163 left every peak within 0.5%.
+**Test.** `DeliveryDayPrivacyTest.deliveryDaysDifferInMinMoversHomes`, an expected failure.

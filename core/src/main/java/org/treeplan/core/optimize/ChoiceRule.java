@@ -12,7 +12,6 @@ package org.treeplan.core.optimize;
  * @param abstentionProbability with which a member keeps its working plan, whatever it would gain
  * @param retentionProbability with which a member keeps a counted shift that its latest plans lack
  * @param permitsReturn whether a member may move back to its inherited plan
- * @param fixesDay whether a move may change only the slots after midnight
  */
 public record ChoiceRule(
     float noise,
@@ -21,8 +20,7 @@ public record ChoiceRule(
     float inheritedPlanPrice,
     float abstentionProbability,
     float retentionProbability,
-    boolean permitsReturn,
-    boolean fixesDay) {
+    boolean permitsReturn) {
   /** Chooses the cheapest plan. */
   public static final ChoiceRule NONE = new ChoiceRule(0, 0, 0, 0);
 
@@ -30,7 +28,7 @@ public record ChoiceRule(
   public static final ChoiceRule NO_MOVE = new ChoiceRule(0, Float.MAX_VALUE, 0, 0);
 
   public ChoiceRule(float noise, float threshold, float damping, float inheritedPlanPrice) {
-    this(noise, threshold, damping, inheritedPlanPrice, 0, 0, false, false);
+    this(noise, threshold, damping, inheritedPlanPrice, 0, 0, false);
   }
 
   public ChoiceRule withAbstention(float probability) {
@@ -41,8 +39,7 @@ public record ChoiceRule(
         inheritedPlanPrice,
         probability,
         retentionProbability,
-        permitsReturn,
-        fixesDay);
+        permitsReturn);
   }
 
   public ChoiceRule withRetention(float probability) {
@@ -53,8 +50,7 @@ public record ChoiceRule(
         inheritedPlanPrice,
         abstentionProbability,
         probability,
-        permitsReturn,
-        fixesDay);
+        permitsReturn);
   }
 
   public ChoiceRule withReturn(boolean isPermitted) {
@@ -65,20 +61,7 @@ public record ChoiceRule(
         inheritedPlanPrice,
         abstentionProbability,
         retentionProbability,
-        isPermitted,
-        fixesDay);
-  }
-
-  public ChoiceRule withFixedDay(boolean isFixed) {
-    return new ChoiceRule(
-        noise,
-        threshold,
-        damping,
-        inheritedPlanPrice,
-        abstentionProbability,
-        retentionProbability,
-        permitsReturn,
-        isFixed);
+        isPermitted);
   }
 
   ChoiceRule multiplyPrices(double factor) {
@@ -89,7 +72,6 @@ public record ChoiceRule(
         (float) (factor * inheritedPlanPrice),
         abstentionProbability,
         retentionProbability,
-        permitsReturn,
-        fixesDay);
+        permitsReturn);
   }
 }

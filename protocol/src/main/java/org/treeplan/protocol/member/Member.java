@@ -173,11 +173,10 @@ public final class Member {
     }
     long[] words = computeMove(poll, current, next);
     boolean movesLookahead = latest.source().changesLookahead(words, false);
-    if (changesFixedDay(poll, words)
-        || (movesLookahead
-            && poll.poll()
-                .fixedLookaheadZones()
-                .get(context.getAuthority().getZone(context.getIndex())))) {
+    if (movesLookahead
+        && poll.poll()
+            .fixedLookaheadZones()
+            .get(context.getAuthority().getZone(context.getIndex()))) {
       next = status == MemberStatus.REVISED ? current : nearest;
       words = computeMove(poll, current, next);
       movesLookahead = false;
@@ -201,11 +200,6 @@ public final class Member {
             - current.getChecksum();
     return maskMove(
         poll, base, token, words, checksumChange, statistics, isMover, isMover && movesLookahead);
-  }
-
-  private static boolean changesFixedDay(MemberPoll poll, long[] words) {
-    return poll.signal().orElseThrow().rule().fixesDay()
-        && Arrays.stream(words, 0, poll.request().getDaySlotCount()).anyMatch(watts -> watts != 0);
   }
 
   private long[] countDifferences(Shift current, Shift next, boolean movesLookahead) {

@@ -44,15 +44,6 @@ public record LoadGuard(List<ZoneLoads> revealed, ZoneLoads committed, List<Zone
         || streamSketches(zone).anyMatch(sketch::hasLoadsOf);
   }
 
-  /**
-   * Returns whether the shifts of the delivery day equal those of a revealed total, or provably
-   * differ from each in half of {@code minMovers} homes. That many homes prove no more.
-   */
-  public boolean hidesDay(OpeningPolicy policy, int zone, LoadSketch sketch) {
-    int distance = streamSketches(zone).mapToInt(sketch::countMoveDifferences).min().orElseThrow();
-    return distance == 0 || distance >= Math.min(policy.minMovers() / 2, LoadSketch.MAX_DISTANCE);
-  }
-
   private Stream<LoadSketch> streamSketches(int zone) {
     return Stream.concat(revealed.stream(), Stream.of(committed, ZoneLoads.ROUND_ZERO))
         .map(total -> total.getZone(zone));

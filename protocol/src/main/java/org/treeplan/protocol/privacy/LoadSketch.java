@@ -18,7 +18,7 @@ public record LoadSketch(long[] offsets, long[] moves) {
   public static final LoadSketch ZERO = new LoadSketch(new long[0], new long[0]);
 
   /** Proving this many homes takes about 80. */
-  static final int MAX_DISTANCE = 48;
+  private static final int MAX_DISTANCE = 48;
 
   /** A sum of 2^20 replies fills an eighth of a signed field, as a standard deviation. */
   private static final int FIELD_BITS = 21;
@@ -62,11 +62,6 @@ public record LoadSketch(long[] offsets, long[] moves) {
     return !Arrays.equals(offsets, other.offsets)
         && countLoadDifferences(other)
             < Math.min(Math.min(minMovers, MAX_DISTANCE), countDifferences(offsets, other.offsets));
-  }
-
-  /** Returns a lower bound on the homes whose shifts differ in the delivery day. */
-  int countMoveDifferences(LoadSketch other) {
-    return countDifferences(moves, other.moves);
   }
 
   private int countLoadDifferences(LoadSketch other) {

@@ -147,9 +147,6 @@ public final class Root {
             .map(search::rejectExposedLookaheads)
             .orElse(List.of());
     boolean isMove = state == State.SEARCHING || state == State.CERTIFYING;
-    if (isMove || state == State.REVISING) {
-      approved = search.rejectExposedDays(approved);
-    }
     if (isMove && search.claimMoveRetry(approved, countMovers(outcome))) {
       approved = List.of();
     }

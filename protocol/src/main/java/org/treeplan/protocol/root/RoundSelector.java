@@ -1,7 +1,6 @@
 package org.treeplan.protocol.root;
 
 import java.util.Optional;
-import java.util.stream.IntStream;
 import org.treeplan.core.optimize.Certificate;
 import org.treeplan.core.search.SearchLoop;
 import org.treeplan.core.search.SearchState;
@@ -12,7 +11,6 @@ import org.treeplan.protocol.message.RoundProposal;
 import org.treeplan.protocol.privacy.LoadGuard;
 import org.treeplan.protocol.privacy.LookaheadGuard;
 import org.treeplan.protocol.privacy.PublicationGuard;
-import org.treeplan.protocol.run.RunRequest;
 
 /**
  * Chooses the totals that become rounds: those that are no worse than the last round, that differ
@@ -99,16 +97,6 @@ final class RoundSelector {
   }
 
   boolean canPublish(WorkingTotals totals) {
-    return hidesPlans(totals)
-        && IntStream.range(0, totals.zones().size()).allMatch(zone -> hidesDay(totals, zone));
-  }
-
-  /** Returns whether enough homes differ in {@code totals}, but too few before midnight. */
-  boolean exposesOnlyDay(WorkingTotals totals, int zone) {
-    return !hidesDay(totals, zone) && hidesPlans(totals);
-  }
-
-  private boolean hidesPlans(WorkingTotals totals) {
     return totals.isPermittedBy(guard, lookaheadGuard)
         && !cancelsOffsets(totals)
         // The operator can add a subtracted batch to any total.
@@ -118,14 +106,6 @@ final class RoundSelector {
 
   boolean hidesLookahead(WorkingTotals totals, int zone) {
     return totals.hidesLookahead(zone, lookaheadGuard);
-  }
-
-  /** Without a lookahead, the sketch of whole plans covers the delivery day. */
-  private boolean hidesDay(WorkingTotals totals, int zone) {
-    RunRequest request = totals.spec().request();
-    return !request.includesLookahead()
-        || loadGuard.hidesDay(
-            request.tree().toOpeningPolicy(), zone, totals.zones().get(zone).loads());
   }
 
   void recordBatch(WorkingTotals working) {

@@ -1,6 +1,5 @@
 package org.treeplan.protocol.root;
 
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
@@ -45,7 +44,6 @@ final class Search {
   private final RoundSelector rounds;
   private final SearchLoop loop;
   private final AbstentionPolicy abstention;
-  private final FixedDayPolicy fixedDays;
   private WorkingTotals totals;
 
   private Optional<StopReport> proposedReport;
@@ -70,7 +68,6 @@ final class Search {
     request = spec.request();
     cohorts = new ZoneCohorts(spec.createZoneIndex(), request.tree());
     abstention = new AbstentionPolicy(request.tree().minMovers());
-    fixedDays = new FixedDayPolicy(spec.getGrid().getZoneCount());
     isInherited = baseline.state() == RunState.INHERITING;
     iterationCount = stopped.map(Search::getIterationCount).orElse(committed.iterationCount());
     proposedBound = committed.certificate();
@@ -222,15 +219,14 @@ final class Search {
   }
 
   private List<ZoneSignal> mapRules(UnaryOperator<ChoiceRule> mapping) {
-    List<ZoneSignal> signals = loop.getZoneSignals();
-    return IntStream.range(0, signals.size())
-        .mapToObj(
+    return loop.getZoneSignals().stream()
+        .map(
             zone ->
                 new ZoneSignal(
-                    signals.get(zone).prices(),
-                    signals.get(zone).boundWeights(),
-                    mapping.apply(signals.get(zone).rule()).withFixedDay(fixedDays.fixesDay(zone)),
-                    signals.get(zone).poolMoverCount()))
+                    zone.prices(),
+                    zone.boundWeights(),
+                    mapping.apply(zone.rule()),
+                    zone.poolMoverCount()))
         .toList();
   }
 
@@ -286,33 +282,9 @@ final class Search {
                 DifferenceLayout.getLookaheadHashChange(
                             ReplyLayout.getDifferenceCounts(move.words()))
                         == 0
-                    || rounds.hidesLookahead(next, getZone(move))
+                    || rounds.hidesLookahead(next, cohorts.getZone(move.pools()[0]))
                     || rounds.canPublish(next))
         .toList();
-  }
-
-  /**
-   * Leaves out the changes of a zone's delivery day that only moves after midnight would accompany.
-   */
-  List<SealedContent.Proposal> rejectExposedDays(List<SealedContent.Proposal> moves) {
-    fixedDays.recordMove();
-    WorkingTotals next = totals.addSums(sumByZone(moves));
-    moves.stream()
-        .filter(this::changesDay)
-        .mapToInt(this::getZone)
-        .distinct()
-        .forEach(zone -> fixedDays.recordChange(zone, rounds.exposesOnlyDay(next, zone)));
-    return moves.stream()
-        .filter(move -> !changesDay(move) || !fixedDays.fixesDay(getZone(move)))
-        .toList();
-  }
-
-  private boolean changesDay(SealedContent.Proposal move) {
-    return Arrays.stream(ReplyLayout.getLoadSketch(move.words())).anyMatch(word -> word != 0);
-  }
-
-  private int getZone(SealedContent.Proposal proposal) {
-    return cohorts.getZone(proposal.pools()[0]);
   }
 
   /**
@@ -436,7 +408,7 @@ final class Search {
         proposals.stream()
             .collect(
                 Collectors.toMap(
-                    this::getZone,
+                    proposal -> cohorts.getZone(proposal.pools()[0]),
                     SealedContent.Proposal::words,
                     (first, second) -> Aggregate.sum(List.of(first, second)))));
   }
