@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.treeplan.protocol.privacy.OpeningPolicy;
@@ -20,18 +21,47 @@ public record BatchRule(OpeningPolicy policy, ReleasedOffers released) {
   private static final int SHIFT = Offer.SHIFTS_LOOKAHEAD;
 
   public boolean permitsBatch(OfferTable batch) {
+    return permitsSplits(batch) || findWholeRevision(batch).isPresent();
+  }
+
+  /** Returns the released offers that must be recorded as a batch before {@code batch} is. */
+  public OfferTable listReplacedOffers(OfferTable batch) {
+    return permitsSplits(batch)
+        ? OfferTable.EMPTY
+        : findWholeRevision(batch)
+            .map(RevisedBatchRule.Revision::replaced)
+            .orElse(OfferTable.EMPTY);
+  }
+
+  private Optional<RevisedBatchRule.Revision> findWholeRevision(OfferTable batch) {
+    return new RevisedBatchRule(this)
+        .findRevision(batch)
+        .filter(revision -> revision.batch().getSize() == batch.getSize());
+  }
+
+  private boolean permitsSplits(OfferTable batch) {
     return canOpen(batch) && released.splitGroups(batch).stream().allMatch(this::permitsSplit);
   }
 
   /** Returns as many of the {@code available} offers as may be opened. */
   public OfferTable selectBatch(OfferTable available) {
+    OfferTable batch = selectSplits(available);
+    return batch.getSize() > 0
+        ? batch
+        : new RevisedBatchRule(this)
+            .findRevision(available)
+            .map(RevisedBatchRule.Revision::batch)
+            .orElse(batch);
+  }
+
+  private OfferTable selectSplits(OfferTable available) {
     OfferTable batch = selectPerGroup(available);
     if (batch.getSize() == available.getSize() || released.reversals().groups().isEmpty()) {
       return batch;
     }
     // Reversals that too few new offers would hide can still be opened without those.
     return Stream.of(batch, selectPerGroup(released.filterGrouped(available)))
-        .filter(this::permitsBatch)
+        .filter(this::permitsSplits)
         .max(Comparator.comparingInt(OfferTable::getSize))
         .orElse(OfferTable.EMPTY);
   }
@@ -115,7 +145,7 @@ public record BatchRule(OpeningPolicy policy, ReleasedOffers released) {
   }
 
   /** Returns the largest permitted subset of the group's available offers. */
-  private OfferTable selectInside(ReleasedOffers.Split split) {
+  OfferTable selectInside(ReleasedOffers.Split split) {
     OfferTable inside = split.inside();
     if (permitsSplit(split)) {
       return inside;
@@ -192,7 +222,7 @@ public record BatchRule(OpeningPolicy policy, ReleasedOffers released) {
         split.isReleased());
   }
 
-  private boolean canOpen(OfferTable offers) {
+  boolean canOpen(OfferTable offers) {
     if (offers.getSize() >= policy.minMovers()
         && offers.countTrait(Offer.CHANGES_ONLY_COST) == offers.getSize()) {
       return true;

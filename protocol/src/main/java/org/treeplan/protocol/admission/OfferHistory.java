@@ -59,7 +59,7 @@ final class OfferHistory {
       if (!findCancellingGroups(row, Offer.ENERGY_ID_MASK, 0).isEmpty()) {
         traits &= ~Offer.CHANGES_ENERGY;
       }
-      if (!findCancellingGroups(row, Offer.LOAD_ID_MASK, 0).isEmpty()) {
+      if (!hasNewLoad(row)) {
         traits &= ~Offer.MOVES_LOAD;
       }
       if (!findCancellingGroups(row, Offer.LOOKAHEAD_ID_MASK, 0).isEmpty()) {
@@ -68,6 +68,10 @@ final class OfferHistory {
       marked.add(offers.agents()[row], offers.ids()[row], traits);
     }
     return marked.build();
+  }
+
+  boolean hasNewLoad(int row) {
+    return findCancellingGroups(row, Offer.LOAD_ID_MASK, 0).isEmpty();
   }
 
   /**

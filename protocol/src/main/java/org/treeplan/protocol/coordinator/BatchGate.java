@@ -208,6 +208,10 @@ final class BatchGate {
         permitted.add(pool);
         OfferTable repeats = listRepeats(batch);
         hasUnknownOffer |= repeats.getSize() > 0;
+        OfferTable replaced = createRule().listReplacedOffers(batch);
+        if (replaced.getSize() > 0) {
+          batches.add(replaced);
+        }
         batches.add(repeats.getSize() > 0 ? repeats.addUnknownOffer() : batch);
       }
     }
