@@ -314,9 +314,7 @@ public record FollowedPlan(
                     .flatMap(
                         name ->
                             compareEnergy(
-                                slots -> own.sumValues(name, slots) - other.sumValues(name, slots),
-                                tolerance,
-                                reference)
+                                slots -> own.subtractSums(other, name, slots), tolerance, reference)
                                 .map(cause -> name + " " + cause)
                                 .stream())
                     .findFirst());
