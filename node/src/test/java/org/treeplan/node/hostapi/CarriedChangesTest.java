@@ -136,6 +136,12 @@ class CarriedChangesTest extends TwoDayFixture {
     aForecastThatBothDaysChangeIsCountedOnce("unnamed", 800, 800, 800);
   }
 
+  /** The requests are those of {@link #aHeatingForecastThatBothDaysChangeIsCountedOnce}. */
+  @Test
+  void equalLoadsThatEachDayAddsAreBothCounted() throws IOException {
+    aForecastThatBothDaysChangeIsCountedOnce("unnamed", 800, 800, 1600);
+  }
+
   @Test
   void aShorterRevisionWithoutSetpointsKeepsTheNewTimeOfANightCharge() throws IOException {
     assertStatus(200, TODAY, planCharge("unnamed", 26));

@@ -73,6 +73,9 @@ class HomeScheduleTest {
     boolean hasPlans;
     boolean isOptedOut;
 
+    /** Whether {@code oldDisk} lacks a submission or a change of the opt-out. */
+    boolean hasRequestSinceCopy;
+
     /** Null before the first submission, and after the disk has lost it. */
     Submission submitted;
 
@@ -236,7 +239,10 @@ class HomeScheduleTest {
       case 7, 8 -> setOptOut(day, !day.isOptedOut);
       case 9 -> optOutAndUndo(day);
       case 10 -> startHost();
-      case 11 -> oldDisk = copyDisk();
+      case 11 -> {
+        oldDisk = copyDisk();
+        days.forEach(copied -> copied.hasRequestSinceCopy = false);
+      }
       case 12 -> restoreDisk();
       case 13, 14 -> reconnectHost();
       case 20, 21 -> reservePlans(day);
@@ -400,16 +406,14 @@ class HomeScheduleTest {
     boolean endsAtMidnight =
         variesPlans
             && Arrays.stream(hours).allMatch(hour -> hour < daySlotCount)
-            && random.nextBoolean()
-            // See aShorterRevisionRemovesTheNightLoadOfABackup.
-            && !(!includesKnownIssues
-                && day.submitted == null
-                && day.hasPlans
-                && instructedHour >= daySlotCount
-                && days.stream()
-                    .skip(day.number + 1)
-                    .limit(1)
-                    .anyMatch(next -> next.submitted != null));
+            && random.nextBoolean();
+    // See aShorterRevisionRemovesTheNightLoadOfABackup.
+    boolean omitsLoadOfBackup =
+        endsAtMidnight
+            && day.submitted == null
+            && day.hasPlans
+            && instructedHour >= daySlotCount
+            && days.stream().skip(day.number + 1).limit(1).anyMatch(next -> next.submitted != null);
     int[][] watts = new int[hours.length][];
     for (int index = 0; index < hours.length; index++) {
       watts[index] = Arrays.copyOf(included, endsAtMidnight ? daySlotCount : slotCount);
@@ -427,6 +431,10 @@ class HomeScheduleTest {
     try {
       editor.submitPlans(AGENT, day.calendar, submission, reservedAfterMillis);
     } catch (RefusedException refusal) {
+      if (omitsLoadOfBackup) {
+        assertThat(refusal).as("%s", history).hasMessageContaining("ends before a similar load");
+        return;
+      }
       assertThat(Arrays.stream(watts))
           .as("%s after %s", refusal, history)
           .anyMatch(plan -> movesForecastEnergy(day, plan));
@@ -436,6 +444,11 @@ class HomeScheduleTest {
     day.hasPlans = true;
     day.requests.removeIf(request -> request.reservedAfterMillis() >= reservedAfterMillis);
     day.requests.add(0, new Request(day.submitted, reservedAfterMillis));
+    day.hasRequestSinceCopy = true;
+    if (omitsLoadOfBackup && !includesKnownIssues) {
+      // The remedy of that known issue.
+      submitPlans(days.get(day.number + 1), 0);
+    }
   }
 
   /** The guide takes any change for a load that leaves the imported energy exactly as it was. */
@@ -597,6 +610,7 @@ class HomeScheduleTest {
     if (day.submitted != null && day.ledger.hasResult()) {
       editor.setOptOut(AGENT, day.calendar, isOptedOut);
       day.isOptedOut = isOptedOut;
+      day.hasRequestSinceCopy = true;
     }
   }
 
@@ -635,15 +649,17 @@ class HomeScheduleTest {
       KnownRound counted = day.ledger.createRound(now, List.of());
       if (hasFaults
           && !includesKnownIssues
+          && day.hasRequestSinceCopy
           && !Arrays.equals(
               rounds.getServedPlan(0, day.date).watts(), instructions.get(planned.indexOf(day)))
           && rounds.getRounds(day.date).rounds().stream()
               .anyMatch(round -> round.findToken(0).equals(counted.findToken(0)))) {
-        // Nor can one that has the committed token tell that its record is outdated.
+        // Nor can one that has the committed token tell that it lacks an uncounted request.
         DurableFiles.deleteRecursively(directory.resolve("rounds/served").resolve(day.date));
         startHost();
       }
       day.submitted = null;
+      day.hasRequestSinceCopy = false;
       day.servedReservation = -1;
       day.requests.clear();
       day.isOptedOut = store.hasPersistentOptOut(0, day.date);

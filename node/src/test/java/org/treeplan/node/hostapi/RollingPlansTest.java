@@ -175,6 +175,14 @@ class RollingPlansTest extends TwoDayFixture {
     assertStatus(200, TODAY, planToday(16, 36).addPower(24, 30, 2000));
   }
 
+  /** The requests are those of {@link #aStepOfTheHeatingForecastInAFinalNightIsNoNewLoad}. */
+  @Test
+  void aSlowChargeWithoutSetpointsCannotEnterAFinalNight() {
+    finalizeNight(planToday(0, 36), planTomorrow());
+
+    assertStatus(400, TODAY, planToday(16, 36).addPower(24, 30, 2000));
+  }
+
   @Test
   void aLaterPlanWithoutSetpointsKeepsThoseBeforeItsStart() throws IOException {
     assertStatus(200, TODAY, planToday(0, 24).addLoad(DEVICE, 21, 24, CAR_WATTS));
