@@ -17,4 +17,8 @@
 
 **Tests.** `StatedContextTest`, of whose 24 cases 18 failed before. Two of those then needed a change of their own file, and were not run on the old code again.
 
+**Regressions of the first form**, by a model tester of this fix. A tariff's `EUR/kWh per hour` in a title divided a plan by four. Energy with a period had become power, and so escaped the check for cumulative readings.
+Comments such as `# total 124.0 kWh` or `# CET (UTC+1)` were refused. Now a period, and a footnote's unit, count only in a note that names the values; comments with a digit are skipped; and the unit stays one of energy.
+A header's own unit still overrides any note.
+
 **Cost.** Footnotes have the title's limit of 10,000 characters.

@@ -74,13 +74,19 @@ public record CsvDocument(char delimiter, int columnCount, List<CsvRow> rows) {
         rows.stream().takeWhile(row -> !row.equals(firstTableRow)));
   }
 
-  /** Returns the text of {@code skippedRows}, and of the comments below {@code firstTableRow}. */
+  /**
+   * Returns the text of {@code skippedRows}, and of the comments below {@code firstTableRow} that
+   * have no digit. The others record totals or times of export.
+   */
   String joinFootnotes(CsvRow firstTableRow, List<CsvRow> skippedRows) {
     return joinText(
         "the text of the footnotes",
         Stream.concat(
             skippedRows.stream(),
-            rows.stream().dropWhile(row -> !row.equals(firstTableRow)).filter(CsvRow::isComment)));
+            rows.stream()
+                .dropWhile(row -> !row.equals(firstTableRow))
+                .filter(CsvRow::isComment)
+                .filter(row -> row.findColumn(CsvRow.CELL_WITH_DIGIT) < 0)));
   }
 
   private static String joinText(String description, Stream<CsvRow> textRows) {

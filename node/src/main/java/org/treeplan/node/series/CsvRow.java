@@ -13,6 +13,8 @@ public record CsvRow(long lineNumber, List<String> cells) {
           "(?iu)((grand |sub|eind)?(totals?|totaal|totale|totalen|totalt)|total général|sum|som"
               + "|somme|summa|suma|(gesamt|zwischen)?(summe|ergebnis)|(ins)?gesamt)[:.]?");
 
+  static final Pattern CELL_WITH_DIGIT = Pattern.compile("(?s)\\D*+\\d.*");
+
   /** Excludes spreadsheet errors such as {@code #N/A}, which are invalid values. */
   private static final Pattern COMMENT = Pattern.compile("(?s)#(?![A-Z/0]+[!?]?$).*");
 

@@ -51,6 +51,11 @@ public record SeriesTable(
       Pattern.compile(
           "(?i)(?<![^ (])\\d\\d?([.,]\\d+)? ?k(wh?|va)\\b|((\\p{Sc}|\\b\\p{L}{2,3})/|per )[km]wh\\b");
 
+  /** Other notes, such as "billed in kWh", are not about the columns. */
+  private static final Pattern UNIT_STATEMENT =
+      Pattern.compile(
+          "(?i)\\b(values?|figures?|limits?|units?|waarden?|eenheid|werte?|angaben|einheit)\\b[^;\\n]*");
+
   /** Returns the stated decimal separator, or infers it from the cells of {@code valueColumns}. */
   public DecimalSeparator resolveDecimalSeparator(List<Column> valueColumns) {
     return notation
@@ -73,12 +78,21 @@ public record SeriesTable(
     Optional<SeriesUnit> stated = column.findHeaderUnit();
     if (stated.isPresent()) {
       stated.get().checkAgreement("the header", requested);
-      return stated.map(unit -> unit.applyStatedPeriod(column.header()));
+      return stated.map(
+          unit -> unit.applyStatedPeriod(column.header() + "\n" + joinUnitStatements(joinNotes())));
     }
     Optional<SeriesUnit> unit = requested.or(() -> defaultUnit);
     checkMentionedUnit("the title", title, requested, unit);
-    checkMentionedUnit("a footnote", footnotes, requested, unit);
-    return unit.map(resolved -> resolved.applyStatedPeriod(joinNotes()));
+    checkMentionedUnit("a footnote", joinUnitStatements(footnotes), requested, unit);
+    return unit.map(resolved -> resolved.applyStatedPeriod(joinUnitStatements(joinNotes())));
+  }
+
+  private static String joinUnitStatements(String text) {
+    return UNIT_STATEMENT
+        .matcher(RATING_OR_RATE.matcher(text).replaceAll(""))
+        .results()
+        .map(MatchResult::group)
+        .collect(Collectors.joining("\n"));
   }
 
   private static void checkMentionedUnit(

@@ -2,20 +2,29 @@ package org.treeplan.node.series;
 
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.OptionalDouble;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** The unit of a time series: {@code watts} of mean power, or as many watt-hours per step. */
-public record SeriesUnit(double watts, boolean isEnergy) {
+/**
+ * The unit of a time series: {@code watts} of mean power, or as many watt-hours per step.
+ *
+ * @param periodSeconds replaces the step, if the file states a period for its energy
+ */
+public record SeriesUnit(double watts, boolean isEnergy, OptionalDouble periodSeconds) {
   private static final double SECONDS_PER_HOUR = 3600;
-  private static final double MINUTES_PER_HOUR = 60;
+  private static final double SECONDS_PER_MINUTE = 60;
 
   /** Excludes a rating in a name, as in "7 kWh per hour". */
   private static final Pattern STATED_PERIOD =
       Pattern.compile(
           "(?i)(?<![\\p{L}\\d]|\\d )[km]?wh[)\\]]?[ _]p(?:er|ro)[ _](?:(?<minutes>[1-9]\\d?)[ _-]?min"
               + "|(?<quarter>quarter|kwartier|viertelstunde)|(?<half>half[ _-]?(?:hour|uur)|halbe stunde)"
-              + "|(?:h|hr|hour|uur|stunde)(?!\\p{L}))");
+              + "|(?:1 ?)?(?:h|hr|hour|uur|stunde)(?!\\p{L}))");
+
+  public SeriesUnit(double watts, boolean isEnergy) {
+    this(watts, isEnergy, OptionalDouble.empty());
+  }
 
   public static SeriesUnit parse(String symbol) {
     boolean isEnergy = symbol.endsWith("h") || symbol.endsWith("H");
@@ -30,25 +39,25 @@ public record SeriesUnit(double watts, boolean isEnergy) {
   }
 
   public double convertToWatts(double value, double stepSeconds) {
-    return value * watts * (isEnergy ? SECONDS_PER_HOUR / stepSeconds : 1);
+    return value * watts * (isEnergy ? SECONDS_PER_HOUR / periodSeconds.orElse(stepSeconds) : 1);
   }
 
-  /** Returns mean power if {@code text} gives this energy a period, as "kWh per hour" does. */
+  /** Returns this unit with the period that {@code text} states, as "kWh per hour" does. */
   SeriesUnit applyStatedPeriod(String text) {
     Matcher period = STATED_PERIOD.matcher(text);
     return isEnergy && period.find()
-        ? new SeriesUnit(watts * MINUTES_PER_HOUR / getMinutes(period), false)
+        ? new SeriesUnit(watts, true, OptionalDouble.of(getSeconds(period)))
         : this;
   }
 
-  private static double getMinutes(Matcher period) {
+  private static double getSeconds(Matcher period) {
     if (period.group("minutes") != null) {
-      return Integer.parseInt(period.group("minutes"));
+      return SECONDS_PER_MINUTE * Integer.parseInt(period.group("minutes"));
     }
     if (period.group("quarter") != null) {
-      return MINUTES_PER_HOUR / 4;
+      return SECONDS_PER_HOUR / 4;
     }
-    return period.group("half") != null ? MINUTES_PER_HOUR / 2 : MINUTES_PER_HOUR;
+    return period.group("half") != null ? SECONDS_PER_HOUR / 2 : SECONDS_PER_HOUR;
   }
 
   /** Refuses a {@code requested} unit that differs from this one, which {@code source} states. */

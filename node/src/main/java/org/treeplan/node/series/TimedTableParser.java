@@ -9,7 +9,6 @@ import java.util.stream.IntStream;
 /** Finds the title, the header and the data rows in CSV whose rows have timestamps. */
 public final class TimedTableParser {
   private static final Pattern COST_LABEL = Pattern.compile("(?i)costs?|kosten");
-  private static final Pattern CELL_WITH_DIGIT = Pattern.compile("(?s)\\D*+\\d.*");
 
   private final CsvDocument document;
   private final Notation notation;
@@ -110,7 +109,8 @@ public final class TimedTableParser {
         costRow = Optional.of(row);
       } else if (UnitCells.isUnitRow(row)) {
         columns = UnitCells.applyUnitRow(columns, row);
-      } else if (row.findColumn(CsvRow.SUM_LABEL) < 0 && row.findColumn(CELL_WITH_DIGIT) >= 0) {
+      } else if (row.findColumn(CsvRow.SUM_LABEL) < 0
+          && row.findColumn(CsvRow.CELL_WITH_DIGIT) >= 0) {
         // Neither a sum nor a footnote, so its invalid timestamp must be reported.
         dataRows.add(row);
       } else if (row.findColumn(CsvRow.SUM_LABEL) < 0) {

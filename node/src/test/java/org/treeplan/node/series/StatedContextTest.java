@@ -42,7 +42,16 @@ class StatedContextTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"Values in kW", "Times are CET", "Does not limit export", "Fees are in EUR/MWh"})
+      strings = {
+        "Values in kW",
+        "Times are CET",
+        "Does not limit export",
+        "Fees are in EUR/MWh",
+        "Billing is based on kWh",
+        "# total 124.0 kWh",
+        "# All times are CET (UTC+1)",
+        "# generated (UTC): 2027-01-11"
+      })
   void skipsOtherFootnotes(String footnote) {
     assertThat(readLimit(LIMIT + footnote)[EVENING_SLOT]).isEqualTo(150_000);
   }
@@ -55,6 +64,7 @@ class StatedContextTest {
     "kWh per quarter hour, 600000",
     "limit (kWh) per half hour, 300000",
     "kWh per 15 minutes, 600000",
+    "kWh per 1 hour, 150000",
     "hourly review (kWh), 50000"
   })
   void convertsEnergyByItsStatedPeriod(String header, double expectedWatts) {
@@ -62,10 +72,23 @@ class StatedContextTest {
     assertThat(readLimit(text, "kWh")[EVENING_SLOT]).isEqualTo(expectedWatts);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "Values in kWh per hour, limit, 150000",
+    "Values in kWh per hour, limit (kWh), 150000",
+    "Values optimized for prices in EUR/kWh per hour, limit, 50000",
+    "Prijs per kWh per uur, limit, 50000"
+  })
+  void takesThePeriodOnlyFromANoteOnTheValues(String note, String header, double expectedWatts) {
+    String table = LIMIT.replace("limit", header);
+    assertThat(readLimit(note + "\n" + table, "kWh")[EVENING_SLOT]).isEqualTo(expectedWatts);
+    assertThat(readLimit(table + note, "kWh")[EVENING_SLOT]).isEqualTo(expectedWatts);
+  }
+
+  /** Plans are checked for cumulative readings only if their unit is one of energy. */
   @Test
-  void takesThePeriodOfARequestedUnitFromTheTitle() {
-    assertThat(readLimit("Values in kWh per hour\n" + LIMIT, "kWh")[EVENING_SLOT])
-        .isEqualTo(150_000);
+  void energyWithAPeriodStaysEnergy() {
+    assertThat(SeriesUnit.parse("kWh").applyStatedPeriod("kWh per 15 min").isEnergy()).isTrue();
   }
 
   @ParameterizedTest
