@@ -254,7 +254,8 @@ final class Epoch {
             result -> {
               if (!(result instanceof RoleResult.RevealedRound revealed)) {
                 end("it has restarted, or reports damaged input");
-              } else if (DecisionChecker.isValid(run.spec, revealed.round())) {
+              } else if (DecisionChecker.isValid(run.spec, revealed.round())
+ && revealed.round().certificate().equals(notice.certificate())) {
                 onRound.accept(revealed.round());
               } else {
                 excludeRoot();

@@ -1,5 +1,7 @@
 package org.treeplan.protocol.message;
 
+import java.util.Optional;
+import org.treeplan.core.optimize.Certificate;
 import org.treeplan.protocol.privacy.ZoneLoads;
 
 /**
@@ -9,9 +11,10 @@ import org.treeplan.protocol.privacy.ZoneLoads;
  * @param number names the round in {@link RoleTask.Reveal}
  * @param batchCount the round has this many of the batches since the last baseline
  * @param sketches of all zones, concatenated; empty if there is nothing to record
+ * @param certificate a copy of the round's, which no checksum covers
  */
 public record RoundNotice(
-    int number, Shifts shifts, int batchCount, long[] sketches, ZoneLoads loads) {
+    int number, Shifts shifts, int batchCount, long[] sketches, ZoneLoads loads, Optional<Certificate> certificate) {
   /** The tokens whose shifts a round has. */
   public enum Shifts {
     WORKING,

@@ -20,7 +20,8 @@ final class WithheldRounds {
         shifts,
         totals.batches().size(),
         isPrivate ? totals.concatSketches() : new long[0],
-        isPrivate ? totals.listLoads() : ZoneLoads.ROUND_ZERO);
+        isPrivate ? totals.listLoads() : ZoneLoads.ROUND_ZERO,
+        round.certificate());
   }
 
   Optional<RoundProposal> revealRound(int number) {

@@ -52,29 +52,15 @@ class FaultyRoleTest {
           step -> faults.damageOutput(step.agent(), message -> addAccusation(message, holder[0])));
     }
 
-    startRun();
-    homes.cluster.awaitFinalRuns();
-
-    RunStatus run =
-        homes
-            .simulation
-            .getReplicas()
-            .get(0)
-            .getLedger()
-            .getLocalState()
-            .getRun(homes.cluster.getLatestRun().getId());
-    assertThat(run.health().faultyAgents()).doesNotContain(holder[0]);
+    assertThat(completeRun().health().faultyAgents()).doesNotContain(holder[0]);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "nobody checks the value of the root's bound",
-      withExceptions = AssertionError.class)
   void aDamagedBoundDoesNotExceedTheCommittedPeak() {
     steps.addTrigger(
         1,
         step -> step.type() == RoleTask.Decide.class,
-        step -> faults.damageOutput(step.agent(), FaultyRoleTest::flipBoundBit));
+        step -> faults.damageOutput(step.agent(), message -> flipBoundBit(message, 24)));
 
     startRun();
     // At the final entry, the claim checker would end the run with its own exception.
@@ -84,6 +70,32 @@ class FaultyRoleTest {
 
     assertThat(round.certificate().map(Certificate::lowerBoundWatts).orElse(0L))
         .isLessThanOrEqualTo(Aggregate.getPeakWatts(round.total()));
+  }
+
+  @Test
+  void aRootThatDamagesTheLowestBitOfItsBoundIsExcluded() {
+    int[] root = {-1};
+    steps.addTrigger(
+        1,
+        step -> step.type() == RoleTask.Decide.class,
+        step -> {
+          root[0] = step.agent();
+          faults.damageOutput(step.agent(), message -> flipBoundBit(message, 0));
+        });
+
+    assertThat(completeRun().health().faultyAgents()).containsExactly(root[0]);
+  }
+
+  private RunStatus completeRun() {
+    startRun();
+    homes.cluster.awaitFinalRuns();
+    return homes
+        .simulation
+        .getReplicas()
+        .get(0)
+        .getLedger()
+        .getLocalState()
+        .getRun(homes.cluster.getLatestRun().getId());
   }
 
   private void startRun() {
@@ -103,12 +115,12 @@ class FaultyRoleTest {
         : message;
   }
 
-  private static Message flipBoundBit(Message message) {
+  private static Message flipBoundBit(Message message, int bit) {
     return DeviceOutputs.findResult(message, RoleResult.RevealedRound.class)
         .flatMap(revealed -> revealed.round().certificate())
         .map(
             bound ->
-                new Certificate(bound.lowerBoundWatts() ^ (1L << 24), bound.coveredAgentCount()))
+                new Certificate(bound.lowerBoundWatts() ^ (1L << bit), bound.coveredAgentCount()))
         .map(
             bound ->
                 (Message)
