@@ -18,16 +18,17 @@ final class Accusations {
     MEMBER_IS_FAULTY
   }
 
-  /** Holders check every member, so two faulty holders of one cohort may well accuse the same. */
-  private static final int CONFIRMING_HOLDER_COUNT = 3;
+  /** Two faulty holders or collectors of one cohort may well accuse the same agent. */
+  private static final int CONFIRMING_ACCUSER_COUNT = 3;
 
-  private final Map<Integer, Integer> accusersByAccused = new HashMap<>();
+  private final Map<Integer, Set<Integer>> accusersByAccused = new HashMap<>();
   private final Map<Integer, Set<Integer>> disputingHoldersByMember = new HashMap<>();
 
-  /** Records an accusation, and returns whether it confirms that of another agent. */
+  /** Records an accusation, and returns whether it confirms those of two other agents. */
   boolean recordAccusation(int accuser, int accused) {
-    Integer earlier = accusersByAccused.putIfAbsent(accused, accuser);
-    return earlier != null && earlier != accuser && accusersByAccused.remove(accused, earlier);
+    Set<Integer> accusers = accusersByAccused.computeIfAbsent(accused, unused -> new HashSet<>());
+    accusers.add(accuser);
+    return accusers.size() >= CONFIRMING_ACCUSER_COUNT && accusersByAccused.remove(accused, accusers);
   }
 
   MaskVerdict recordMaskDispute(int member, int holder) {
@@ -36,19 +37,19 @@ final class Accusations {
     if (holders.add(holder) && holders.size() == 1) {
       return MaskVerdict.UNDECIDED;
     }
-    return holders.size() < CONFIRMING_HOLDER_COUNT
+    return holders.size() < CONFIRMING_ACCUSER_COUNT
         ? MaskVerdict.NEEDS_OTHER_HOLDER
         : MaskVerdict.MEMBER_IS_FAULTY;
   }
 
   /** Discards the evidence that {@code faultyAgent} has given. */
   void discardEvidence(int faultyAgent) {
-    accusersByAccused.values().removeIf(accuser -> accuser == faultyAgent);
+    accusersByAccused.values().forEach(accusers -> accusers.remove(faultyAgent));
     disputingHoldersByMember.values().forEach(holders -> holders.remove(faultyAgent));
   }
 
   /** Returns whether {@code agent} has made an accusation that nobody has confirmed. */
   boolean isAccuser(int agent) {
-    return accusersByAccused.containsValue(agent);
+    return accusersByAccused.values().stream().anyMatch(accusers -> accusers.contains(agent));
   }
 }

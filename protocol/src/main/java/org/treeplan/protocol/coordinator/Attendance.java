@@ -173,7 +173,7 @@ final class Attendance {
     if (!isFaulty(accuser)
         && !isFaulty(accused)
         && accusations.recordAccusation(accuser, accused)) {
-      excludeFaulty(accused, "its work in a role failed the checks of two other agents");
+      excludeFaulty(accused, "its work in a role failed the checks of three other agents");
     }
   }
 

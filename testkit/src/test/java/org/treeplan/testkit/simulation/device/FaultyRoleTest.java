@@ -6,7 +6,6 @@ import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.core.optimize.Certificate;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.protocol.message.Message;
@@ -28,9 +27,6 @@ class FaultyRoleTest {
   private final StepObserver steps = new StepObserver();
 
   @Test
-  @ExpectedToFail(
-      value = "a second accusation of a role's work convicts the accused",
-      withExceptions = AssertionError.class)
   void twoFaultyCollectorsDoNotConvictAHolder() {
     int[] holder = {-1};
     steps.addTrigger(
