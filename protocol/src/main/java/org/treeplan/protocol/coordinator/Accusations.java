@@ -28,7 +28,8 @@ final class Accusations {
   boolean recordAccusation(int accuser, int accused) {
     Set<Integer> accusers = accusersByAccused.computeIfAbsent(accused, unused -> new HashSet<>());
     accusers.add(accuser);
-    return accusers.size() >= CONFIRMING_ACCUSER_COUNT && accusersByAccused.remove(accused, accusers);
+    return accusers.size() >= CONFIRMING_ACCUSER_COUNT
+        && accusersByAccused.remove(accused, accusers);
   }
 
   MaskVerdict recordMaskDispute(int member, int holder) {

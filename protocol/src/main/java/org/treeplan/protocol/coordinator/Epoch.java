@@ -255,7 +255,7 @@ final class Epoch {
               if (!(result instanceof RoleResult.RevealedRound revealed)) {
                 end("it has restarted, or reports damaged input");
               } else if (DecisionChecker.isValid(run.spec, revealed.round())
- && revealed.round().certificate().equals(notice.certificate())) {
+                  && revealed.round().certificate().equals(notice.certificate())) {
                 onRound.accept(revealed.round());
               } else {
                 excludeRoot();

@@ -14,7 +14,12 @@ import org.treeplan.protocol.privacy.ZoneLoads;
  * @param certificate a copy of the round's, which no checksum covers
  */
 public record RoundNotice(
-    int number, Shifts shifts, int batchCount, long[] sketches, ZoneLoads loads, Optional<Certificate> certificate) {
+    int number,
+    Shifts shifts,
+    int batchCount,
+    long[] sketches,
+    ZoneLoads loads,
+    Optional<Certificate> certificate) {
   /** The tokens whose shifts a round has. */
   public enum Shifts {
     WORKING,

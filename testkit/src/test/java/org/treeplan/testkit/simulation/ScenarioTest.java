@@ -84,10 +84,7 @@ class ScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "all other homes of a batch repeat their revisions in the next one",
-      withExceptions = Violation.class)
-  void repeatedRevisionsHideAnother() {
+  void aRunWithAccusationsAndRepeatedRevisionsEnds() {
     assertFinalRun(Name.RANDOM, 970136);
   }
 

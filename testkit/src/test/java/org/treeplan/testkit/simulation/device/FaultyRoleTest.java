@@ -6,6 +6,7 @@ import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.core.optimize.Certificate;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.protocol.message.Message;
@@ -28,6 +29,18 @@ class FaultyRoleTest {
 
   @Test
   void twoFaultyCollectorsDoNotConvictAHolder() {
+    assertAccusedHolderIsNotNamed(2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a third accusation of a role's work convicts the accused",
+      withExceptions = AssertionError.class)
+  void threeFaultyCollectorsDoNotConvictAHolder() {
+    assertAccusedHolderIsNotNamed(3);
+  }
+
+  private void assertAccusedHolderIsNotNamed(int collectorCount) {
     int[] holder = {-1};
     steps.addTrigger(
         1,
@@ -37,7 +50,7 @@ class FaultyRoleTest {
           // Otherwise the containment checker would end the run with its own exception.
           faults.markFaulty(holder[0]);
         });
-    for (int collector = 0; collector < 2; collector++) {
+    for (int collector = 0; collector < collectorCount; collector++) {
       steps.addTrigger(
           1,
           step ->
