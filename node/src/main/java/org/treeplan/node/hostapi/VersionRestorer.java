@@ -118,14 +118,24 @@ record VersionRestorer(HomeSchedule schedule, AgentConfig agent, DeliveryDay day
         .findPreviousPlan(agent, day)
         .filter(previous -> previous.getSource() == Instruction.Source.SELECTION)
         .filter(previous -> previous.round().orElseThrow().openedAtMillis() <= openedAtMillis)
-        .filter(unused -> version.findCarryOver().isPresent() && !isCounted(addCarryOver(version)))
+        .filter(
+            unused ->
+                version.findCarryOver().isPresent()
+                    && !isCountedIgnoringOptOut(addCarryOver(version)))
         .map(
             previous ->
                 version.withCarryOver(
                     previous.createCarryOver(
                         agent.powerLimitWatts(),
                         version.findCarryOver().orElseThrow().mayRemoveLoads())))
-        .filter(this::isCounted);
+        .filter(this::isCountedIgnoringOptOut);
+  }
+
+  /** The lost disk may have had another opt-out than {@code version}. */
+  private boolean isCountedIgnoringOptOut(PlanVersion version) {
+    return Stream.of(PlanVersion.OptOut.NONE, PlanVersion.OptOut.PERSISTENT)
+        .map(version::withOptOut)
+        .anyMatch(this::isCounted);
   }
 
   private PlanVersion addCarryOver(PlanVersion version) {

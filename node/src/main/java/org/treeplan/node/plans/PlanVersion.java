@@ -97,10 +97,8 @@ public final class PlanVersion {
     // A payload without series is not filled with the setpoints of the slots that its plan omits.
     int filledEnd = own.seriesByName().isEmpty() ? adjustments.filledSlotCount() : 0;
     return own.keepSlots(
-        isOptedOut() && planIndex == 0 && adjustments.fixedPayload().isEmpty()
-            ? findFollowedSetpoints(daySlotCount)
-            : Setpoints.parsePayload(
-                adjustments.fixedPayload(), filledEnd > 0 ? 1 : daySlotCount, load.watts().length),
+        findFollowedSetpoints(planIndex, daySlotCount)
+            .orElseGet(() -> parseFixedPayload(filledEnd > 0 ? 1 : daySlotCount)),
         slot ->
             load.isFixed(slot)
                 || (slot < filledEnd
@@ -111,7 +109,13 @@ public final class PlanVersion {
    * Returns the setpoints of the first plan that has the power of {@link #getFixedLoad}, unless the
    * kept plan has it. An opt-out gives that plan this power, for which a backup has no setpoints.
    */
-  private Setpoints findFollowedSetpoints(int daySlotCount) {
+  private Optional<Setpoints> findFollowedSetpoints(int planIndex, int daySlotCount) {
+    // The previous day's loads give a backup series that end before the day does.
+    if (!isOptedOut()
+        || planIndex != 0
+        || !parseFixedPayload(daySlotCount).seriesByName().isEmpty()) {
+      return Optional.empty();
+    }
     PlanSet unaligned = adjustments.clearAlignment().applyTo(submitted.plans());
     int kept = adjustments.keptIndex();
     return IntStream.concat(IntStream.of(kept), IntStream.range(0, unaligned.getPlanCount()))
@@ -119,8 +123,12 @@ public final class PlanVersion {
         .limit(1)
         .filter(index -> index != kept)
         .mapToObj(index -> submitted.parseSetpoints(index, daySlotCount))
-        .findFirst()
-        .orElse(Setpoints.NONE);
+        .findFirst();
+  }
+
+  private Setpoints parseFixedPayload(int minSlotCount) {
+    return Setpoints.parsePayload(
+        adjustments.fixedPayload(), minSlotCount, getFixedLoad().watts().length);
   }
 
   /** Returns whether the runs that were open at the submission use an earlier version. */
