@@ -8,32 +8,40 @@ In a first run with 33 changed homes, the batch was withheld, and 225 kW were pu
 **Cause.** An unchanged load was counted as an offset plus a move that undoes it. The batch thus had 60 members but one change. `LoadGuard` rightly refused that total, and the root then made other changes by sending homes to their default plans.
 With 33 changes, the 72 buckets of `LoadSketch` proved fewer homes than the 60 offsets had changed.
 
-**Fix.** A home that still offers its counted load keeps its reference (`ReferenceChooser`), as reordered plans already did. It makes no offer and needs no move, so a batch has only homes whose load changes.
-The one changed home waits like any other lone revision, and the 33 are an ordinary batch. A home that refuses the cost of that load, by its own beta or on a rest day, still makes an offer.
+**Fix.**
+- Under `price`, a home whose selected candidate is unchanged keeps its reference (`ReferenceChooser`), as reordered plans already did. It makes no offer and needs no move. The one changed home waits like any lone revision, and the 33 are an ordinary batch.
+  A home that refuses the cost of that candidate, by its own beta or on a rest day, still makes an offer.
+- The retry with default plans runs only without limits, and under other costs, where the search can make up for it. Otherwise the homes keep their counted shifts and are listed as `waiting`, as before journal 0980.
 
-The retry with default plans is removed. It also broke caps when homes returned to the load of an *earlier* result. Such homes now keep their counted shifts and are listed as `waiting`, as before journal 0980.
+**My first version applied both under every cost.** A model tester found five regressions within 15 minutes, all under `peak`.
 
-I ran 200 random histories of four runs each: 130 enrolled homes, of which 5 to 130 move their default plan, change a forecast, revert or opt out, under `price` and `peak`, with some fresh runs.
+| how it showed | now |
+| --- | --- |
+| New local costs of the selected plan were never counted | The index and the cost must be unchanged too |
+| 100 homes revised, and the 25 whose load changed had no batch | Only under `price`, where nothing but a costlier plan could hide them |
+| Opt-outs of homes that had kept their reference were offsets, the others moves, and the former too few | **Open** under `price`. An amendment with another cost anchors the new default plans |
+| After a disk loss, resubmitting the latest plans did not resolve such a home | **Open** under `price`. It stays counted and follows its backup, as after added candidates |
+| Homes that returned to their first plans stayed `waiting` | **Open** under `price` or limits. Counting them takes the default plans that broke the cap |
 
-| of 800 runs | before | kept reference | and no retry |
+I kept the three, since the old bug broke caps and doubled the cost in plain use.
+
+I ran 200 random histories of four runs each: 130 enrolled homes, of which 5 to 130 move their default plan, change a forecast, revert or opt out. Five sixths of the runs have `price`, and some are fresh.
+
+| of 800 runs | before | first version | now |
 | --- | --- | --- | --- |
-| Estimates | 6,394 | 5,451 | 5,698 |
-| Runs with 32 or more | 98 | 72 | 77 |
-| Instructions above the home's cheapest plan, under `price` | 10,197 | 3,219 | 3,123 |
+| Estimates | 6,394 | 5,698 | 5,299 |
+| Runs with 32 or more | 98 | 77 | 77 |
+| Instructions above the home's cheapest plan, under `price` | 10,197 | 3,123 | 4,005 |
 | Histories that `PrivacyAudit` refuses | 18 | 7 | 7 |
 
-The seven fail in all three columns. Each is a combination of batches with equal changes per home; I did not trace them, and they resemble journal 0801's leak.
+17 runs have over 15 more estimates than before. The seven histories failed before too. Each has a combination of batches in which many homes repeat a change; I did not trace them, and they resemble journal 0801's leak.
+The column "before" has the old audit.
 
 | option | why not |
 | --- | --- |
-| The root keeps the last round (journal 0985) | Not built again. The root subtracts the batch but keeps its moves, and its successor does not know that batch's sketch |
+| The root keeps the last round (journal 0985) | Not built again. The root subtracts the batch but keeps its moves |
 | A wider `LoadSketch` | Not built. It would prove the 33 homes, but the single one would still need others to change |
-
-**Cost.**
-- Homes that keep their load no longer fill a batch. If 60 homes revise and 30 of them change their counted load, those 30 wait. Before, they were counted if the search moved enough others.
-- As after added candidates, the token names the earlier plans, which the home needs after a disk loss to move again on that date.
-- More homes have a reference that is not their default plan. In 3 of 52 fresh runs of the histories, 30 to 90 homes ended as estimates where at most 10 had before; two of those followed opt-outs of most homes.
 
 **Checkers.** `ReferenceChecker` accepts the kept reference. `PrivacyAudit` took a home's default plan as its anchor, which is wrong for every such reference; it now reads the anchor from the token.
 
-**Tests.** `MovedLoadTest`: the two former expected failures, `homesThatReturnToAnEarlierLoadKeepTheNightBesideOneChangedHome` and `homesThatRefuseTheCostOfTheirCountedLoadGetTheirNewDefaultPlan`.
+**Tests.** `MovedLoadTest`: the two former expected failures, a case for each condition above, and an expected failure for each open row.

@@ -92,7 +92,14 @@ public record Objective(
 
   /** Returns whether each agent's best plan is independent of the other agents' plans. */
   public boolean isSeparable() {
-    return name.equals("price") && weights.alpha() == 0 && limits.isEmpty();
+    return isPrice() && weights.alpha() == 0 && limits.isEmpty();
+  }
+
+  /**
+   * Returns whether the global cost is linear, so that no home's move can make up for another's.
+   */
+  public boolean isPrice() {
+    return name.equals("price");
   }
 
   /** Returns the exact cost of a total in the {@link Aggregate} layout. */

@@ -63,6 +63,10 @@ final class Candidates {
         || plans.getLocalCost(index) <= plans.getLocalCost(plans.getDefaultIndex());
   }
 
+  boolean isPriced() {
+    return search.objective().isPrice();
+  }
+
   IntStream streamIndexes() {
     return Arrays.stream(agreeing.indexes());
   }

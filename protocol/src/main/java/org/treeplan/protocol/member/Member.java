@@ -165,6 +165,9 @@ public final class Member {
             .getCandidates()
             .chooseMove(
                 poll.signal().orElseThrow(), nearest.index(), randomness.seed(), statistics);
+    if (status == MemberStatus.REVISED && takesDefaultPlan(poll, randomness.seed())) {
+      index = latest.getDefaultIndex();
+    }
     Shift next = plans.normalizeShift(new Shift(latest, latest.source().toEligibleIndex(index)));
     if (status == MemberStatus.REVISED
         && new SplittableRandom(randomness.seed() + 1).nextDouble()
@@ -200,6 +203,13 @@ public final class Member {
             - current.getChecksum();
     return maskMove(
         poll, base, token, words, checksumChange, statistics, isMover, isMover && movesLookahead);
+  }
+
+  /** A revised home has no working plan to keep, so it abstains at its default plan. */
+  private boolean takesDefaultPlan(MemberPoll poll, long seed) {
+    return plans.getCandidates().hasIndex(plans.getLatest().getDefaultIndex())
+        && new SplittableRandom(~seed).nextDouble()
+            < poll.signal().orElseThrow().rule().abstentionProbability();
   }
 
   private long[] countDifferences(Shift current, Shift next, boolean movesLookahead) {

@@ -45,9 +45,8 @@ record ReferenceChooser(
   }
 
   /**
-   * Returns whether a candidate is the reference of {@code counted} plus {@code shift}. An offset
-   * would then need a move that undoes it. A home that refuses that candidate's cost needs the
-   * offset, unless it has only reordered its plans.
+   * Returns whether a candidate is the reference of {@code counted} plus {@code shift}, and needs
+   * no offset.
    */
   private boolean keepsCountedLoad(LoadedPlans counted, Shift shift) {
     PlanChain chain = counted.source().getChain();
@@ -61,11 +60,20 @@ record ReferenceChooser(
     return candidates
         .streamIndexes()
         .filter(index -> revised.source().hasWatts(index, watts))
-        .anyMatch(
-            index ->
-                hasRevisedDefault(counted)
-                    || (revised.source().toEligibleIndex(index) == index
-                        && candidates.acceptsLocalCost(index)));
+        .anyMatch(index -> hasRevisedDefault(counted) || isUnchangedSelection(index, shift));
+  }
+
+  /**
+   * Returns whether candidate {@code index} is still the plan of {@code shift}, under prices. An
+   * offset would need a move that undoes it, and the search would make no other change to hide the
+   * rest of its batch.
+   */
+  private boolean isUnchangedSelection(int index, Shift shift) {
+    return candidates.isPriced()
+        && index == shift.index()
+        && revised.plans().getLocalCost(index) == shift.set().plans().getLocalCost(index)
+        && revised.source().toEligibleIndex(index) == index
+        && candidates.acceptsLocalCost(index);
   }
 
   /** Returns whether the revised default plan is a candidate of {@code counted}. */

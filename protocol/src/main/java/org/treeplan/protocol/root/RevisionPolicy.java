@@ -1,5 +1,8 @@
 package org.treeplan.protocol.root;
 
+import org.treeplan.core.cost.Objective;
+import org.treeplan.protocol.run.RunSpec;
+
 /**
  * Decides when the root approves the moves of revised homes whatever they cost. Their counted
  * shifts are none of their plans, so a total that keeps them understates the cost. Fewer than
@@ -11,11 +14,19 @@ final class RevisionPolicy {
 
   private final int minMovers;
   private final AbstentionPolicy retention;
+
+  /** Default plans can break a limit, and under prices the search cannot make up for them. */
+  private final boolean mayTakeDefaultPlans;
+
   private int pendingCount;
   private int attemptCount;
+  private float abstentionProbability;
 
-  RevisionPolicy(int minMovers) {
-    this.minMovers = minMovers;
+  RevisionPolicy(RunSpec spec) {
+    minMovers = spec.request().tree().minMovers();
+    Objective objective = spec.request().search().objective();
+    mayTakeDefaultPlans =
+        !objective.isPrice() && objective.limits().isEmpty() && spec.getGrid().isEmpty();
     retention = new AbstentionPolicy(minMovers);
   }
 
@@ -30,17 +41,28 @@ final class RevisionPolicy {
   }
 
   /**
-   * Returns false if the moves are rejected. Some random homes then keep their counted shifts for
-   * one attempt.
+   * Returns false if the moves are rejected. If {@link #mayTakeDefaultPlans}, twice {@code
+   * minMovers} random homes then take their default plans instead, and at last all. Otherwise, or
+   * if that fails too, some keep their counted shifts for one attempt.
    */
   boolean recordAttempt(int moverCount, boolean canPublish) {
+    if (!canPublish && mayTakeDefaultPlans && abstentionProbability < 1) {
+      abstentionProbability =
+          abstentionProbability > 0 ? 1 : Math.min(1, 2f * minMovers / moverCount);
+      return false;
+    }
     if (!canPublish && retention.claimRetry(moverCount)) {
       return false;
     }
     retention.recordApproval();
+    abstentionProbability = 0;
     pendingCount -= moverCount;
     attemptCount++;
     return true;
+  }
+
+  float getAbstentionProbability() {
+    return abstentionProbability;
   }
 
   float getRetentionProbability() {

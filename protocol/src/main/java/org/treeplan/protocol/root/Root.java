@@ -103,7 +103,7 @@ public final class Root {
     batches =
         new BatchPolicy(
             spec, baseline.state() != RunState.JOINING, baseline.round().iterationCount() > 0);
-    revisions = new RevisionPolicy(spec.request().tree().minMovers());
+    revisions = new RevisionPolicy(spec);
     reserve = new ReservePolicy(spec, batches);
     search = new Search(spec, baseline, Optional.empty());
   }
@@ -378,7 +378,8 @@ public final class Root {
 
   private List<ZoneSignal> createZoneSignals() {
     return state == State.REVISING
-        ? search.createRevisionSignals(revisions.getRetentionProbability())
+        ? search.createRevisionSignals(
+            revisions.getAbstentionProbability(), revisions.getRetentionProbability())
         : search.createZoneSignals();
   }
 }

@@ -200,12 +200,13 @@ final class Search {
   }
 
   /** Returns signals under which only revised homes move, each to its nearest shift. */
-  List<ZoneSignal> createRevisionSignals(float retentionProbability) {
+  List<ZoneSignal> createRevisionSignals(float abstentionProbability, float retentionProbability) {
     // Under a separable cost they take their cheapest plans at once, since later they may be too
     // few.
     return mapRules(
         rule ->
             (rule.equals(ChoiceRule.NONE) ? rule : ChoiceRule.NO_MOVE)
+                .withAbstention(abstentionProbability)
                 .withRetention(retentionProbability));
   }
 

@@ -6,6 +6,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.protocol.privacy.OpeningPolicy;
 
 /** An id has one digit each for the cost, the load, the lookahead and the energy. */
@@ -49,20 +50,40 @@ class RevisedBatchRuleTest {
     assertThat(createRule().permitsBatch(createOffers(0, 4, "2211"))).isTrue();
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "the selection omits homes without regard to their delivery day",
+      withExceptions = AssertionError.class)
+  void selectsMostHomesThatCancelACommittedNightLoad() {
+    released =
+        ReleasedOffers.NONE
+            .addBatch(createOffers(0, HOME_COUNT, "1110", Offer.MOVES_LOAD | Offer.KEEPS_DAY))
+            .removeCommitted(agent -> true, agent -> true);
+    if (!createRule()
+        .permitsBatch(createOffers(MIN_MOVERS, HOME_COUNT, "2210", Offer.MOVES_LOAD))) {
+      throw new IllegalStateException("no batch of the available offers is permitted");
+    }
+    OfferTable available =
+        createOffers(0, 1, "2222")
+            .appendRows(createOffers(1, HOME_COUNT, "2210", Offer.MOVES_LOAD));
+
+    assertThat(createRule().selectBatch(available).getSize()).isPositive();
+  }
+
   private BatchRule createRule() {
     return new BatchRule(new OpeningPolicy(MIN_MOVERS), released);
   }
 
   private static OfferTable createOffers(int firstAgent, int endAgent, String digits) {
+    return createOffers(firstAgent, endAgent, digits, Offer.CHANGES_ENERGY);
+  }
+
+  private static OfferTable createOffers(int firstAgent, int endAgent, String digits, int traits) {
     long id = digits.chars().asLongStream().reduce(0, (bits, digit) -> bits << 16 | (digit - '0'));
     OfferTable.Builder offers = new OfferTable.Builder();
     IntStream.range(firstAgent, endAgent)
         .forEach(
-            agent ->
-                offers.add(
-                    agent,
-                    id,
-                    Offer.HAS_ID_FIELDS | Offer.CHANGES_ENERGY | Offer.CHANGES_LOOKAHEAD));
+            agent -> offers.add(agent, id, Offer.HAS_ID_FIELDS | traits | Offer.CHANGES_LOOKAHEAD));
     return offers.build();
   }
 }

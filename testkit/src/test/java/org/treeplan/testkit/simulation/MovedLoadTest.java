@@ -1,6 +1,7 @@
 package org.treeplan.testkit.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.treeplan.testkit.simulation.EventQueue.SECOND;
 import static org.treeplan.testkit.simulation.SimulatedDate.PEAK;
 import static org.treeplan.testkit.simulation.SimulatedDate.SLOT_COUNT;
 import static org.treeplan.testkit.simulation.SimulatedDate.addLoad;
@@ -18,7 +19,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.treeplan.core.cost.Limits;
 import org.treeplan.core.cost.Objective;
+import org.treeplan.core.plan.Aggregate;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.run.TreeSettings;
 import org.treeplan.testkit.benchmark.Workload;
@@ -126,6 +129,96 @@ class MovedLoadTest {
           PlanSet plans = createPlans(agent, defaultSlot, NIGHT);
           return plans.withWatts(index -> addLoad(plans.getWatts(index), NOON, 4, baseWatts));
         });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a home that keeps its reference needs its earlier plans",
+      withExceptions = AssertionError.class)
+  void homesWithARevisedDefaultPlanMoveAfterADiskLoss() {
+    createDate(EVENING, NIGHT, MORNING);
+    date.executeRun(createPrices(NIGHT));
+    submitPlans(0, AGENT_COUNT, NOON, NIGHT, MORNING);
+    date.executeRun(createPrices(NIGHT));
+    date.simulation
+        .getHosts()
+        .forEach(
+            host -> {
+              host.killFor(SECOND);
+              host.getDisk().dropEarlierVersions();
+            });
+    date.simulation.getEvents().runFor(5 * SECOND);
+    date.executeRun(createPrices(MORNING));
+
+    assertThat(date.getCountedWatts(0)[MORNING]).isPositive();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "these opt-outs are offsets, and the others are moves",
+      withExceptions = AssertionError.class)
+  void countsOptOutsOfHomesThatHaveKeptTheirSelection() {
+    createDate(EVENING, NIGHT);
+    date.executeRun(createPrices(NIGHT));
+    submitPlans(0, 60, NOON, NIGHT);
+    date.executeRun(createPrices(NIGHT));
+    submitPlans(30, 60, NOON);
+    submitPlans(60, 90, EVENING);
+    date.executeRun(createPrices(NIGHT));
+
+    assertThat(date.streamEstimatedAgents()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only changes that raise the cost could hide the remaining home",
+      withExceptions = AssertionError.class)
+  void countsHomesThatReturnToAnEarlierLoadBesideOneChangedHome() {
+    homesThatReturnToAnEarlierLoadKeepTheNightBesideOneChangedHome(60);
+
+    assertThat(date.streamEstimatedAgents()).hasSizeLessThanOrEqualTo(1);
+  }
+
+  @Test
+  void aPeakAmendmentCountsAFewChangedHomesAmongManyRevisedDefaultPlans() {
+    createDate(EVENING, NIGHT, MORNING, NOON, AFTERNOON);
+    date.executeRun(PEAK);
+    submitPlans(0, 100, EVENING + 8, NIGHT, MORNING, NOON, AFTERNOON);
+    date.executeRun(PEAK);
+
+    assertExactAndHidden(0);
+  }
+
+  @Test
+  void homesKeepALimitOfAPeakResultBesideOneChangedHome() {
+    createDate(EVENING, NIGHT);
+    long[] upperWatts = new long[SLOT_COUNT];
+    Arrays.setAll(upperWatts, slot -> slot < AFTERNOON ? 1_000_000 : 50_000);
+    Objective objective = PEAK.withLimits(new Limits(new long[0], upperWatts));
+    date.executeRun(createPrices(NIGHT));
+    submitBaseLoad(0, 1, EVENING + 1, 200);
+    submitBaseLoad(1, 60, EVENING + 1, 0);
+    date.executeRun(objective);
+
+    assertHidden(0);
+    assertThat(
+            IntStream.range(0, AGENT_COUNT)
+                .mapToLong(agent -> date.getInstructedWatts(agent)[EVENING + 1])
+                .sum())
+        .isLessThanOrEqualTo(upperWatts[EVENING + 1]);
+  }
+
+  @Test
+  void anAmendmentCountsTheNewLocalCostOfAnUnchangedLoad() {
+    createDate(EVENING, NIGHT);
+    date.executeRun(createPrices(NIGHT));
+    date.submitPlans(
+        IntStream.range(0, 60),
+        agent ->
+            new PlanSet(Workload.listWatts(createPlans(agent, NOON, NIGHT)), new long[] {0, 7}, 0));
+    date.executeRun(createPrices(NIGHT));
+
+    assertThat(Aggregate.getLocalCost(date.getLatestRound().total())).isEqualTo(60 * 7);
   }
 
   @Test
