@@ -8,7 +8,6 @@ import java.util.function.BiPredicate;
 import java.util.function.IntPredicate;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Finds the deferrable loads after midnight of the previous day's instruction that a plan has
@@ -219,14 +218,7 @@ public final class CarriedLoads {
                 .allMatch(isMissing);
         return load.streamSlots().filter(slot -> isWhole || isMissing.test(slot)).boxed().toList();
       }
-      // A plan with longer steps has the power of a load's first and last slots in other slots.
-      boolean hasRise =
-          Stream.concat(load.streamSlots().boxed(), load.adjacentSlots.stream())
-              .anyMatch(slot -> actual[slot] - expected[slot] >= minWatts);
-      return load.streamSlots()
-          .filter(slot -> !hasRise && lacksRoom(load, slot, MIN_MISSING_SHARE))
-          .boxed()
-          .toList();
+      return List.of();
     }
 
     /** Solar power can cover any load, so there is always room near a slot that generates. */

@@ -84,8 +84,10 @@ public record FollowedPlan(
   /**
    * Returns this instruction with the current slot among the elapsed ones if it runs a load there
    * that a plan of {@code version} lacks. A switch to that plan would repeat the load.
+   *
+   * @param switchesToDefault whether only the default plan is compared
    */
-  FollowedPlan fixRunningLoad(PlanVersion version) {
+  FollowedPlan fixRunningLoad(PlanVersion version, boolean switchesToDefault) {
     int slot = elapsedSlotCount.orElse(watts.length);
     PlanVersion complete = version.withOptOut(PlanVersion.OptOut.NONE);
     PlanSet plans = complete.getPlans();
@@ -98,19 +100,20 @@ public record FollowedPlan(
             .mapToObj(index -> complete.readSetpoints(index, day.getSlotCount()))
             .toList();
     // A load of the previous day has its setpoint in none of the plans.
+    List<String> runningLoads =
+        current
+            .streamDeferrableLoads()
+            .filter(name -> current.getValue(name, slot) > 0)
+            .filter(name -> candidates.stream().anyMatch(own -> own.getValue(name, slot) > 0))
+            .toList();
     boolean isRunning =
         IntStream.range(0, plans.getPlanCount())
-                .anyMatch(index -> plans.getWatts(index)[slot] < watts[slot])
-            || current
-                .streamDeferrableLoads()
-                .filter(name -> current.getValue(name, slot) > 0)
-                .anyMatch(
-                    name ->
-                        candidates.stream()
-                                .map(own -> own.getValue(name, slot) > 0)
-                                .distinct()
-                                .count()
-                            > 1);
+            .filter(index -> !switchesToDefault || index == plans.getDefaultIndex())
+            .anyMatch(
+                index ->
+                    plans.getWatts(index)[slot] < watts[slot]
+                        || runningLoads.stream()
+                            .anyMatch(name -> candidates.get(index).getValue(name, slot) == 0));
     return isRunning
         ? new FollowedPlan(day, watts, payload, OptionalInt.of(slot + 1), freezesNextDay, nextDay)
         : this;

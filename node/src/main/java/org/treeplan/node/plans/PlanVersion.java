@@ -237,7 +237,10 @@ public final class PlanVersion {
     int elapsedCount = followed.elapsedSlotCount().orElse(0);
     boolean fixesLoad =
         fixedCount > elapsedCount || (isOptedOut() ? fixedCount < elapsedCount : startsOptOut);
-    return continueFrom(fixesLoad ? followed.fixRunningLoad(this) : followed);
+    return continueFrom(
+        fixesLoad
+            ? followed.fixRunningLoad(this, startsOptOut && fixedCount <= elapsedCount)
+            : followed);
   }
 
   /** Returns this version for a repeated submission of the same plans. */

@@ -342,14 +342,30 @@ class CarriedChangesTest extends TwoDayFixture {
     assertThat(fetchSlots(TOMORROW).at("/8/setpoints/" + DEVICE).asInt()).isEqualTo(CAR_WATTS);
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {2, 3, 4})
-  void aPlanThatShortensAChargeKeepsOnlyTheRest(int keptHour) throws IOException {
-    assertStatus(200, TODAY, planToday(0, 36).addLoad(DEVICE, 26, 29, CAR_WATTS));
+  @Test
+  @ExpectedToFail(
+      value = "the same power results if a battery without a setpoint supplies part of the charge",
+      withExceptions = AssertionError.class)
+  void aPlanThatShortensAChargeKeepsOnlyTheRest() throws IOException {
+    submitChargeWithoutItsFirstHour();
 
-    assertStatus(200, TOMORROW, planTomorrow().addPower(keptHour, keptHour + 1, CAR_WATTS));
+    assertOnlyLoad(27);
+  }
 
-    assertOnlyLoad(24 + keptHour);
+  @Test
+  void aBatteryWithoutASetpointMaySupplyPartOfACharge() throws IOException {
+    submitChargeWithoutItsFirstHour();
+
+    assertChargingHours(List.of("/setpoints/" + DEVICE), 26, 27);
+  }
+
+  @Test
+  void aSetpointForTheRestShortensACharge() throws IOException {
+    submitChargeWithoutItsFirstHour();
+
+    assertStatus(200, TOMORROW, planTomorrow().addLoad(DEVICE, 3, 4, CAR_WATTS));
+
+    assertOnlyLoad(27);
   }
 
   @Test
@@ -362,6 +378,35 @@ class CarriedChangesTest extends TwoDayFixture {
     assertThat(fetchSlots(TOMORROW).findValues(DEVICE))
         .filteredOn(watts -> watts.asInt() > 0)
         .hasSize(5);
+  }
+
+  @Test
+  void anHourlyPlanWithALowerForecastKeepsTheLastSlotOfALoad() throws IOException {
+    assertStatus(200, TODAY, planToday(0, 36).addLoad(DEVICE, 26, 27.25, 1000));
+
+    assertStatus(
+        200,
+        TOMORROW,
+        planTomorrow().addPower(0, 24, -150).addPower(2, 3, 1000).addPower(3, 4, 250));
+
+    assertThat(fetchSlots(TOMORROW).at("/12/setpoints/" + DEVICE).asInt()).isEqualTo(1000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "power that has room for part of a load is taken to include all of it",
+      withExceptions = AssertionError.class)
+  void plansThatPrecedeANightChargeGetItBesideAnOverlappingLoad() throws IOException {
+    assertStatus(200, TOMORROW, planTomorrow().addPower(3, 5, 2000));
+
+    assertStatus(200, TODAY, planToday(0, 36).addLoad(DEVICE, 26, 28, CAR_WATTS));
+
+    assertThat(computeBaseWatts(fetchSlots(TOMORROW).get(8))).isEqualTo(BASE_WATTS);
+  }
+
+  private void submitChargeWithoutItsFirstHour() {
+    assertStatus(200, TODAY, planToday(0, 36).addLoad(DEVICE, 26, 28, CAR_WATTS));
+    assertStatus(200, TOMORROW, planTomorrow().addPower(3, 4, CAR_WATTS));
   }
 
   private static PlanBuilder planCharge(String name, int hour) {

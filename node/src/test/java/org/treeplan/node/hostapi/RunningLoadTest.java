@@ -8,6 +8,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An opt-out and its end repeat no load that has begun. The default plan charges at 20:00. */
 class RunningLoadTest extends TwoDayFixture {
@@ -59,6 +60,41 @@ class RunningLoadTest extends TwoDayFixture {
     sendRequest("DELETE", OPT_OUT, "");
 
     assertOnlyLoad(expectedHour);
+  }
+
+  @Test
+  void anOptOutStartsTheDefaultLoadAlthoughAThirdPlanHasLessPower() throws IOException {
+    assertStatus(
+        200,
+        TODAY,
+        planCharge(DEVICE, 20),
+        planCharge(DEVICE, 21),
+        planCharge(DEVICE, 22).addBattery(20, 21, 200));
+    commitPlan(1);
+    setHour(20);
+
+    sendRequest("PUT", OPT_OUT, "");
+
+    assertChargingHours(20);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "new plans replace the current slot, and an opt-out reduces them to their default plan",
+      withExceptions = AssertionError.class)
+  void newPlansInTheSlotOfAnOptOutKeepItsRunningLoad() throws IOException {
+    selectMorningCharge(DEVICE);
+    setHour(10);
+    sendRequest("PUT", OPT_OUT, "");
+
+    assertStatus(
+        200,
+        TODAY,
+        planCharge(DEVICE, 20).addPower(10, 24, 10),
+        planCharge(DEVICE, 10).addPower(10, 24, 10));
+
+    assertChargingHours(10);
   }
 
   private void selectMorningCharge(String name) {
