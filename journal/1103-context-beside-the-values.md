@@ -19,6 +19,7 @@
 
 **Regressions of the first form**, by a model tester of this fix. A tariff's `EUR/kWh per hour` in a title divided a plan by four. Energy with a period had become power, and so escaped the check for cumulative readings.
 Comments such as `# total 124.0 kWh` or `# CET (UTC+1)` were refused. Now a period, and a footnote's unit, count only in a note that names the values; comments with a digit are skipped; and the unit stays one of energy.
+That was still too wide: `Grid limit (kWh per hour): 11` divided a plan by four. A note with a period must now be a bare statement, such as `Values in kWh per hour`; other wordings are ignored, as in 25b67d8.
 A header's own unit still overrides any note.
 
 **Cost.** Footnotes have the title's limit of 10,000 characters.

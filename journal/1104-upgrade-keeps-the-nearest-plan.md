@@ -15,4 +15,7 @@
 
 **Test.** `UpgradedRevisionTest.aChargeThatHasRunIsNotRepeatedAfterTheUpgrade` fails without the fix.
 
+**A second rule**, found by a model tester of this fix in 9 of 240 random histories. Reserved plans that 25b67d8 had activated in an amendment failed the newer checks of 0900, so the home returned to its older plans and charged again.
+Without a record, a round of an earlier release now takes the latest plans for its run, as that release did. `reservedPlansThatAnAmendmentHasActivatedStayInForce` fails without that.
+
 **Cost.** One field in a host's stored round. Until its next request or amendment, such a home keeps the instruction of 25b67d8, which the total may not count.

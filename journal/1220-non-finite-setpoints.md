@@ -15,3 +15,6 @@
 **Cost.** Two candidates of a revision are not compared by device if that device has a gap in the fixed slots. A move between them that a battery hides in the power then passes, also for `null`.
 
 **Test.** `NonFiniteSetpointsTest`. `aNonFiniteValueOmitsOnlyItsSlot` failed before the fix, and `aGapInOneCandidateIsNoMove` with the second option.
+
+**Undone.** A model tester of the fix sent `null` wherever a device was off. Every changed slot then had a gap, so a revision repeated a load that had run under solar power. A record stores both kinds of gap as `null`, so they cannot be told apart there.
+The old bug was milder. `aNonFiniteValueOmitsOnlyItsSlot` is an expected failure, and `nullForAnIdleDeviceHidesNoMoveUnderSolarPower` guards the regression.

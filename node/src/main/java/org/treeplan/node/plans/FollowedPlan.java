@@ -317,7 +317,9 @@ public record FollowedPlan(
                     .flatMap(
                         name ->
                             compareEnergy(
-                                slots -> own.subtractSums(other, name, slots), tolerance, reference)
+                                slots -> own.sumValues(name, slots) - other.sumValues(name, slots),
+                                tolerance,
+                                reference)
                                 .map(cause -> name + " " + cause)
                                 .stream())
                     .findFirst());

@@ -51,8 +51,6 @@ public record Setpoints(Optional<String> payload, SortedMap<String, List<Number>
   /** Stands for a slot without a setpoint, which is {@code null} in JSON. */
   private static final Number GAP = Double.NaN;
 
-  private static final List<String> NON_FINITE_NUMBERS = List.of("NaN", "Infinity", "-Infinity");
-
   private static final ObjectReader READER =
       Json.MAPPER
           .reader()
@@ -69,21 +67,16 @@ public record Setpoints(Optional<String> payload, SortedMap<String, List<Number>
                   && member.size() >= daySlotCount
                   && member.size() <= planSlotCount
                   && member.valueStream().anyMatch(JsonNode::isNumber)
-                  && member.valueStream().allMatch(value -> value.isNumber() || isGap(value))) {
+                  && member.valueStream().allMatch(value -> value.isNumber() || value.isNull())) {
                 seriesByName.put(
                     name,
                     member
                         .valueStream()
-                        .map(value -> isGap(value) ? GAP : value.numberValue())
+                        .map(value -> value.isNull() ? GAP : value.numberValue())
                         .toList());
               }
             });
     return new Setpoints(payload, seriesByName);
-  }
-
-  /** A payload is stored as JSON, in which a non-finite number is a string. */
-  private static boolean isGap(JsonNode value) {
-    return value.isNull() || (value.isTextual() && NON_FINITE_NUMBERS.contains(value.textValue()));
   }
 
   /** Reads the result of {@link #formatSeries}. */
@@ -415,10 +408,7 @@ public record Setpoints(Optional<String> payload, SortedMap<String, List<Number>
       for (int slot : comparedSlots) {
         double change = getValue(name, slot) - followed.getValue(name, slot);
         // An instruction that continues a backup has power past the end of its setpoints.
-        boolean isUnknown =
-            (slot >= followedSlotCount && slot < followedWatts.length)
-                || hasGap(name, slot)
-                || followed.hasGap(name, slot);
+        boolean isUnknown = slot >= followedSlotCount && slot < followedWatts.length;
         if (isLoad && !isUnknown && !(isCarried.test(name, slot) && getValue(name, slot) == 0)) {
           changes[slot] = (int) change;
         } else if (change != 0) {
@@ -508,15 +498,6 @@ public record Setpoints(Optional<String> payload, SortedMap<String, List<Number>
     return seriesByName.keySet().stream().filter(DEFERRABLE_LOAD.asMatchPredicate());
   }
 
-  /** Like {@link #sumValues} minus that of {@code other}, but 0 if either sum has a gap. */
-  double subtractSums(Setpoints other, String name, IntPredicate isIncluded) {
-    return IntStream.range(0, Math.max(getSlotCount(), other.getSlotCount()))
-            .filter(isIncluded)
-            .anyMatch(slot -> hasGap(name, slot) || other.hasGap(name, slot))
-        ? 0
-        : sumValues(name, isIncluded) - other.sumValues(name, isIncluded);
-  }
-
   double sumValues(String name, IntPredicate isIncluded) {
     return IntStream.range(0, getSlotCount())
         .filter(isIncluded)
@@ -548,10 +529,6 @@ public record Setpoints(Optional<String> payload, SortedMap<String, List<Number>
   private boolean hasValue(String name, int slot) {
     List<Number> series = seriesByName.getOrDefault(name, List.of());
     return slot < series.size() && !GAP.equals(series.get(slot));
-  }
-
-  private boolean hasGap(String name, int slot) {
-    return slot < seriesByName.getOrDefault(name, List.of()).size() && !hasValue(name, slot);
   }
 
   private static boolean isPower(String name) {

@@ -54,7 +54,13 @@ public record SeriesTable(
   /** Other notes, such as "billed in kWh", are not about the columns. */
   private static final Pattern UNIT_STATEMENT =
       Pattern.compile(
-          "(?i)\\b(values?|figures?|limits?|units?|waarden?|eenheid|werte?|angaben|einheit)\\b[^;\\n]*");
+          "(?i)\\b(values?|figures?|power|limits?|units?|waarden?|eenheid|werte?|angaben|einheit)\\b[^;\\n]*");
+
+  /** A period changes the values without a refusal, so its note must say nothing else. */
+  private static final Pattern PERIOD_STATEMENT =
+      Pattern.compile(
+          "(?im)(?:^|; )(?:# ?)?(?:all )?(?:values|figures|consumption|waarden|verbruik|werte|verbrauch|angaben)"
+              + "(?: are)? in [km]?wh p(?:er|ro) [\\w -]{1,20}\\.?(?=$| ;)");
 
   /** Returns the stated decimal separator, or infers it from the cells of {@code valueColumns}. */
   public DecimalSeparator resolveDecimalSeparator(List<Column> valueColumns) {
@@ -79,17 +85,20 @@ public record SeriesTable(
     if (stated.isPresent()) {
       stated.get().checkAgreement("the header", requested);
       return stated.map(
-          unit -> unit.applyStatedPeriod(column.header() + "\n" + joinUnitStatements(joinNotes())));
+          unit ->
+              unit.applyStatedPeriod(
+                  column.header() + "\n" + joinMatches(PERIOD_STATEMENT, joinNotes())));
     }
     Optional<SeriesUnit> unit = requested.or(() -> defaultUnit);
     checkMentionedUnit("the title", title, requested, unit);
-    checkMentionedUnit("a footnote", joinUnitStatements(footnotes), requested, unit);
-    return unit.map(resolved -> resolved.applyStatedPeriod(joinUnitStatements(joinNotes())));
+    checkMentionedUnit("a footnote", joinMatches(UNIT_STATEMENT, footnotes), requested, unit);
+    return unit.map(
+        resolved -> resolved.applyStatedPeriod(joinMatches(PERIOD_STATEMENT, joinNotes())));
   }
 
-  private static String joinUnitStatements(String text) {
-    return UNIT_STATEMENT
-        .matcher(RATING_OR_RATE.matcher(text).replaceAll(""))
+  private static String joinMatches(Pattern statement, String text) {
+    return statement
+        .matcher(text)
         .results()
         .map(MatchResult::group)
         .collect(Collectors.joining("\n"));

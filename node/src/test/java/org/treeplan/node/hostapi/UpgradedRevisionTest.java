@@ -5,28 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.node.plans.Submission;
+import org.treeplan.node.storage.DurableFiles;
 import org.treeplan.protocol.host.KnownRound;
 
-/**
- * A home was moved by one hour, and then got a new default plan beside the selected one. Release
- * 25b67d8 served that default plan, as the nearest shift.
- */
+/** Release 25b67d8 chose among revised plans by other rules, and kept no record of its choice. */
 class UpgradedRevisionTest extends HomeRoutesFixture {
-  private KnownRound round;
-
-  @BeforeEach
-  void reviseAfterTheResult() throws IOException {
-    storePlans(createCharge(19), createCharge(18));
-    round = ledger.openRun(now, false).commitPlan(store, 1).createRound(now, List.of());
-    storePlans(createCharge(2), createCharge(18));
-  }
-
   @Test
   void aChargeThatHasRunIsNotRepeatedAfterTheUpgrade() throws IOException {
+    KnownRound round = reviseAfterTheResult();
     storeRound(convertToEarlierRelease(round));
     setHour(16);
     restartHost();
@@ -38,9 +27,39 @@ class UpgradedRevisionTest extends HomeRoutesFixture {
 
   @Test
   void aRoundOfThisReleaseKeepsTheCountedLoad() throws IOException {
-    storeRound(round);
+    storeRound(reviseAfterTheResult());
 
     assertChargeStartsAt(18);
+  }
+
+  @Test
+  void reservedPlansThatAnAmendmentHasActivatedStayInForce() throws IOException {
+    setHour(-9);
+    assertThat(submitPlans(TODAY, "", createCarPlan(TODAY, 0, 36, 26))).isEqualTo(200);
+    storeRound(
+        convertToEarlierRelease(
+            ledger.openRun(now, false).commitPlan(store, 0).createRound(now, List.of())));
+    setHour(-8);
+    assertThat(submitPlans(TODAY, "?next_run=true", createCarPlan(TODAY, 0, 36, 17)))
+        .isEqualTo(200);
+    setHour(16);
+    storeRound(
+        convertToEarlierRelease(
+            ledger.openRun(now, true).commitPlan(store, 0).createRound(now, List.of())));
+    setHour(19);
+    DurableFiles.deleteRecursively(directory.resolve("rounds/served"));
+
+    restartHost();
+
+    assertChargingHours(17);
+  }
+
+  /** The home is moved by one hour, and then gets a new default plan beside the selected one. */
+  private KnownRound reviseAfterTheResult() throws IOException {
+    storePlans(createCharge(19), createCharge(18));
+    KnownRound round = ledger.openRun(now, false).commitPlan(store, 1).createRound(now, List.of());
+    storePlans(createCharge(2), createCharge(18));
+    return round;
   }
 
   private void assertChargeStartsAt(int hour) throws IOException {

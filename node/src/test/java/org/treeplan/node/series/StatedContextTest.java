@@ -77,6 +77,10 @@ class StatedContextTest {
     "Values in kWh per hour, limit, 150000",
     "Values in kWh per hour, limit (kWh), 150000",
     "Values optimized for prices in EUR/kWh per hour, limit, 50000",
+    "Verbruik in kWh per uur, limit, 150000",
+    "The contract limit is measured in kWh per hour, limit (kWh), 50000",
+    "Unit price in cents/kWh per hour, limit (kWh), 50000",
+    "Values are quarter-hourly (not kWh per hour), limit (kWh), 50000",
     "Prijs per kWh per uur, limit, 50000"
   })
   void takesThePeriodOnlyFromANoteOnTheValues(String note, String header, double expectedWatts) {

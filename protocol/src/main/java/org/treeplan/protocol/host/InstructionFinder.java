@@ -386,7 +386,9 @@ public record InstructionFinder(
             ? createChooser(version, round.request(), getFixedLoad(plans), FixedLoad.NONE)
             : createChooser(round, version, true);
     int nearestIndex = chooser.chooseNearest(committed);
-    boolean prefersCountedLoad = !wasServedByEarlierRelease(round, version);
+    boolean prefersCountedLoad =
+        !round.isFromEarlierRelease()
+            || source.getRequestMillis(identity.getNumber(), date, version.millis()) != 0;
     // A candidate with the counted load keeps the total exact, whichever plan is the default now.
     int index =
         IntStream.concat(IntStream.of(nearestIndex), IntStream.range(0, plans.getPlanCount()))
@@ -405,12 +407,6 @@ public record InstructionFinder(
     Source other = plans.getPlanCount() == 1 ? Source.DEFAULT : Source.NEAREST;
     return createInstruction(
         isCommitted ? Source.SELECTION : other, version, index, committed.kind());
-  }
-
-  /** Such a release kept no record of its instruction, so only its rule continues that. */
-  private boolean wasServedByEarlierRelease(KnownRound round, Version version) {
-    return round.confirmation().filter(KnownRound.Confirmation::prefersCountedLoad).isEmpty()
-        && source.getRequestMillis(identity.getNumber(), date, version.millis()) == 0;
   }
 
   private static boolean hasCountedLoad(RunRequest request, int[] watts, Selection committed) {

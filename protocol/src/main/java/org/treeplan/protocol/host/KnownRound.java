@@ -74,8 +74,7 @@ public record KnownRound(
    * @param roundsByRow each token's round, or -1 if none is known; empty if all are of {@code
    *     round}
    * @param isOpen whether the run had yet to close, so that the host has not backed the tokens up
-   * @param prefersCountedLoad whether revised plans follow a candidate with the counted load. False
-   *     if a release up to wire version 4 stored this, which served the nearest shift instead
+   * @param isFromWire5 whether a host of wire version 5 or later stored this
    */
   public record Confirmation(
       int round,
@@ -83,7 +82,7 @@ public record KnownRound(
       long timeMillis,
       int[] roundsByRow,
       boolean isOpen,
-      boolean prefersCountedLoad) {
+      boolean isFromWire5) {
     public Confirmation(
         int round, boolean isFinal, long timeMillis, int[] roundsByRow, boolean isOpen) {
       this(round, isFinal, timeMillis, roundsByRow, isOpen, true);
@@ -138,6 +137,11 @@ public record KnownRound(
   private boolean isOpenRepeatRun() {
     return !request.getAncestors().isEmpty()
         && confirmation.filter(Confirmation::isOpen).isPresent();
+  }
+
+  /** Such a release kept no record of its instructions, so only its rules continue them. */
+  boolean isFromEarlierRelease() {
+    return confirmation.filter(Confirmation::isFromWire5).isEmpty();
   }
 
   public boolean isFinal() {

@@ -47,6 +47,9 @@ record VersionChooser(
    */
   Optional<Version> chooseForRound(
       KnownRound round, Optional<PlanSet> countedPlans, IntFunction<FixedLoad> findFixedLoad) {
+    if (round.isFromEarlierRelease() && !served.isPresent()) {
+      return findVersion(round.openedAtMillis());
+    }
     boolean isServedRound =
         served.run() == round.run() && served.round() == round.findRoundNumber(agent).orElse(0);
     Optional<Version> current = findServedVersion();
