@@ -99,8 +99,7 @@ final class MemberOffset {
             | (changesEnergy ? Offer.CHANGES_ENERGY : traitWithoutEnergy)
             | classifyCarryOver(poll, words)
             | classifyLookahead(poll, nextAnchor, words)
-            | (identity.isExposed(
-                    plans.getLatest().source().getStored(), context.getRosterPolicy().roster())
+            | (isExposed()
                 ? Offer.IS_EXPOSED
                 : 0);
     if (isHidden(traits) && recordRepeat(poll, describeOffset(token))) {
@@ -177,9 +176,15 @@ final class MemberOffset {
   }
 
   private boolean isDayOnly(MemberPoll poll) {
-    return !poll.poll().hasRounds()
-        && poll.poll().fixedLookaheadZones().get(context.getAuthority().getZone(context.getIndex()))
-        && context.getRosterPolicy().countsTowardMinMovers(context.getIndex());
+    return plans.findAnchor().isEmpty()
+        && poll.poll().dayOnlyZones().get(context.getAuthority().getZone(context.getIndex()))
+        && context.getRosterPolicy().countsTowardMinMovers(context.getIndex())
+        && !(poll.poll().hasRounds() && isExposed());
+  }
+
+  private boolean isExposed() {
+    return identity.isExposed(
+        plans.getLatest().source().getStored(), context.getRosterPolicy().roster());
   }
 
   /** Returns the latest plans, or their delivery day if no batch would hide their lookahead. */
