@@ -132,7 +132,8 @@ final class BatchGate {
 
   /**
    * Returns who is polled for the next batch. Round 0 also polls those who have made no offer,
-   * unless it is repeated: a few new members would void it. The offers of {@code lateDayOnlyAgents} change with this poll.
+   * unless it is repeated: a few new members would void it. The offers of {@code lateDayOnlyAgents}
+   * change with this poll.
    */
   IntPredicate planBatch(boolean hasRounds, IntPredicate lateDayOnlyAgents) {
     BitSet planned = new BitSet();

@@ -312,7 +312,8 @@ final class Epoch {
               grant.grant().createPlacement(run.rosterPolicy),
               new Message.LayoutState(layout.getNumber() + 1, 0, new int[0]));
     }
-    BitSet nextDayOnlyZones = hasRounds ? batchGate.findLateDayOnlyZones(getTokens()) : batchGate.findDayOnlyZones();
+    BitSet nextDayOnlyZones =
+        hasRounds ? batchGate.findLateDayOnlyZones(getTokens()) : batchGate.findDayOnlyZones();
     boolean changesOffers = hasRounds && !nextDayOnlyZones.equals(dayOnlyZones);
     if (changesOffers) {
       // A settled member is not polled, and would keep its earlier offer.
@@ -328,7 +329,7 @@ final class Epoch {
             hasRounds,
             order.signal(),
             hasRounds ? findFixedLookaheadZones() : dayOnlyZones,
- dayOnlyZones);
+            dayOnlyZones);
     IterationContext context =
         new IterationContext(
             run,
@@ -341,7 +342,12 @@ final class Epoch {
             run.replyValidity.createRules(run.spec.request(), poll, order.waitNanos()),
             scheduler.getNanoTime(),
             order.kind() == IterationKind.JOIN && !run.spec.request().search().isClassic()
-                ? batchGate.planBatch(hasRounds, agent -> changesOffers && dayOnlyZones.get(run.zones.getZone(agent)) && batchGate.isLateLongPlan(agent, getTokens()))
+                ? batchGate.planBatch(
+                    hasRounds,
+                    agent ->
+                        changesOffers
+                            && dayOnlyZones.get(run.zones.getZone(agent))
+                            && batchGate.isLateLongPlan(agent, getTokens()))
                 : agent -> true);
     iteration =
         new Iteration(

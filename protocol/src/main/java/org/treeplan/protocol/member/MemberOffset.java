@@ -99,9 +99,7 @@ final class MemberOffset {
             | (changesEnergy ? Offer.CHANGES_ENERGY : traitWithoutEnergy)
             | classifyCarryOver(poll, words)
             | classifyLookahead(poll, nextAnchor, words)
-            | (isExposed()
-                ? Offer.IS_EXPOSED
-                : 0);
+            | (isExposed() ? Offer.IS_EXPOSED : 0);
     if (isHidden(traits) && recordRepeat(poll, describeOffset(token))) {
       traits |= Offer.REPEATS_LOST_OFFSET;
     }

@@ -25,7 +25,7 @@ public record MaskedReply(
   public static long computeOffsetBasis(long holderSetId, int agent, Token baseToken, Poll poll) {
     return SplitMix.mix(SplitMix.mix(holderSetId, agent), baseToken.getAnchorDigest())
         + (poll.hasRounds() ? 1 : 0)
- + (baseToken.isAnchored() ? 0 : 4L * poll.dayOnlyZones().hashCode())
+        + (baseToken.isAnchored() ? 0 : 4L * poll.dayOnlyZones().hashCode())
         + (poll.grant().grant().includesLookahead() ? 2 : 0);
   }
 }

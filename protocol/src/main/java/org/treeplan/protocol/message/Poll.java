@@ -21,7 +21,14 @@ public record Poll(
     Optional<Signal> signal,
     BitSet fixedLookaheadZones,
     BitSet dayOnlyZones) {
-  public Poll(SignedGrant grant, long iteration, IterationKind kind, int layout, boolean hasRounds, Optional<Signal> signal, BitSet fixedLookaheadZones) {
+  public Poll(
+      SignedGrant grant,
+      long iteration,
+      IterationKind kind,
+      int layout,
+      boolean hasRounds,
+      Optional<Signal> signal,
+      BitSet fixedLookaheadZones) {
     this(grant, iteration, kind, layout, hasRounds, signal, fixedLookaheadZones, new BitSet());
   }
 
