@@ -28,3 +28,8 @@ In the first two, executions A and B send the same requests to the same state, s
 | `aShorterRevisionRemovesTheNightLoadOfABackup` | The check for omitted loads takes the plain energy tolerance instead of five times it | The 1 kWh load of that seed is still missed, and a valid revision with a short peak is refused |
 
 The first two need a way to withdraw single candidates from a version without breaking the digest by which a lost disk is restored. The third needs setpoints in the ledger's backup. Neither was built.
+
+## Random histories
+
+`HomeScheduleTest` passed 809 of 810 histories with the seeds 20000-20149 and 21000-21119, and `NightRevisionsTest` all 270.
+The one failure, which did not repeat, saw a run come into force between two reads. The test's ledger clock truncated the time and its offset separately, so it could be 1 ms before a cutoff that the test had set to the current time. It now truncates their sum.

@@ -157,7 +157,7 @@ class HostApiTest {
     @Override
     public OptionalLong getLedgerTimeMillis() {
       return hasLedgerTime
-          ? OptionalLong.of(System.currentTimeMillis() + ledgerClockOffset.toMillis())
+          ? OptionalLong.of(Instant.now().plus(ledgerClockOffset).toEpochMilli())
           : OptionalLong.empty();
     }
   }
