@@ -19,4 +19,7 @@ The rule applies only if the others select no batch. It leaves out carry-overs, 
 
 **Cost.** One more table in that log entry. If a member is absent, or a few also change the repeated quantity, `min_movers` homes wait, and a group below twice that size waits whole (journal 0983).
 
+**Open**, found by a model tester of this fix. If the homes keep their energy and all change their lookahead, as any move before noon does in a 36-hour plan, no id tells that the delivery day changes too, so they still wait.
+So do homes with two subtracted batches. Each has an expected failure.
+
 **Tests.** `RevisedBatchRuleTest`, `RevisedBatchTest`.

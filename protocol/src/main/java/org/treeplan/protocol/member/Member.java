@@ -205,9 +205,16 @@ public final class Member {
         poll, base, token, words, checksumChange, statistics, isMover, isMover && movesLookahead);
   }
 
-  /** A revised home has no working plan to keep, so it abstains at its default plan. */
+  /**
+   * A revised home has no working plan to keep, so it abstains at its default plan. That can break
+   * a limit, so the search then needs a third candidate to move the home to.
+   */
   private boolean takesDefaultPlan(MemberPoll poll, long seed) {
+    boolean hasLimits =
+        !poll.request().search().objective().limits().isEmpty()
+            || !context.getSpec().getGrid().isEmpty();
     return plans.getCandidates().hasIndex(plans.getLatest().getDefaultIndex())
+        && (!hasLimits || plans.getCandidates().streamIndexes().count() > 2)
         && new SplittableRandom(~seed).nextDouble()
             < poll.signal().orElseThrow().rule().abstentionProbability();
   }

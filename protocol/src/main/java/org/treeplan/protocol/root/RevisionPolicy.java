@@ -1,6 +1,5 @@
 package org.treeplan.protocol.root;
 
-import org.treeplan.core.cost.Objective;
 import org.treeplan.protocol.run.RunSpec;
 
 /**
@@ -15,7 +14,7 @@ final class RevisionPolicy {
   private final int minMovers;
   private final AbstentionPolicy retention;
 
-  /** Default plans can break a limit, and under prices the search cannot make up for them. */
+  /** Under prices, the search cannot make up for the cost of a default plan. */
   private final boolean mayTakeDefaultPlans;
 
   private int pendingCount;
@@ -24,9 +23,7 @@ final class RevisionPolicy {
 
   RevisionPolicy(RunSpec spec) {
     minMovers = spec.request().tree().minMovers();
-    Objective objective = spec.request().search().objective();
-    mayTakeDefaultPlans =
-        !objective.isPrice() && objective.limits().isEmpty() && spec.getGrid().isEmpty();
+    mayTakeDefaultPlans = !spec.request().search().objective().isPrice();
     retention = new AbstentionPolicy(minMovers);
   }
 

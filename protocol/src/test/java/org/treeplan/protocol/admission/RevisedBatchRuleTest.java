@@ -70,6 +70,26 @@ class RevisedBatchRuleTest {
     assertThat(createRule().selectBatch(available).getSize()).isPositive();
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "no id tells whether the delivery day changes beside the lookahead",
+      withExceptions = AssertionError.class)
+  void selectsOffersThatKeepTheEnergyAndChangeTheLookahead() {
+    assertThat(createRule().selectBatch(createOffers(0, HOME_COUNT, "2221")).getSize())
+        .isPositive();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the rule omits homes that are in two released groups",
+      withExceptions = AssertionError.class)
+  void selectsOffersThatReplaceTheSecondOfTwoReleasedBatches() {
+    released = released.addBatch(createOffers(0, HOME_COUNT, "2212"));
+
+    assertThat(createRule().selectBatch(createOffers(0, HOME_COUNT, "3312")).getSize())
+        .isPositive();
+  }
+
   private BatchRule createRule() {
     return new BatchRule(new OpeningPolicy(MIN_MOVERS), released);
   }

@@ -222,6 +222,31 @@ class MovedLoadTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "a shift with the same watts is not revised, whatever it costs",
+      withExceptions = AssertionError.class)
+  void anAmendmentCountsANewLocalCostAlone() {
+    createDate(EVENING, NIGHT);
+    date.executeRun(createPrices(NIGHT));
+    date.submitPlans(
+        IntStream.range(0, 60),
+        agent -> new PlanSet(Workload.listWatts(date.getPlans(agent)), new long[] {0, 7}, 0));
+    date.executeRun(createPrices(NIGHT));
+
+    assertThat(Aggregate.getLocalCost(date.getLatestRound().total())).isEqualTo(60 * 7);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the homes that keep their selection do not fill a batch",
+      withExceptions = AssertionError.class)
+  void aPriceAmendmentCountsAFewChangedHomesAmongManyRevisedDefaultPlans() {
+    mostHomesKeepTheirSelectedLoad(100, 25);
+
+    assertThat(date.streamEstimatedAgents()).isEmpty();
+  }
+
+  @Test
   void homesThatRefuseTheCostOfTheirCountedLoadGetTheirNewDefaultPlan() {
     createDate(EVENING);
     date.executeRun(createPrices(EVENING));
