@@ -1,4 +1,4 @@
-# 0590: A revised shift was counted twice (A3, core-9)
+# 0590: A revised shift was counted twice (A3)
 
 **Found by** a model tester of privacy; the variant with a frozen night by a model tester of the core.
 
@@ -24,7 +24,7 @@ cheaper. The move that drops the old shift raises the cost, so it was never appr
 | A public trait in the offer | Not built. It tells the operator who resubmitted |
 | Classify by the working shift alone | Built and failed: after a subtracted batch the relay held a reply with a statistic of 0, and the next batch gave -21,475 W for 41,175 W. The committed shift is now classified too |
 
-**Tests.** `RevisedShiftTest`; the eight cases for this bug fail at 25b67d8. Both scripts hold, and that of core-9 in three of three tries.
+**Tests.** `RevisedShiftTest`; the eight cases for this bug fail at 25b67d8. Both scripts hold, and the later one in three of three tries.
 
 **Cost.** Up to four awaited polls. A home that resubmits its selection beside new candidates cannot move until a batch has its offset
 (`homesThatMakeTheirSelectionTheDefaultMoveToANewCandidate`, an expected failure).

@@ -1,4 +1,4 @@
-# 0602: An amendment committed its last total instead of its best (core-7)
+# 0602: An amendment committed its last total instead of its best
 
 **Found by** a model tester of the core.
 

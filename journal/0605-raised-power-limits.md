@@ -1,4 +1,4 @@
-# 0605: A raised power limit made healthy roots faulty (client-15)
+# 0605: A raised power limit made healthy roots faulty
 
 **Found by** a model tester of the clients.
 

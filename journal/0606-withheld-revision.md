@@ -1,4 +1,4 @@
-# 0606: A site that withheld its revision stayed selected (core-8)
+# 0606: A site that withheld its revision stayed selected
 
 **Found by** a model tester of the core.
 

@@ -1,4 +1,4 @@
-# 0763: Claims took a home as fixed at plans that it had lost (core-4)
+# 0763: Claims took a home as fixed at plans that it had lost
 
 **Found by** a model tester of the core.
 

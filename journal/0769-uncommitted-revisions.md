@@ -1,4 +1,4 @@
-# 0769: A run that ended at convergence described its working total (core-8, core-9)
+# 0769: A run that ended at convergence described its working total
 
 **Found by** a model tester of the core.
 
@@ -14,4 +14,4 @@ Such a run is not `optimal`, and has no bound if the new bound exceeds the round
 
 **Cost.** One roll call of up to 8 s in such a run. A home that only restarts after the last such round also turns `optimal` into `stalled`.
 
-**Scripts.** That of core-9 holds. That of core-8 now gets `stalled`, but also objects to any gap beside an estimate, which 0762 makes wrong: its bound of 136 kW is true for instructions of 301 kW.
+**Scripts.** One holds. The other now gets `stalled`, but also objects to any gap beside an estimate, which 0762 makes wrong: its bound of 136 kW is true for instructions of 301 kW.
