@@ -8,6 +8,7 @@ import static org.treeplan.testkit.simulation.SimulatedDate.addLoad;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.core.plan.PlanSet;
 
 /** A batch in which fewer than {@code min_movers} plans have load after midnight. */
@@ -56,6 +57,31 @@ class LateLongPlanTest {
     executeRun(date);
 
     assertThat(getLookaheadWatts(date)).isEqualTo(1000 * LATE_LONG_COUNT);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only a first offer can omit its lookahead",
+      withExceptions = AssertionError.class)
+  void anAmendmentCountsTheDeliveryDayOfAFewLongRevisions() {
+    var date =
+        new SimulatedDate(
+            IntStream.range(0, AGENT_COUNT).mapToObj(LateLongPlanTest::createPlans).toList(), 0);
+    executeRun(date);
+
+    date.submitPlans(
+        IntStream.range(0, LATE_COUNT),
+        agent -> {
+          int[] watts = addLoad(date.getPlans(agent).getWatts(0), EVENING, 4, 100 + agent);
+          return SimulatedDate.createPlans(
+              agent < LATE_LONG_COUNT ? addLoad(watts, SLOT_COUNT + 4, 4, 500) : watts);
+        });
+    executeRun(date);
+
+    assertThat(
+            IntStream.range(0, LATE_COUNT)
+                .filter(agent -> date.getCountedWatts(agent)[EVENING] != LOAD_WATTS + 100 + agent))
+        .isEmpty();
   }
 
   /** Without the morning, which short plans and profiles repeat. */

@@ -131,6 +131,15 @@ class MovedLoadTest {
         });
   }
 
+  private void submitPlansWithBaseLoad(int firstAgent, int endAgent, int baseWatts, int... slots) {
+    date.submitPlans(
+        IntStream.range(firstAgent, endAgent),
+        agent -> {
+          PlanSet plans = createPlans(agent, slots);
+          return plans.withWatts(index -> addLoad(plans.getWatts(index), NOON, 4, baseWatts));
+        });
+  }
+
   @Test
   @ExpectedToFail(
       value = "a home that keeps its reference needs its earlier plans",
@@ -206,6 +215,32 @@ class MovedLoadTest {
                 .mapToLong(agent -> date.getInstructedWatts(agent)[EVENING + 1])
                 .sum())
         .isLessThanOrEqualTo(upperWatts[EVENING + 1]);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the retry assigns default plans, although only the selected plan meets the limit",
+      withExceptions = AssertionError.class)
+  void homesWithAThirdCandidateKeepALimitBesideOneChangedHome() {
+    int cappedSlot = EVENING + 2;
+    long[] upperWatts = new long[SLOT_COUNT];
+    Arrays.setAll(upperWatts, slot -> slot < AFTERNOON ? 1_000_000 : 1_000);
+    Objective objective = PEAK.withLimits(new Limits(new long[0], upperWatts));
+    createDate(EVENING, NIGHT, cappedSlot);
+    date.executeRun(objective);
+    submitPlansWithBaseLoad(0, AGENT_COUNT, 100, EVENING + 1, NIGHT, cappedSlot);
+    date.executeRun(objective);
+    if (date.getLatestRound().total()[cappedSlot] > upperWatts[cappedSlot]) {
+      throw new IllegalStateException("the amended result already exceeds upperWatts");
+    }
+
+    int[] slots = {EVENING - 1, NIGHT, cappedSlot};
+    submitPlansWithBaseLoad(0, 1, 200, slots);
+    submitPlansWithBaseLoad(1, AGENT_COUNT, 0, slots);
+    date.executeRun(objective);
+
+    assertThat(date.getLatestRound().total()[cappedSlot])
+        .isLessThanOrEqualTo(upperWatts[cappedSlot]);
   }
 
   @Test

@@ -9,6 +9,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.optimize.SearchSettings;
 import org.treeplan.protocol.attendance.AgentStatus;
@@ -62,6 +63,23 @@ class ServedPlanCountTest {
     assertThat(run.latestRound().orElseThrow().total()[26]).isZero();
     assertThat(cluster.state.getAttendance(run.id()).countAgents(AgentStatus.WAITING))
         .isEqualTo(movedCount);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "waitingCount includes only homes with an offset",
+      withExceptions = AssertionError.class)
+  void theWaitingCountIncludesAFewUncountedLoadsPastMidnight() {
+    int movedCount = MIN_MOVERS - 1;
+    submitPlans(7, 26);
+    servePlan(7);
+    servePlan(26, movedCount);
+
+    RunStatus run =
+        cluster.completeRun(createPricedRequest(12).withFrozenSlotCount(FROZEN_SLOT_COUNT));
+
+    long countedHomeCount = run.latestRound().orElseThrow().total()[26] / LOAD_WATTS;
+    assertThat(run.waitingCount()).isEqualTo(movedCount - countedHomeCount);
   }
 
   @Test

@@ -13,10 +13,14 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.plan.PlanSet;
+import org.treeplan.protocol.message.Call;
 import org.treeplan.protocol.message.Command;
+import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.Reply;
+import org.treeplan.protocol.message.RoleResult;
 
 /**
  * A batch moves 60 default loads from the night to the evening, raises the cost and is subtracted.
@@ -30,6 +34,8 @@ class SubtractedBatchTest {
   private static final int NOON = 48;
   private static final int EVENING = 72;
   private static final int LOAD_WATTS = 2000;
+  private static final Objective PRICES =
+      Objective.of("price", LongStream.range(0, SLOT_COUNT).toArray());
 
   private final SimulatedDate date =
       SimulatedDate.createEnrolled(
@@ -75,6 +81,65 @@ class SubtractedBatchTest {
     date.simulation.getAgentFaults().crashAgent(root, 5 * SECOND);
 
     twoMovesThatUndoItHideAnOfflineHome();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the guard of an amendment has no sketch of a subtracted batch",
+      withExceptions = AssertionError.class)
+  void twoMovesThatUndoItHideAWithdrawnRevisionInAnAmendment() {
+    date.waitUntil(date.cluster.getLatestRun()::isFinal);
+
+    // The withdrawal prevents the amendment from adding the stored batch.
+    date.submitPlans(IntStream.of(0), agent -> createPlans(agent, NIGHT));
+    date.submitPlans(
+        IntStream.range(1, BATCH_SIZE), agent -> createPlans(agent, EVENING, NOON, NIGHT));
+    date.executeRun(PRICES);
+
+    assertThat(date.cluster.getLatestRun().getRounds())
+        .map(committed -> committed.round().total())
+        .noneMatch(total -> total[NOON] == 0 && total[EVENING] + batchWatts.get(0) == LOAD_WATTS);
+  }
+
+  /** Repeats the batch on the next date, whose root crashes once it has reported the sum. */
+  @Test
+  @ExpectedToFail(
+      value = "a batch is recorded only when it is committed or subtracted",
+      withExceptions = AssertionError.class)
+  void twoMovesThatUndoABatchOfACrashedRootHideAnOfflineHome() {
+    date.waitUntil(date.cluster.getLatestRun()::isFinal);
+    date.advanceDate();
+    date.submitPlans(IntStream.range(0, BATCH_SIZE), agent -> createPlans(agent, NIGHT));
+    int previousRunCount = date.cluster.getRounds().getRuns().size();
+    date.startRun(PRICES, 120);
+    date.waitUntil(
+        () ->
+            date.cluster.getRounds().getRuns().size() > previousRunCount
+                && !date.cluster.getLatestRun().getRounds().isEmpty());
+    date.waitUntilStopped();
+    batchWatts.clear();
+    date.simulation.addObserver(
+        new Observer() {
+          @Override
+          public void onDeliver(int from, int to, Message message) {
+            if (message instanceof Message.Forwarded forwarded
+                && forwarded.call() instanceof Call.RoleResponse response
+                && response.result() instanceof RoleResult.Decision decision
+                && !decision.addedOffsets().isEmpty()) {
+              batchWatts.add(
+                  decision.addedOffsets().stream().mapToLong(sum -> sum.words()[EVENING]).sum());
+            }
+          }
+        });
+    date.submitPlans(IntStream.of(0), agent -> createPlans(agent, EVENING));
+    date.submitPlans(IntStream.range(1, BATCH_SIZE), agent -> createPlans(agent, EVENING, NOON));
+    date.waitUntil(() -> !batchWatts.isEmpty());
+
+    date.simulation.getAgentFaults().crashAgent(root, 5 * SECOND);
+    date.simulation.getAgentFaults().crashAgent(0, AgentFaultTable.PERMANENT_NANOS);
+    date.simulation.getEvents().runFor(20 * SECOND);
+
+    assertReturnIsHidden();
   }
 
   private void assertReturnIsHidden() {

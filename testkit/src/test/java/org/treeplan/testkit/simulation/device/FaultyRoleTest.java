@@ -12,6 +12,7 @@ import org.treeplan.core.plan.Aggregate;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.RoleResult;
 import org.treeplan.protocol.message.RoleTask;
+import org.treeplan.protocol.message.RoundNotice;
 import org.treeplan.protocol.run.Round;
 import org.treeplan.protocol.run.RunStatus;
 import org.treeplan.testkit.simulation.DeviceFaultTable;
@@ -82,6 +83,28 @@ class FaultyRoleTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "the coordinator compares the bound only with the root's own copy",
+      withExceptions = AssertionError.class)
+  void aMiscomputedBoundDoesNotExceedTheCommittedPeak() {
+    steps.addTrigger(
+        1,
+        step -> step.type() == RoleTask.Decide.class,
+        step ->
+            faults.damageOutput(
+                step.agent(), message -> flipNoticeBoundBit(flipBoundBit(message, 24), 24)));
+
+    startRun();
+    // At the final entry, the claim checker would end the run with its own exception.
+    homes.simulation.getEvents().runUntil(this::hasBound, 10 * EventQueue.SECOND);
+
+    Round round = homes.cluster.getLatestRun().getLatestRound();
+
+    assertThat(round.certificate().map(Certificate::lowerBoundWatts).orElse(0L))
+        .isLessThanOrEqualTo(Aggregate.getPeakWatts(round.total()));
+  }
+
+  @Test
   void aRootThatDamagesTheLowestBitOfItsBoundIsExcluded() {
     int[] root = {-1};
     steps.addTrigger(
@@ -122,6 +145,21 @@ class FaultyRoleTest {
     return DeviceOutputs.findResponse(message).isPresent()
         ? (Message) RecordField.replaceField(message, ".call.faultyAgents", new int[] {accused})
         : message;
+  }
+
+  private static Message flipNoticeBoundBit(Message message, int bit) {
+    return DeviceOutputs.findResult(message, RoleResult.Decision.class)
+        .flatMap(RoleResult.Decision::round)
+        .flatMap(RoundNotice::certificate)
+        .map(
+            bound ->
+                new Certificate(bound.lowerBoundWatts() ^ (1L << bit), bound.coveredAgentCount()))
+        .map(
+            bound ->
+                (Message)
+                    RecordField.replaceField(
+                        message, ".call.result.round.certificate", Optional.of(bound)))
+        .orElse(message);
   }
 
   private static Message flipBoundBit(Message message, int bit) {
