@@ -17,3 +17,6 @@ The home then offers its lookahead alone, as after round 0.
 **Limits.** A revision is still omitted whole if too few change the lookahead. So is a late plan while the zone has offers that repeat a lost batch, since a recorded omission would block the date's later lookaheads. The homes stay `waiting` for their lookahead.
 
 **Test.** `LateLongPlanTest`, whose first case failed before. **Cost:** one more field in a poll, and a poll of all members when the set of zones changes.
+
+**Undone.** Four cases of `LookaheadPrivacyTest.lateLongPlansAreOpenedOnlyTogetherAndKeepNoOtherHomeOut` failed, since that test requires those homes to stay out of the batch. The fix opens their delivery day by design, and no leak was shown.
+But it would have replaced a check of privacy without a tester's or reviewer's examination. `anAmendmentCountsTheDeliveryDayOfAFewLongPlans` is an expected failure again, and stands for revisions too.

@@ -91,11 +91,6 @@ public final class OffsetState {
     return offeringAgents.get(agent);
   }
 
-  /** Returns whether {@code agent} has an offer with one of {@code traitBits}. */
-  public boolean hasAnyTrait(int agent, int traitBits) {
-    return hasOffer(agent) && (traits[agent] & traitBits) != 0;
-  }
-
   /** Returns whether any member has answered that it cannot follow its shift. */
   public boolean hasRecordedRevisedShift() {
     return hasRecordedRevisedShift;

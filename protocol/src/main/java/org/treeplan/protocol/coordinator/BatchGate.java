@@ -13,14 +13,12 @@ import java.util.stream.IntStream;
 import org.treeplan.protocol.admission.BatchRule;
 import org.treeplan.protocol.admission.CarryOverRule;
 import org.treeplan.protocol.admission.LostBatchRule;
-import org.treeplan.protocol.admission.Offer;
 import org.treeplan.protocol.admission.OfferTable;
 import org.treeplan.protocol.admission.SubtractedBatch;
 import org.treeplan.protocol.attendance.AgentStatus;
 import org.treeplan.protocol.attendance.RunAttendance;
 import org.treeplan.protocol.message.MemberStatus;
 import org.treeplan.protocol.timing.Timeouts;
-import org.treeplan.protocol.token.TokenTable;
 
 /**
  * Chooses the members of each batch in one epoch, and records them in the ledger before their masks
@@ -132,10 +130,9 @@ final class BatchGate {
 
   /**
    * Returns who is polled for the next batch. Round 0 also polls those who have made no offer,
-   * unless it is repeated: a few new members would void it. The offers of {@code lateDayOnlyAgents}
-   * change with this poll.
+   * unless it is repeated: a few new members would void it.
    */
-  IntPredicate planBatch(boolean hasRounds, IntPredicate lateDayOnlyAgents) {
+  IntPredicate planBatch(boolean hasRounds) {
     BitSet planned = new BitSet();
     selectBatches().forEach(batch -> streamIndexes(batch).forEach(planned::set));
     plannedAgents = planned;
@@ -148,7 +145,6 @@ final class BatchGate {
     BitSet dayOnlyZones = isFirst ? findDayOnlyZones() : new BitSet();
     return agent ->
         planned.get(agent)
-            || lateDayOnlyAgents.test(agent)
             || (isFirst
                 && (!run.offsets.isAvailable(agent) || dayOnlyZones.get(run.zones.getZone(agent))));
   }
@@ -166,38 +162,10 @@ final class BatchGate {
     return zones;
   }
 
-  /**
-   * Returns the zones whose late homes join without their lookahead, because a batch would omit
-   * them otherwise. The rule for lost batches assumes that only round 0 omits a lookahead.
-   */
-  BitSet findLateDayOnlyZones(TokenTable tokens) {
-    BitSet zones = new BitSet();
-    if (run.offsets.streamAvailable().anyMatch(agent -> isLateLongPlan(agent, tokens))) {
-      BatchRule rule = createRule();
-      listOffersByZone(agent -> true)
-          .forEach(
-              (zone, offers) ->
-                  zones.set(
-                      zone,
-                      offers.getSize() >= run.openingPolicy.minMovers()
-                          && offers.countTrait(Offer.REPEATS_LOST_OFFSET) == 0
-                          && streamIndexes(offers).anyMatch(agent -> isLateLongPlan(agent, tokens))
-                          && rule.omitsLookahead(offers, false)));
-    }
-    return zones;
-  }
-
-  /** Returns whether the offer of {@code agent} depends on {@link #findLateDayOnlyZones}. */
-  boolean isLateLongPlan(int agent, TokenTable tokens) {
-    return run.offsets.hasAnyTrait(agent, Offer.CHANGES_LOOKAHEAD | Offer.OMITS_LOOKAHEAD)
-        && !run.offsets.hasAnyTrait(agent, Offer.IS_EXPOSED)
-        && !tokens.get(agent).isAnchored();
-  }
-
   /** Returns whether round 0 should be attempted again instead of opening {@code checked}. */
   boolean postponesFirstBatch(IterationContext context, List<Batch> checked) {
     return (checked.size() < MIN_FIRST_COHORT_SHARE * context.layout().getTree().getCohortCount()
-            || !findDayOnlyZones().equals(context.poll().dayOnlyZones())
+            || !findDayOnlyZones().equals(context.poll().fixedLookaheadZones())
             || omitsFewMembers(context, checked))
         && claimFirstRetry(context.startNanos());
   }

@@ -57,7 +57,6 @@ final class Epoch {
   private List<SubtractedBatch> storedBatches = List.of();
 
   private boolean hasRounds;
-  private BitSet dayOnlyZones = new BitSet();
   private long lastId;
   private long uncommittedNanos;
   private long lastIterationNanos;
@@ -97,7 +96,6 @@ final class Epoch {
     tokens = new WorkingTokens(run, head.tokens());
     hasRounds = head.baseline().state() != RunState.JOINING;
     storedBatches = head.storedBatches();
-    dayOnlyZones = new BitSet();
     committer.setBase(head);
     iteration = null;
     run.attendance.unsettleAll();
@@ -312,14 +310,6 @@ final class Epoch {
               grant.grant().createPlacement(run.rosterPolicy),
               new Message.LayoutState(layout.getNumber() + 1, 0, new int[0]));
     }
-    BitSet nextDayOnlyZones =
-        hasRounds ? batchGate.findLateDayOnlyZones(getTokens()) : batchGate.findDayOnlyZones();
-    boolean changesOffers = hasRounds && !nextDayOnlyZones.equals(dayOnlyZones);
-    if (changesOffers) {
-      // A settled member is not polled, and would keep its earlier offer.
-      run.attendance.unsettleAll();
-    }
-    dayOnlyZones = nextDayOnlyZones;
     Poll poll =
         new Poll(
             grant,
@@ -328,8 +318,7 @@ final class Epoch {
             layout.getNumber(),
             hasRounds,
             order.signal(),
-            hasRounds ? findFixedLookaheadZones() : dayOnlyZones,
-            dayOnlyZones);
+            hasRounds ? findFixedLookaheadZones() : batchGate.findDayOnlyZones());
     IterationContext context =
         new IterationContext(
             run,
@@ -342,12 +331,7 @@ final class Epoch {
             run.replyValidity.createRules(run.spec.request(), poll, order.waitNanos()),
             scheduler.getNanoTime(),
             order.kind() == IterationKind.JOIN && !run.spec.request().search().isClassic()
-                ? batchGate.planBatch(
-                    hasRounds,
-                    agent ->
-                        changesOffers
-                            && dayOnlyZones.get(run.zones.getZone(agent))
-                            && batchGate.isLateLongPlan(agent, getTokens()))
+                ? batchGate.planBatch(hasRounds)
                 : agent -> true);
     iteration =
         new Iteration(

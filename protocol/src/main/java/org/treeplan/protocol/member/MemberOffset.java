@@ -99,7 +99,10 @@ final class MemberOffset {
             | (changesEnergy ? Offer.CHANGES_ENERGY : traitWithoutEnergy)
             | classifyCarryOver(poll, words)
             | classifyLookahead(poll, nextAnchor, words)
-            | (isExposed() ? Offer.IS_EXPOSED : 0);
+            | (identity.isExposed(
+                    plans.getLatest().source().getStored(), context.getRosterPolicy().roster())
+                ? Offer.IS_EXPOSED
+                : 0);
     if (isHidden(traits) && recordRepeat(poll, describeOffset(token))) {
       traits |= Offer.REPEATS_LOST_OFFSET;
     }
@@ -174,15 +177,9 @@ final class MemberOffset {
   }
 
   private boolean isDayOnly(MemberPoll poll) {
-    return plans.findAnchor().isEmpty()
-        && poll.poll().dayOnlyZones().get(context.getAuthority().getZone(context.getIndex()))
-        && context.getRosterPolicy().countsTowardMinMovers(context.getIndex())
-        && !(poll.poll().hasRounds() && isExposed());
-  }
-
-  private boolean isExposed() {
-    return identity.isExposed(
-        plans.getLatest().source().getStored(), context.getRosterPolicy().roster());
+    return !poll.poll().hasRounds()
+        && poll.poll().fixedLookaheadZones().get(context.getAuthority().getZone(context.getIndex()))
+        && context.getRosterPolicy().countsTowardMinMovers(context.getIndex());
   }
 
   /** Returns the latest plans, or their delivery day if no batch would hide their lookahead. */

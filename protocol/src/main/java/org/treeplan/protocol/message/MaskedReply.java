@@ -24,8 +24,7 @@ public record MaskedReply(
   /** Returns the basis of an offset, which no move changes. */
   public static long computeOffsetBasis(long holderSetId, int agent, Token baseToken, Poll poll) {
     return SplitMix.mix(SplitMix.mix(holderSetId, agent), baseToken.getAnchorDigest())
-        + (poll.hasRounds() ? 1 : 0)
-        + (baseToken.isAnchored() ? 0 : 4L * poll.dayOnlyZones().hashCode())
+        + (poll.hasRounds() ? 1 : 4L * poll.fixedLookaheadZones().hashCode())
         + (poll.grant().grant().includesLookahead() ? 2 : 0);
   }
 }

@@ -9,8 +9,8 @@ import org.treeplan.protocol.authority.SignedGrant;
  * What all members are told in one iteration.
  *
  * @param hasRounds whether round 0 is committed. Members then answer any poll with a new offset
- * @param fixedLookaheadZones the zones in which no move may change the lookahead
- * @param dayOnlyZones those in which no home's first offset may
+ * @param fixedLookaheadZones the zones in which no move may change the lookahead; before round 0,
+ *     those in which no offset may
  */
 public record Poll(
     SignedGrant grant,
@@ -19,19 +19,7 @@ public record Poll(
     int layout,
     boolean hasRounds,
     Optional<Signal> signal,
-    BitSet fixedLookaheadZones,
-    BitSet dayOnlyZones) {
-  public Poll(
-      SignedGrant grant,
-      long iteration,
-      IterationKind kind,
-      int layout,
-      boolean hasRounds,
-      Optional<Signal> signal,
-      BitSet fixedLookaheadZones) {
-    this(grant, iteration, kind, layout, hasRounds, signal, fixedLookaheadZones, new BitSet());
-  }
-
+    BitSet fixedLookaheadZones) {
   public long getRun() {
     return grant.grant().run();
   }
