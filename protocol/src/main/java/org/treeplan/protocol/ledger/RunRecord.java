@@ -351,6 +351,7 @@ final class RunRecord {
   }
 
   void discardCheckpoint() {
+    claim = new Claim(claim.epoch(), -1, 0);
     checkpoint = new byte[0];
     guard = PublicationGuard.EMPTY;
     loadGuard = LoadGuard.EMPTY;
