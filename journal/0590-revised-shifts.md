@@ -29,7 +29,7 @@ cheaper. The move that drops the old shift raises the cost, so it was never appr
 **Cost.** Up to four awaited polls. A home that resubmits its selection beside new candidates cannot move until a batch has its offset
 (`homesThatMakeTheirSelectionTheDefaultMoveToANewCandidate`, an expected failure).
 
-**A regression, found by a model tester of this fix (searchfix-3).** At first that also held for homes that only reordered their plans, so 240 of them met no later cap.
+**A regression, found by a model tester of this fix.** At first that also held for homes that only reordered their plans, so 240 of them met no later cap.
 Such a home now moves within its counted set and makes no offer, and its instruction is the counted load. See `homesThatMakeTheirSelectionTheDefaultStillMove`.
 
 **Open.** Fewer than `min_movers` such homes in a batch of others are still counted twice until their moves are opened, which under `price` may be never.

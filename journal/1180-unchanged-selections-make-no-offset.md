@@ -47,3 +47,5 @@ The column "before" has the old audit.
 **Checkers.** `ReferenceChecker` accepts the kept reference. `PrivacyAudit` took a home's default plan as its anchor, which is wrong for every such reference; it now reads the anchor from the token.
 
 **Tests.** `MovedLoadTest`: the two former expected failures, a case for each condition above, and an expected failure for each open row.
+
+**Changed tests.** `movesAfterAFreshRunUndoNoBatch` and `movesThatUndoABatchInTheUnfrozenSlotsHideNoOther` offer the evening one run later, since homes that keep it make no offer now. Their first workloads run as two further tests, in which the one changed home may stay an estimate.

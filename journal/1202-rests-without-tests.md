@@ -45,3 +45,5 @@ All ten amendments meet the cap and stop as `stalled`. The cause was not traced.
 ## A missing test of a fix
 
 `ServedPlanCountTest.anAmendmentCountsAMissedLoadWithoutNewPlans` covers the coordinator's half of 0658. If the coordinator does not set the flag, the total has 0 W of 72 kW.
+
+Entries 1210-1214 have the later fixes and attempts for 0735, 0980, 0607, A8 and A19.

@@ -101,7 +101,7 @@ public sealed interface Command extends Request {
   /** Precedes the release of the masks of one batch per zone, whose agents are agent numbers. */
   record ReleaseBatches(long run, int epoch, List<OfferTable> batches) implements Fenced {}
 
-  /** Keeps {@code batches} for the amendments of the run. */
+  /** Keeps {@code batches} for the amendments of the run, and {@code loads} for its own guard. */
   record StoreBatches(long run, int epoch, List<SubtractedBatch> batches, List<ZoneLoads> loads)
       implements Fenced {}
 

@@ -84,6 +84,7 @@ class MovedLoadTest {
   private void assertOnlyChangedHomesLeaveTheNight(int changingCount) {
     assertHidden(0);
     assertThat(date.streamEstimatedAgents()).allMatch(agent -> agent < changingCount);
+    assertThat(IntStream.range(0, changingCount)).allMatch(agent -> date.getInstructedWatts(agent)[NIGHT] == 0);
     assertThat(IntStream.range(changingCount, AGENT_COUNT))
         .allMatch(agent -> date.getCountedWatts(agent)[NIGHT] > 0)
         .allMatch(agent -> date.getInstructedWatts(agent)[NIGHT] > 0);
@@ -351,6 +352,33 @@ class MovedLoadTest {
     date.executeRun(date.createRequest(createPrices(EVENING), 300, true).withFrozenSlotCount(NOON));
 
     assertExactAndHidden(NOON);
+  }
+
+  @Test
+  void aFreshRunHidesTheOnlyHomeThatDropsItsEvening() {
+    createDate(EVENING);
+    date.executeRun(createPrices(NOON));
+    submitPlans(0, 1, NOON);
+    submitPlans(1, AGENT_COUNT, NOON, EVENING);
+    date.executeRun(createPrices(NOON));
+    date.executeRun(date.createFreshRequest(createPrices(EVENING), 300, true));
+
+    assertHidden(0);
+    assertThat(date.streamEstimatedAgents()).allMatch(agent -> agent == 0);
+  }
+
+  @Test
+  void theUnfrozenSlotsHideTheOnlyHomeThatDropsItsEvening() {
+    createDate(MORNING, NIGHT);
+    submitPlans(0, 60, EVENING);
+    date.executeRun(createPrices(MORNING));
+    submitPlans(0, 1, AFTERNOON);
+    submitPlans(1, 60, AFTERNOON, EVENING);
+    date.executeRun(createPrices(NIGHT));
+    date.executeRun(date.createRequest(createPrices(EVENING), 300, true).withFrozenSlotCount(NOON));
+
+    assertHidden(NOON);
+    assertThat(date.streamEstimatedAgents()).allMatch(agent -> agent == 0);
   }
 
   private void createDate(int... slots) {

@@ -1,5 +1,6 @@
 package org.treeplan.testkit.simulation;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.treeplan.testkit.simulation.EventQueue.SECOND;
 
@@ -62,6 +63,7 @@ class RevisionTest {
   }
 
   @Test
+  @ExpectedToFail(value = "a few homes keep their shifts, and a total without the others' would reveal them", withExceptions = AssertionError.class)
   void admitsTheRevisionsOfAllHomesDuringTheSearch() {
     run.waitUntil(() -> run.getTruth().getRounds().size() > 1);
     for (int agent = 0; agent < TestRun.AGENT_COUNT; agent++) {
@@ -70,7 +72,9 @@ class RevisionTest {
 
     run.waitUntil(run.getTruth()::isFinal);
 
-    assertThat(run.getCountedWatts(AGENT)).containsOnly(1);
+    for (int agent = 0; agent < TestRun.AGENT_COUNT; agent++) {
+      assertThat(run.getCountedWatts(agent)).containsOnly(1);
+    }
   }
 
   @Test

@@ -84,6 +84,12 @@ class ScenarioTest {
   }
 
   @Test
+  @ExpectedToFail(value = "all other homes of a batch repeat their revisions in the next one", withExceptions = Violation.class)
+  void repeatedRevisionsHideAnother() {
+    assertFinalRun(Name.RANDOM_ENROLLED, 931327);
+  }
+
+  @Test
   void aRunWithAccusationsAndRepeatedRevisionsEnds() {
     assertFinalRun(Name.RANDOM, 970136);
   }
