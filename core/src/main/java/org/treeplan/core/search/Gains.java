@@ -47,7 +47,8 @@ record Gains(
     if (schedule.phase() == Schedule.Phase.DESCENT) {
       return createDescent(StrictMath.pow(schedule.share(), 0.8), size);
     }
-    // No home returns to its inherited plan before a limit is missed, so an amendment starts strictly.
+    // No home returns to its inherited plan before a limit is missed, so an amendment starts
+    // strictly.
     boolean movesFew = isAmendment && missedCycleCount == 0;
     return createRefinement(
         schedule.share(), size, movesFew || missedCycleCount % 2 == 1, movesFew);

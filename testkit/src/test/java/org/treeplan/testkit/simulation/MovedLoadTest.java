@@ -84,7 +84,8 @@ class MovedLoadTest {
   private void assertOnlyChangedHomesLeaveTheNight(int changingCount) {
     assertHidden(0);
     assertThat(date.streamEstimatedAgents()).allMatch(agent -> agent < changingCount);
-    assertThat(IntStream.range(0, changingCount)).allMatch(agent -> date.getInstructedWatts(agent)[NIGHT] == 0);
+    assertThat(IntStream.range(0, changingCount))
+        .allMatch(agent -> date.getInstructedWatts(agent)[NIGHT] == 0);
     assertThat(IntStream.range(changingCount, AGENT_COUNT))
         .allMatch(agent -> date.getCountedWatts(agent)[NIGHT] > 0)
         .allMatch(agent -> date.getInstructedWatts(agent)[NIGHT] > 0);

@@ -1,6 +1,5 @@
 package org.treeplan.testkit.simulation;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.treeplan.testkit.simulation.EventQueue.SECOND;
 
@@ -11,6 +10,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.host.Admission;
 import org.treeplan.protocol.message.IterationKind;
@@ -63,7 +63,9 @@ class RevisionTest {
   }
 
   @Test
-  @ExpectedToFail(value = "a few homes keep their shifts, and a total without the others' would reveal them", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "a few homes keep their shifts, and a total without the others' would reveal them",
+      withExceptions = AssertionError.class)
   void admitsTheRevisionsOfAllHomesDuringTheSearch() {
     run.waitUntil(() -> run.getTruth().getRounds().size() > 1);
     for (int agent = 0; agent < TestRun.AGENT_COUNT; agent++) {

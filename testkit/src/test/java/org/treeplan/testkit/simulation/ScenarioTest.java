@@ -84,7 +84,9 @@ class ScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(value = "all other homes of a batch repeat their revisions in the next one", withExceptions = Violation.class)
+  @ExpectedToFail(
+      value = "all other homes of a batch repeat their revisions in the next one",
+      withExceptions = Violation.class)
   void repeatedRevisionsHideAnother() {
     assertFinalRun(Name.RANDOM_ENROLLED, 931327);
   }

@@ -48,9 +48,16 @@ record ReferenceChecker(RunRequest request, List<PlanSet> versions) {
   private boolean keepsLoad(PlanSet revised, PlanSet anchor, List<PlanSet> all) {
     return all.stream()
         .filter(counted -> !counted.equals(revised))
-        .anyMatch(counted -> IntStream.range(0, Math.min(counted.getPlanCount(), revised.getPlanCount())).anyMatch(index ->
-            counted.getLocalCost(index) == revised.getLocalCost(index)
-                && areEqual(addChange(getDefaultWatts(anchor), counted.getWatts(index), counted), revised.getWatts(index))));
+        .anyMatch(
+            counted ->
+                IntStream.range(0, Math.min(counted.getPlanCount(), revised.getPlanCount()))
+                    .anyMatch(
+                        index ->
+                            counted.getLocalCost(index) == revised.getLocalCost(index)
+                                && areEqual(
+                                    addChange(
+                                        getDefaultWatts(anchor), counted.getWatts(index), counted),
+                                    revised.getWatts(index))));
   }
 
   private boolean areEqual(int[] first, int[] second) {
