@@ -92,6 +92,14 @@ class ScenarioTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "the rounds of two runs differ in the default energy of two homes",
+      withExceptions = Violation.class)
+  void twoRunsDifferInTheEnergyOfMinMoversHomes() {
+    assertFinalRun(Name.RANDOM_GRID, 1270561);
+  }
+
+  @Test
   void aRunWithAccusationsAndRepeatedRevisionsEnds() {
     assertFinalRun(Name.RANDOM, 970136);
   }
