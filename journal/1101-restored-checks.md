@@ -7,6 +7,7 @@
 | `LowerBoundTest`, `MassReturnTest`, `LookaheadPrivacyTest` | Run at the original time and at the later one |
 | `InstructionTest` | As in 25b67d8 |
 | `OffsetChecker.computeOffset` | Still subtracts the anchor's `watts`. The `countedWatts` of 25b67d8 differ from those only since references (0790), and give a resubmitted selection a false offset in three cases of `RevisedShiftTest` |
+| `RevisionTest.doesNotConfirmPlans...` | Still waits for round 1, since the search is delayed. Its assertions are the same |
 | The simulator's `OUTAGE` | Still ends at 53 s instead of 30 s, so that it overlaps the search. The reviewer saw it pass with both |
 | `LateAdmissionTest.countsASmallRemainderThatReturnsLastByItsShifts` | **The product fails the original time**, which is now the expected failure `countsASmallRemainderWhateverTheResumedSearchFinds` |
 

@@ -18,6 +18,7 @@ and round 0 plus the batch would then give the sum of those few shifts. A first 
 **Attempt.** The first guess was a straggler, since one home had missed the move. A search that resumes for revised shifts then awaited every home. All 80 moved at once, and the total was still withheld. It was dropped.
 
 **Not fixed.** References are the fix of A3, a load that was counted twice without a warning, which is worse: these homes are `waiting`. The test now checks every home, and is an expected failure.
+At a model reviewer's request, `admitsMostRevisionsIfAllHomesReviseDuringTheSearch` keeps a passing check of the same workload.
 
 ## The size of an expired run
 

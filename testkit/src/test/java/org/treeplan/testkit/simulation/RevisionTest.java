@@ -67,16 +67,24 @@ class RevisionTest {
       value = "a few homes keep their shifts, and a total without the others' would reveal them",
       withExceptions = AssertionError.class)
   void admitsTheRevisionsOfAllHomesDuringTheSearch() {
+    assertThat(countAdmittedAfterAllRevise()).isEqualTo(TestRun.AGENT_COUNT);
+  }
+
+  /** No home is counted at its new plan unless the batch is committed. */
+  @Test
+  void admitsMostRevisionsIfAllHomesReviseDuringTheSearch() {
+    assertThat(countAdmittedAfterAllRevise()).isGreaterThan(TestRun.AGENT_COUNT / 2);
+  }
+
+  private long countAdmittedAfterAllRevise() {
     run.waitUntil(() -> run.getTruth().getRounds().size() > 1);
     for (int agent = 0; agent < TestRun.AGENT_COUNT; agent++) {
       run.submitConstantPlan(agent, 1);
     }
-
     run.waitUntil(run.getTruth()::isFinal);
-
-    for (int agent = 0; agent < TestRun.AGENT_COUNT; agent++) {
-      assertThat(run.getCountedWatts(agent)).containsOnly(1);
-    }
+    return IntStream.range(0, TestRun.AGENT_COUNT)
+        .filter(agent -> Arrays.stream(run.getCountedWatts(agent)).allMatch(watts -> watts == 1))
+        .count();
   }
 
   @Test
