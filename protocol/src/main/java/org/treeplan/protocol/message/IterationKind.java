@@ -4,10 +4,16 @@ package org.treeplan.protocol.message;
 public enum IterationKind {
   /** Polls only the members whose status is unknown, and opens nothing. Relays keep the replies. */
   ROLL_CALL,
+
   /** Members send zero deltas, which sets up keys and finds faulty devices and slow roles. */
   DRY_RUN,
-  /** Opens a batch: the offsets of each zone as one sum. In round 0 they are the default plans. */
-  JOIN,
+
+  /**
+   * Waiting members go to the candidate that they follow, in one sum per zone. Round 0 is the first
+   * update.
+   */
+  UPDATE,
+
   /** Members choose a plan. */
   MOVE
 }

@@ -1,5 +1,6 @@
 package org.treeplan.protocol.message;
 
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import org.treeplan.core.optimize.Signal;
@@ -12,6 +13,7 @@ import org.treeplan.core.optimize.ZoneSignal;
  * @param delayNanos the pause before the iteration
  * @param redraws whether to draw new cohorts first, which only a run without privacy may ask for
  * @param zoneSignals what each zone adds to {@code signal}; empty before round 0
+ * @param skippedCohorts the cohorts that a move does not poll
  */
 public record Order(
     IterationKind kind,
@@ -19,4 +21,5 @@ public record Order(
     long waitNanos,
     long delayNanos,
     boolean redraws,
-    List<ZoneSignal> zoneSignals) {}
+    List<ZoneSignal> zoneSignals,
+    BitSet skippedCohorts) {}

@@ -1,6 +1,5 @@
 package org.treeplan.protocol.message;
 
-import java.util.List;
 import java.util.Optional;
 import org.treeplan.protocol.run.TreeHealth;
 
@@ -46,24 +45,22 @@ public sealed interface RoleResult {
   }
 
   /**
-   * The root's answer.
+   * The root's answer. The coordinator applies its components in their order.
    *
    * @param approvedPools the pools whose tokens replace the working ones
+   * @param revertedZones the zones whose working tokens return to those of the last round
    * @param round to be committed; before round 0 its total is the sum of the default plans
-   * @param defersRound whether a later round may have the shifts of the working tokens
+   * @param keepsTokens whether the working tokens become the {@link RoundNotice.Source#KEPT} ones
    * @param order present with {@link Action#ITERATE}
-   * @param addedOffsets the approved sums, if they are a batch after round 0
-   * @param batchCount the batches since the last baseline that the root has not subtracted again
    */
   record Decision(
       int[] approvedPools,
+      int[] revertedZones,
       Optional<RoundNotice> round,
-      boolean defersRound,
+      boolean keepsTokens,
       Action action,
       Optional<Order> order,
-      SearchStatus status,
-      List<SealedContent.Proposal> addedOffsets,
-      int batchCount)
+      SearchStatus status)
       implements RoleResult {}
 
   /** The answer to {@link RoleTask.Reveal}. */

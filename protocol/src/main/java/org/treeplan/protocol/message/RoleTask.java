@@ -4,8 +4,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.treeplan.core.optimize.Signal;
-import org.treeplan.protocol.privacy.LoadGuard;
-import org.treeplan.protocol.privacy.PublicationGuard;
 import org.treeplan.protocol.run.RunState;
 
 /** What the coordinator asks of a holder, a collector or the root. */
@@ -105,43 +103,25 @@ public sealed interface RoleTask {
    *
    * @param baseline present at first and after each {@link RoleResult.Action#RELOAD}
    * @param sums the root's input as the collector of cohort 0, if the iteration released any masks
-   * @param publicSlack what the coordinator adds to the slack in {@code sums}
+   * @param millisUntilGate until gate closure; negative after it
    */
   record Decide(
       Optional<Baseline> baseline,
       MemberCounts memberCounts,
       Optional<Collect> sums,
       long millisUntilStart,
-      long millisUntilFinal,
-      long publicSlack)
+      long millisUntilGate,
+      long millisUntilFinal)
       implements RoleTask {
-    public Decide(
-        Optional<Baseline> baseline,
-        MemberCounts memberCounts,
-        Optional<Collect> sums,
-        long millisUntilStart,
-        long millisUntilFinal) {
-      this(baseline, memberCounts, sums, millisUntilStart, millisUntilFinal, 0);
-    }
-
     @Override
     public Stream<Sealed> streamSealed() {
       return sums.stream().flatMap(Collect::streamSealed);
     }
   }
 
-  /** To the root: asks for the round of a {@link RoundNotice}, whose sketches are durable. */
+  /** To the root: asks for the round of a {@link RoundNotice}, whose tokens are durable. */
   record Reveal(int number) implements RoleTask {}
 
   /** The latest committed round, the inherited result, or the total of the standard profiles. */
-  record Baseline(
-      RunState state,
-      RoundProposal round,
-      PublicationGuard guard,
-      long[] knownPartHashes,
-      LoadGuard loadGuard) {
-    public Baseline(RunState state, RoundProposal round, PublicationGuard guard) {
-      this(state, round, guard, new long[0], LoadGuard.EMPTY);
-    }
-  }
+  record Baseline(RunState state, RoundProposal round) {}
 }

@@ -4,9 +4,6 @@ import java.util.stream.LongStream;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.crypto.SplitMix;
-import org.treeplan.protocol.privacy.DifferenceLayout;
-import org.treeplan.protocol.privacy.LoadSketch;
-import org.treeplan.protocol.privacy.SelectionSketch;
 
 /**
  * A dot product modulo 2^64 with fixed odd coefficients, so the checksum of a sum is the sum of the
@@ -17,10 +14,7 @@ public final class LinearChecksum {
   private static final long[] COEFFICIENTS =
       LongStream.range(
               0,
-              Aggregate.getWidth(PlanSet.MAX_SLOT_COUNT)
-                  + DifferenceLayout.WIDTH
-                  + LoadSketch.WIDTH
-                  + SelectionSketch.WIDTH)
+              Aggregate.getWidth(PlanSet.MAX_SLOT_COUNT))
           .map(index -> SplitMix.mix(0, index) | 1)
           .toArray();
 

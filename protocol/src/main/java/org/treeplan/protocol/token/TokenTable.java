@@ -6,35 +6,27 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Predicate;
-import java.util.stream.IntStream;
 
 /**
  * A mutable array of {@link Token}s, stored by column. Not thread-safe.
  *
  * @param tags empty if all are 0, as in a final run; such a table must be copied to be modified
- * @param anchors like {@code tags}
  */
-public record TokenTable(
-    long[] iterations, byte[] ciphertexts, long[] digests, long[] tags, long[] anchors) {
+public record TokenTable(long[] nonces, long[] ciphertexts, long[] tags) {
   private static final long[] ZEROS = {};
 
   public TokenTable {
-    if (ciphertexts.length != iterations.length
-        || digests.length != iterations.length
-        || (tags.length != 0 && tags.length != iterations.length)
-        || (anchors.length != 0 && anchors.length != iterations.length)) {
+    if (ciphertexts.length != nonces.length || (tags.length != 0 && tags.length != nonces.length)) {
       throw new IllegalArgumentException("token columns differ in length");
     }
   }
 
   /** Returns a table with every agent at its standard profile. */
   public static TokenTable create(int size) {
-    return new TokenTable(
-        new long[size], new byte[size], new long[size], new long[size], new long[size]);
+    return new TokenTable(new long[size], new long[size], new long[size]);
   }
 
-  /** Returns a compact table with the rows of all {@code parts} in turn. */
+  /** Returns a table with the rows of all {@code parts} in turn. */
   public static TokenTable concatenate(List<TokenTable> parts) {
     TokenTable joined = create(parts.stream().mapToInt(TokenTable::getSize).sum());
     int row = 0;
@@ -43,44 +35,29 @@ public record TokenTable(
         joined.set(row++, part.get(index));
       }
     }
-    return joined.compactAnchors();
+    return joined;
   }
 
   public int getSize() {
-    return iterations.length;
+    return nonces.length;
   }
 
   public Token get(int index) {
-    return new Token(
-        iterations[index],
-        ciphertexts[index],
-        digests[index],
-        getValue(tags, index),
-        getValue(anchors, index));
+    return new Token(nonces[index], ciphertexts[index], getValue(tags, index));
   }
 
   public void set(int index, Token token) {
-    iterations[index] = token.iteration();
+    nonces[index] = token.nonce();
     ciphertexts[index] = token.ciphertext();
-    digests[index] = token.digest();
     tags[index] = token.tag();
-    anchors[index] = token.anchor();
   }
 
   public boolean isJoined(int index) {
-    return get(index).isJoined();
+    return nonces[index] != 0;
   }
 
   public int countJoined() {
-    return countTokens(Token::isJoined);
-  }
-
-  public int countTokens(Predicate<Token> filter) {
-    int count = 0;
-    for (int index = 0; index < getSize(); index++) {
-      count += filter.test(get(index)) ? 1 : 0;
-    }
-    return count;
+    return (int) Arrays.stream(nonces).filter(nonce -> nonce != 0).count();
   }
 
   /** Returns the sum of all {@link Token#getBlindedChecksum}, modulo 2^64. */
@@ -98,40 +75,20 @@ public record TokenTable(
 
   public TokenTable copyPrefix(int size) {
     return new TokenTable(
-        Arrays.copyOf(iterations, size),
-        Arrays.copyOf(ciphertexts, size),
-        Arrays.copyOf(digests, size),
-        Arrays.copyOf(tags, size),
-        Arrays.copyOf(anchors, size));
+        Arrays.copyOf(nonces, size), Arrays.copyOf(ciphertexts, size), Arrays.copyOf(tags, size));
   }
 
   public TokenTable withoutTags() {
-    return new TokenTable(iterations, ciphertexts, digests, ZEROS, anchors).compactAnchors();
+    return new TokenTable(nonces, ciphertexts, ZEROS);
   }
 
-  public TokenTable withoutShifts() {
-    TokenTable anchored = create(getSize());
-    IntStream.range(0, getSize()).forEach(index -> anchored.set(index, get(index).withoutShift()));
-    return anchored;
-  }
-
-  /** Returns this table without the column of anchors if all are 0, as for punctual homes. */
-  public TokenTable compactAnchors() {
-    for (long anchor : anchors) {
-      if (anchor != 0) {
-        return this;
-      }
-    }
-    return new TokenTable(iterations, ciphertexts, digests, tags, ZEROS);
-  }
-
-  /** Returns a compact table of the tokens at {@code indexes}. */
+  /** Returns a table of the tokens at {@code indexes}. */
   public TokenTable select(int[] indexes) {
     TokenTable selected = create(indexes.length);
     for (int row = 0; row < indexes.length; row++) {
       selected.set(row, get(indexes[row]));
     }
-    return selected.compactAnchors();
+    return selected;
   }
 
   public void apply(TokenUpdate update) {
@@ -148,40 +105,25 @@ public record TokenTable(
     for (int index = agents.nextSetBit(firstIndex);
         index >= 0 && index - firstIndex < getSize();
         index = agents.nextSetBit(index + 1), rank++) {
-      int row = index - firstIndex;
       set(
-          row,
-          new Token(
-              update.iteration(),
-              update.ciphertexts()[rank],
-              update.digests().length > 0 ? update.digests()[rank] : digests[row],
-              getValue(update.tags(), rank),
-              getValue(update.anchors(), rank)));
+          index - firstIndex,
+          new Token(update.nonce(), update.ciphertexts()[rank], getValue(update.tags(), rank)));
     }
   }
 
   /** Returns the updates that turn {@code base} into this table. */
   public List<TokenUpdate> computeUpdates(TokenTable base) {
-    // The key is twice the iteration, plus 1 if the digest changes.
-    Map<Long, BitSet> agentsByKey = new TreeMap<>();
+    Map<Long, BitSet> agentsByNonce = new TreeMap<>();
     for (int index = 0; index < getSize(); index++) {
       if (!get(index).equals(base.get(index))) {
-        long key = 2 * iterations[index] + (digests[index] == base.digests[index] ? 0 : 1);
-        agentsByKey.computeIfAbsent(key, unused -> new BitSet()).set(index);
+        agentsByNonce.computeIfAbsent(nonces[index], unused -> new BitSet()).set(index);
       }
     }
     List<TokenUpdate> updates = new ArrayList<>();
-    agentsByKey.forEach(
-        (key, agents) -> {
+    agentsByNonce.forEach(
+        (nonce, agents) -> {
           TokenTable changed = select(agents.stream().toArray());
-          updates.add(
-              new TokenUpdate(
-                  key / 2,
-                  agents,
-                  changed.ciphertexts,
-                  key % 2 == 0 ? ZEROS : changed.digests,
-                  changed.tags,
-                  changed.anchors));
+          updates.add(new TokenUpdate(nonce, agents, changed.ciphertexts, changed.tags));
         });
     return updates;
   }

@@ -1,0 +1,28 @@
+package org.treeplan.protocol.privacy;
+
+/**
+ * How a member's next plan differs from its counted one. A waiting member states it in the clear. A
+ * reply has it only as masked counts.
+ *
+ * @param changedParts a bit for each {@link Part} that differs; 0 if only the local cost does
+ * @param anonymousParts a bit for each part in which the next plan is novel, or in which the member
+ *     has abstained from a move that is not
+ * @param isExposed whether the member is a site that has accepted exposure. It needs no other homes,
+ *     and hides none
+ */
+@SuppressWarnings("EnumOrdinal")
+public record Change(int changedParts, int anonymousParts, boolean isExposed) {
+  public static final Change NONE = new Change(0, 0, false);
+
+  public static int getBit(Part part) {
+    return 1 << part.ordinal();
+  }
+
+  public boolean changes(Part part) {
+    return (changedParts & getBit(part)) != 0;
+  }
+
+  public boolean isAnonymous(Part part) {
+    return (anonymousParts & getBit(part)) != 0;
+  }
+}

@@ -1,0 +1,13 @@
+package org.treeplan.protocol.privacy;
+
+/** The parts of a plan that the disclosure rule protects separately. */
+public enum Part {
+  /** The power in all slots that are not frozen. */
+  LOAD,
+
+  /** The energy in the slots of the delivery day that are not frozen. Moves are exempt. */
+  ENERGY,
+
+  /** The power after midnight, less what the public extension of a short plan gives. */
+  LOOKAHEAD
+}
