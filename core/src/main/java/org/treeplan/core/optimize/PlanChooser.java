@@ -32,9 +32,7 @@ public final class PlanChooser {
    * Returns the index of the plan to propose, and overwrites the start of {@code statistics}.
    *
    * @param inheritedIndex the plan in the result that an amendment starts from, or {@link
-   *     #NO_PLAN}. A member that has left that load returns to it only if the rule permits that.
-   *     Until then the homes that differ between the two results include all movers of an opened
-   *     sum. The regret still covers it
+   *     #NO_PLAN}
    */
   public int choosePlan(
       MemberSignal signal,

@@ -157,7 +157,6 @@ final class PriceChooser implements MemberChooser {
         // A mover with unchanged watts would count toward min_movers without hiding any other.
         if (distance > 0
             && !(refusesHigherLocalCost && localCosts[plan] > localCosts[workingIndex])
-            && (rule.permitsReturn() || !hasSameWatts(plan, inheritedIndex))
             && (score < bestScore || (score == bestScore && plan == plans.getDefaultIndex()))) {
           bestScore = score;
           bestIndex = plan;
@@ -166,7 +165,7 @@ final class PriceChooser implements MemberChooser {
       plan = plan + 1 == localCosts.length ? 0 : plan + 1;
     } while (plan != workingIndex);
     statistics[0] = PlanChooser.toRegretUnits(regret);
-    return random.nextDouble() < rule.abstentionProbability() ? workingIndex : bestIndex;
+    return bestIndex;
   }
 
   private boolean hasSameWatts(int plan, int other) {

@@ -27,9 +27,8 @@ import org.treeplan.core.plan.Aggregate;
  * for every total that meets the limits. With weights on one limit alone, and the sum over all
  * slots, a positive numerator proves that no total meets that limit.
  *
- * <p>Members that do not reply are fixed at their working plans. A member that the total counts by
- * an estimate has a slack beside its regret, so the result holds for its real plans. All arithmetic
- * is in integers, and regrets are rounded up. Not thread-safe.
+ * <p>Offline and waiting members are fixed at their working plans. All arithmetic is in integers,
+ * and regrets are rounded up. Not thread-safe.
  */
 final class Certifier {
   /**
@@ -61,7 +60,7 @@ final class Certifier {
   /** Whether every connected home has answered {@code bestPrices}, with its present plans. */
   private boolean hasCompleteRegret;
 
-  private boolean hasEstimates;
+  private boolean hasWaitingHomes;
 
   Certifier(SearchProblem problem, List<NodeLimit> limits, int slotCount, State state) {
     this.problem = problem;
@@ -99,17 +98,13 @@ final class Certifier {
     unprovableLimits.clear();
   }
 
-  /** Sets whether the working total counts a connected home at none of its latest plans. */
-  void setHasEstimates(boolean newHasEstimates) {
-    if (newHasEstimates != hasEstimates) {
-      discardProofs();
-    }
-    hasEstimates = newHasEstimates;
+  void setHasWaitingHomes(boolean newValue) {
+    hasWaitingHomes = newValue;
   }
 
   /** Returns whether {@link Progress#lowerBound} holds for the plans of all connected homes. */
   boolean coversAllHomes() {
-    return hasCompleteRegret && !hasEstimates;
+    return hasCompleteRegret && !hasWaitingHomes;
   }
 
   /** Returns whether an iteration that awaits every home would give one a turn, or a bound. */
@@ -180,18 +175,16 @@ final class Certifier {
 
   /** Records the answer to the last weights, which the members gave at {@code zoneTotals}. */
   void recordRegrets(List<long[]> zoneTotals, IterationOutcome outcome, boolean isLastAttempt) {
-    BigInteger regret =
-        multiply(outcome.statistics()[0], PlanChooser.REGRET_UNIT)
-            .add(multiply(outcome.slack(), PlanChooser.REGRET_UNIT));
+    BigInteger regret = multiply(outcome.statistics()[0], PlanChooser.REGRET_UNIT);
     if (testedLimit.isPresent()) {
-      recordProof(testedLimit.get(), zoneTotals, regret, outcome.isComplete());
+      recordProof(testedLimit.get(), zoneTotals, regret, outcome);
     } else if (hasPeak && outcome.replyCount() > 0 && !outcome.hasLateReplies()) {
       if (outcome.isComplete() || isLastAttempt) {
         computeBound(zoneTotals, regret)
             .ifPresent(
                 watts ->
                     addCertificate(
-                        new Certificate(watts, outcome.replyCount()), outcome.activeAgentCount()));
+                        new Certificate(watts, outcome.countCoveredAgents(), outcome.waitingCount()), outcome.activeAgentCount()));
       }
     }
     hasHeardAll = outcome.isComplete();
@@ -228,14 +221,14 @@ final class Certifier {
   }
 
   private void recordProof(
-      NodeLimit limit, List<long[]> zoneTotals, BigInteger regret, boolean isComplete) {
+      NodeLimit limit, List<long[]> zoneTotals, BigInteger regret, IterationOutcome outcome) {
     Optional<Long> shortfallWatts =
         divideUp(
                 streamExcesses(limit, zoneTotals).reduce(regret.negate(), BigInteger::add),
                 getWeights(limit))
             .filter(watts -> watts > 0);
-    if (shortfallWatts.isPresent() && isComplete) {
-      proofs.add(new LimitProof(limit.nodeIndex(), shortfallWatts.get()));
+    if (shortfallWatts.isPresent() && outcome.isComplete()) {
+      proofs.add(new LimitProof(limit.nodeIndex(), shortfallWatts.get(), outcome.countCoveredAgents(), outcome.waitingCount()));
     }
     if (shortfallWatts.isEmpty()) {
       unprovableLimits.add(limit);

@@ -47,8 +47,7 @@ record Gains(
     if (schedule.phase() == Schedule.Phase.DESCENT) {
       return createDescent(StrictMath.pow(schedule.share(), 0.8), size);
     }
-    // No home returns to its inherited plan before a limit is missed, so an amendment starts
-    // strictly.
+    // An amendment starts strictly, so that it moves few homes.
     boolean movesFew = isAmendment && missedCycleCount == 0;
     return createRefinement(
         schedule.share(), size, movesFew || missedCycleCount % 2 == 1, movesFew);

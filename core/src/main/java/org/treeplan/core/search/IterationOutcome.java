@@ -10,10 +10,10 @@ import org.treeplan.core.plan.Aggregate;
  * @param proposals all that were offered at the root
  * @param moverCount the movers of all replies, opened or not
  * @param statistics summed over {@code replyCount} members, approved or not
- * @param slack bounds how far estimates overstate their homes' weighted load, in the regret's unit
  * @param activeAgentCount the connected agents that can move
+ * @param optOutCount those of them that offer only their default plans, and so count as fixed
+ * @param waitingCount the connected agents that do not follow their counted plans
  * @param hasLateReplies whether a reply has answered an earlier signal
- * @param isPublishable whether privacy permits a round with {@code zoneTotals}
  */
 public record IterationOutcome(
     List<long[]> zoneTotals,
@@ -21,16 +21,21 @@ public record IterationOutcome(
     int replyCount,
     int moverCount,
     long[] statistics,
-    long slack,
     int activeAgentCount,
-    boolean hasLateReplies,
-    boolean isPublishable) {
+    int optOutCount,
+    int waitingCount,
+    boolean hasLateReplies) {
   /** The summed change of {@code moverCount} homes of one zone, as an {@link Aggregate}. */
   public record Proposal(int zone, long[] delta, int moverCount) {}
 
   /** Returns whether every active agent has answered this iteration's signal. */
   boolean isComplete() {
     return !hasLateReplies && replyCount >= activeAgentCount;
+  }
+
+  /** Returns the members whose regrets cover all their plans. */
+  int countCoveredAgents() {
+    return Math.max(0, replyCount - optOutCount);
   }
 
   double computeAttendance() {

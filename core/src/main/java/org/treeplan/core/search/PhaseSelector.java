@@ -300,7 +300,7 @@ final class PhaseSelector {
   }
 
   private Schedule endCycle() {
-    // A refinement first raises the working cost, which a reserve then commits instead of the best.
+    // A refinement first raises the working cost, so a short one gains nothing.
     boolean lacksIterations =
         progress.best().meetsLimits()
             && progress.cycleCount() > 0

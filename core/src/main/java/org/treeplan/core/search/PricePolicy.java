@@ -176,12 +176,7 @@ final class PricePolicy implements SignalPolicy {
                   / problem.minMovers());
       priceUnit = costTerms.computePriceUnit(estimator.getAveragePrices()[0]);
       marginFactor = 1 + MARGIN_GROWTH * progress.missedCycleCount();
-      // Without returns, too few homes may be left that can move toward a missed limit.
-      boolean permitsReturn = problem.isAmendment() && progress.missedCycleCount() > 0;
-      rules =
-          IntStream.range(0, zoneWatts.length)
-              .mapToObj(zone -> createRule(zone).withReturn(permitsReturn))
-              .toList();
+      rules = IntStream.range(0, zoneWatts.length).mapToObj(this::createRule).toList();
       int[][] weights = certifier.selectWeights(schedule, estimator.getAveragePrices());
       // A cycle is repeated for a lower peak, to which the comfort then yields.
       double comfortValue =

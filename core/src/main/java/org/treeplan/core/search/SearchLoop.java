@@ -22,14 +22,18 @@ public final class SearchLoop {
   private static final double MIN_REPLY_RISE = 0.05;
 
   private final SearchProblem problem;
-  private final List<NodeLimit> limits;
   private final Certifier certifier;
   private final PhaseSelector phases;
   private final SignalPolicy policy;
   private final MinimumGain minimumGain;
   private List<long[]> zoneTotals;
+
+  /** With the shortfalls that no round may exceed. */
+  private List<NodeLimit> limits;
+
   private SignalPolicy.@Nullable Step step;
   private boolean hasApproved;
+  private boolean hasEndedPhase;
   private double recentReplyCount = Double.NaN;
 
   /** Starts at {@code committedTotals}, or resumes there from {@code saved}. */
@@ -100,9 +104,22 @@ public final class SearchLoop {
     return problem.settings().isClassic() || problem.isSeparable() || phases.awaitsSlowHomes();
   }
 
-  /** Returns whether each home takes its cheapest plan, whatever the others do. */
-  public boolean isSeparable() {
-    return problem.isSeparable();
+  /** Returns whether the next iteration is of a descent or a refinement. */
+  public boolean isSearching() {
+    return phases.getSchedule().isSearching();
+  }
+
+  /** Returns whether the last iteration has ended a descent or a refinement. */
+  public boolean hasEndedPhase() {
+    return hasEndedPhase;
+  }
+
+  /** Returns whether {@code totals} meet the limits, and have an estimated gap of at most {@code share}. */
+  public boolean isWithinGap(List<long[]> totals, double share) {
+    ApproximateCost cost = problem.computeCost(totals);
+    Progress progress = phases.getProgress();
+    return cost.meetsLimits()
+        && progress.isWithinShare(cost.value() - progress.lowerBound(), share);
   }
 
   /** Returns whether the next iteration should run on a newly drawn tree. */
@@ -125,11 +142,12 @@ public final class SearchLoop {
     zoneTotals = copyTotals(outcome.zoneTotals());
     Optional<ApproximateCost> cost =
         Optional.of(problem.computeCost(zoneTotals))
-            .filter(unused -> outcome.isPublishable() && permitsRound(zoneTotals));
+            .filter(unused -> permitsRound(zoneTotals));
     if (cost.filter(value -> value.compareTo(phases.getProgress().best()) < 0).isPresent()) {
       certifier.setBestTotals(zoneTotals);
     }
     double regret = boundWithoutRegret.isPresent() ? certifier.computeRegret(outcome) : 0;
+    Schedule previous = phases.getSchedule();
     phases.recordIteration(
         new PhaseSelector.Measurement(
             cost,
@@ -139,6 +157,8 @@ public final class SearchLoop {
             hasApproved,
             outcome.replyCount() > (1 + MIN_REPLY_RISE) * recentReplyCount,
             outcome.isComplete()));
+    hasEndedPhase =
+        previous.isSearching() && (!isSearching() || phases.getSchedule().startsPhaseAfter(previous));
     recentReplyCount =
         Double.isNaN(recentReplyCount)
             ? outcome.replyCount()
@@ -164,9 +184,9 @@ public final class SearchLoop {
     certifier.discardProofs();
   }
 
-  /** Sets whether the working total counts a connected home at none of its latest plans. */
-  public void setHasEstimates(boolean hasEstimates) {
-    certifier.setHasEstimates(hasEstimates);
+  /** Sets whether a connected home does not follow its counted plan, which rules out an optimum. */
+  public void setHasWaitingHomes(boolean hasWaitingHomes) {
+    certifier.setHasWaitingHomes(hasWaitingHomes);
   }
 
   /** Continues because homes have returned or have new plans, unless the time is up. */
@@ -193,12 +213,33 @@ public final class SearchLoop {
   }
 
   /**
-   * Resumes a stopped search once per batch, if its bound leaves room to undercut {@code
+   * Resumes a stopped search once per update, if its bound leaves room to undercut {@code
    * committedTotals}. Returns whether it has.
    */
   public boolean resumeToward(List<long[]> committedTotals) {
     step = null;
     return phases.resumeToward(problem.computeCost(committedTotals));
+  }
+
+  /**
+   * Continues from {@code bestTotals}, which earlier moves have reached.
+   *
+   * @param keepsProofs whether they have the plans at which the proofs have fixed absent homes
+   */
+  public void returnToBest(List<long[]> bestTotals, boolean keepsProofs) {
+    zoneTotals = copyTotals(bestTotals);
+    if (!keepsProofs) {
+      certifier.discardProofs();
+      if (isStopped()) {
+        phases.repeatBound();
+      }
+    }
+    step = null;
+  }
+
+  /** Lets rounds have the shortfalls of the working totals, which the operator has asked for. */
+  public void acceptShortfalls() {
+    limits = problem.listLimits(zoneTotals);
   }
 
   /** Returns a stopped search to {@code committedTotals}, from which it will resume. */
@@ -255,11 +296,6 @@ public final class SearchLoop {
   /** Returns the best bound on the peak since the homes last changed. Only the peak has one. */
   public Optional<Certificate> getCertificate() {
     return certifier.getCertificate();
-  }
-
-  /** Returns by how much the cost of {@code totals} is below the initial cost, limits aside. */
-  public double computeSaving(List<long[]> totals) {
-    return phases.getProgress().initial().value() - problem.computeCost(totals).value();
   }
 
   public SearchState getState() {

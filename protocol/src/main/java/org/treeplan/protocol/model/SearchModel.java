@@ -223,10 +223,10 @@ public final class SearchModel {
             replyCount,
             moverCount,
             statistics.clone(),
-            /* slack= */ 0,
             activeCount,
-            hasLateReplies,
-            /* isPublishable= */ true));
+            /* optOutCount= */ 0,
+ /* waitingCount= */ 0,
+ hasLateReplies));
     iteration++;
     if (loop.needsReshuffle()) {
       drawCohorts(random.nextLong());

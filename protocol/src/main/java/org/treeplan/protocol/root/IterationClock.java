@@ -14,7 +14,7 @@ final class IterationClock {
   /** The same for moves that await every home, each of which takes as long as the bound. */
   private static final int CLOSING_AWAITED_COUNT = 2;
 
-  /** The last bound can follow the subtraction of a batch, and its round takes two commits. */
+  /** The last bound can follow a return to the last round, and its round takes two commits. */
   private static final long MAX_CLOSING_MILLIS = 2_000;
 
   private static final int WINDOW_PER_CLOSING_TIME = 20;

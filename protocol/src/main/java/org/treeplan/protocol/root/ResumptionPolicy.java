@@ -1,10 +1,11 @@
 package org.treeplan.protocol.root;
 
+import org.treeplan.core.search.SearchLoop;
 import org.treeplan.protocol.message.RoleTask;
 import org.treeplan.protocol.run.RunSpec;
 
 /**
- * Decides when returning and late homes restart the search. Many homes do so at once. A few wait
+ * Decides when returning homes restart the search. Many homes do so at once. A few wait
  * for convergence and for their share of the day's iterations, which bounds traffic and exposure.
  */
 final class ResumptionPolicy {
@@ -31,14 +32,14 @@ final class ResumptionPolicy {
     finalizesWhenConverged = spec.request().finalizeWhenConverged();
   }
 
-  boolean shouldResume(RoleTask.Decide task, Search search) {
+  boolean shouldResume(RoleTask.Decide task, SearchLoop loop) {
     returnedCount += task.memberCounts().returnedCount();
     boolean resumes =
-        returnedCount >= significantCount || (returnedCount > 0 && isDue(task, search));
+        returnedCount >= significantCount || (returnedCount > 0 && isDue(task, loop));
     if (resumes) {
       lastResumptionMillis = task.millisUntilFinal();
     }
-    if (resumes || !search.isConverged()) {
+    if (resumes || !loop.isStopped()) {
       returnedCount = 0;
     }
     return resumes;
@@ -64,12 +65,11 @@ final class ResumptionPolicy {
    * Returns whether a few homes may resume a stopped search. Past the poll budget, they wait until
    * half of the time that was left at the last resumption has passed. So each still gets a turn.
    */
-  private boolean isDue(RoleTask.Decide task, Search search) {
+  private boolean isDue(RoleTask.Decide task, SearchLoop loop) {
     double elapsedShare = 1 - Math.min(1, (double) task.millisUntilFinal() / windowMillis);
-    return search.isConverged()
-        && !search.isDeferred()
+    return loop.isStopped()
         && (finalizesWhenConverged
             || task.millisUntilFinal() <= lastResumptionMillis / 2
-            || search.getLoop().isWithinPollBudget(elapsedShare));
+            || loop.isWithinPollBudget(elapsedShare));
   }
 }

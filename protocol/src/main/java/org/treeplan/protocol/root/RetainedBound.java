@@ -20,7 +20,7 @@ record RetainedBound(Optional<Certificate> proven, int changeCount) {
     return proven
         .map(
             bound ->
-                new Certificate(bound.lowerBoundWatts(), bound.coveredAgentCount() - fixedCount))
+                new Certificate(bound.lowerBoundWatts(), bound.coveredAgentCount() - fixedCount, bound.waitingCount()))
         .filter(bound -> bound.coveredAgentCount() > 0);
   }
 }

@@ -6,11 +6,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.treeplan.core.optimize.Signal;
-import org.treeplan.core.optimize.ZoneSignal;
 import org.treeplan.core.search.IterationOutcome;
-import org.treeplan.protocol.admission.BatchPolicy;
-import org.treeplan.protocol.admission.ReservePolicy;
+import org.treeplan.core.search.SearchLoop;
 import org.treeplan.protocol.message.IterationKind;
+import org.treeplan.protocol.message.MemberCounts;
 import org.treeplan.protocol.message.Order;
 import org.treeplan.protocol.message.RoleResult;
 import org.treeplan.protocol.message.RoleTask;
@@ -26,10 +25,9 @@ import org.treeplan.protocol.tree.Collector;
  * iteration. It has no timers and sees no member; each call of {@link #decide} is one transition.
  *
  * <pre>
- * before round 0:  LOADING -> WAITING, WARMING_UP, JOINING, in any order;  JOINING -> LOADING
- * after round 0:   LOADING -> SEARCHING, ADMITTING, REVISING, CERTIFYING, IDLE, in any order -> FINISHED
- *                  SEARCHING, CERTIFYING -> LOADING, if the last moves cannot be committed
- * in an amendment: LOADING -> AWAITING_MEMBERS, until the start -> the states after round 0
+ * before round 0: LOADING -> WAITING, WARMING_UP, JOINING, in any order;  JOINING -> LOADING
+ * until the gate: LOADING -> AWAITING_GATE -> CLOSING_GATE
+ * after the gate: UPDATING, SEARCHING, CERTIFYING, IDLE, in any order -> FINISHED
  * </pre>
  */
 public final class Root {
@@ -37,35 +35,39 @@ public final class Root {
   enum State {
     /** The latest committed round. */
     LOADING,
+
     /** A roll call before the start. */
     WAITING,
     WARMING_UP,
-    /** The default plans of round 0. */
+
+    /** The update of round 0. */
     JOINING,
-    /**
-     * A roll call before the start of an amendment, between the attempts of its batch, or before
-     * the end.
-     */
-    AWAITING_MEMBERS,
+
+    /** A roll call before gate closure. */
+    AWAITING_GATE,
+
+    /** A roll call that awaits every connected member, so that the gate's update has them all. */
+    CLOSING_GATE,
+    UPDATING,
     SEARCHING,
-    /** A batch of offsets. */
-    ADMITTING,
-    /** A move of the revised homes alone, which is approved whatever it costs. */
-    REVISING,
+
     /** A move that awaits every connected member, so that its proof covers them all. */
     CERTIFYING,
-    /** A roll call after convergence, or while the first move waits for arriving plans. */
+
+    /** A roll call after the search has stopped, or between the attempts at an update. */
     IDLE,
     FINISHED;
 
     boolean canPrecede(State next) {
-      boolean isNextBeforeRounds = next == WAITING || next == WARMING_UP || next == JOINING;
+      boolean isBeforeRounds = next == WAITING || next == WARMING_UP || next == JOINING;
+      boolean isAtGate = next == AWAITING_GATE || next == CLOSING_GATE;
       return switch (this) {
         case LOADING -> next != LOADING;
-        case WAITING, WARMING_UP -> isNextBeforeRounds;
-        case JOINING -> isNextBeforeRounds || next == LOADING;
-        case SEARCHING, CERTIFYING -> !isNextBeforeRounds;
-        case AWAITING_MEMBERS, ADMITTING, REVISING, IDLE -> !isNextBeforeRounds && next != LOADING;
+        case WAITING, WARMING_UP -> isBeforeRounds;
+        case JOINING -> isBeforeRounds || next == LOADING;
+        case AWAITING_GATE -> isAtGate;
+        case CLOSING_GATE, UPDATING, SEARCHING, CERTIFYING, IDLE ->
+            !isBeforeRounds && !isAtGate && next != LOADING;
         case FINISHED -> false;
       };
     }
@@ -75,37 +77,26 @@ public final class Root {
 
   private final RunSpec spec;
   private final StartPolicy start;
+  private final Gate gate;
+  private final UpdatePolicy updates;
   private final ResumptionPolicy resumption;
-
-  private final BatchPolicy batches;
-  private final RevisionPolicy revisions;
-  private final ReservePolicy reserve;
   private final IterationClock clock;
   private final WithheldRounds withheld = new WithheldRounds();
   private State state = State.LOADING;
   private Search search;
   private boolean hasRounds;
-
-  private boolean idlesAfterLoading;
-
-  /**
-   * Whether only a roll call with the committed tokens remains, which updates the homes' statuses.
-   */
-  private boolean isClosing;
-
+  private boolean isGateClosed;
+  private Optional<RoundNotice> notice = Optional.empty();
   private long pauseNanos;
 
   public Root(RunSpec spec, RoleTask.Baseline baseline) {
     this.spec = spec;
     start = new StartPolicy(spec);
-    clock = new IterationClock(spec.getCloseAtMillis() - spec.getStartAtMillis());
+    gate = new Gate(spec);
+    updates = new UpdatePolicy(spec);
     resumption = new ResumptionPolicy(spec);
-    batches =
-        new BatchPolicy(
-            spec, baseline.state() != RunState.JOINING, baseline.round().iterationCount() > 0);
-    revisions = new RevisionPolicy(spec);
-    reserve = new ReservePolicy(spec, batches);
-    search = new Search(spec, baseline, Optional.empty());
+    clock = new IterationClock(spec.getCloseAtMillis() - spec.getStartAtMillis());
+    search = new Search(spec, baseline);
   }
 
   /**
@@ -118,11 +109,6 @@ public final class Root {
 
   /** Returns the indexes of the answers to the last ordered move that the root applies. */
   public BitSet approveProposals(List<IterationOutcome.Proposal> offered) {
-    if (state == State.REVISING) {
-      BitSet all = new BitSet();
-      all.set(0, offered.size());
-      return all;
-    }
     return search.getLoop().approveProposals(offered);
   }
 
@@ -139,45 +125,20 @@ public final class Root {
       throw new IllegalStateException(
           "a baseline must arrive exactly in state LOADING; state is " + state);
     }
-    outcome.ifPresent(search::recordReplies);
     List<SealedContent.Proposal> approved =
-        outcome
-            .map(sums -> sums.report().proposals())
-            .map(search::trimMoves)
-            .map(search::rejectExposedLookaheads)
-            .orElse(List.of());
-    boolean isMove = state == State.SEARCHING || state == State.CERTIFYING;
-    if (isMove && search.claimMoveRetry(approved, countMovers(outcome))) {
-      approved = List.of();
-    }
-    if (state == State.REVISING
-        && !revisions.recordAttempt(
-            countMovers(outcome),
-            outcome.map(sums -> search.canPublishMoves(sums.report().proposals())).orElse(true))) {
-      approved = List.of();
-    }
-    clock.recordDecision(
-        task.millisUntilFinal(),
-        isMove,
-        state == State.CERTIFYING || search.getLoop().isSynchronous());
-
-    List<SealedContent.Proposal> offsets = state == State.ADMITTING ? approved : List.of();
-    Optional<RoundNotice> round = applyOutcome(task, outcome, approved);
+        outcome.map(sums -> sums.report().proposals()).orElse(List.of());
+    notice = Optional.empty();
+    applyOutcome(task, outcome, approved);
     State next;
-
-    if (isClosing) {
-      next = state == State.LOADING ? State.AWAITING_MEMBERS : State.FINISHED;
-    } else if (hasRounds) {
-      if (search.subtractUnfitBatches()) {
-        batches.recordSubtraction();
-      }
-      if (search.fitsSubtractedBatches()) {
-        batches.recordFit();
-      }
-      next = selectSearchState(task);
-
+    if (!hasRounds) {
+      next = notice.isPresent() ? State.LOADING : start.selectState(task);
+    } else if (!isGateClosed) {
+      next = isGateDue(task) ? State.CLOSING_GATE : State.AWAITING_GATE;
+    } else if (state == State.UPDATING && !approved.isEmpty()) {
+      // The member counts precede the update, and the next move renews them.
+      next = State.SEARCHING;
     } else {
-      next = round.isPresent() ? State.LOADING : start.selectState(task);
+      next = selectSearchState(task);
     }
     // A repeated step that has had no effect is paced, so an outage causes no busy loop.
     pauseNanos =
@@ -186,10 +147,12 @@ public final class Root {
                 Timeouts.IDLE_INTERVAL_NANOS, Math.max(FIRST_PAUSE_NANOS, pauseNanos * 5 / 4))
             : 0;
     transitionTo(next);
+    RoundSelector rounds = search.getRounds();
     return new RoleResult.Decision(
         approved.stream().flatMapToInt(proposal -> Arrays.stream(proposal.pools())).toArray(),
-        round,
-        search.takeNewDeferredRound(),
+        rounds.takeRevertedZones(),
+        notice,
+        rounds.takeNewBest(),
         switch (state) {
           case LOADING -> RoleResult.Action.RELOAD;
           case FINISHED -> RoleResult.Action.FINALIZE;
@@ -198,114 +161,91 @@ public final class Root {
         createOrder(task),
         new RoleResult.SearchStatus(
             search.getIterationCount(),
-            (state == State.IDLE && !search.isDeferred() && !isSearchDelayed(task))
-                || state == State.FINISHED),
-        offsets,
-        isClosing && state != State.LOADING ? 0 : search.getBatchCount());
+            state == State.FINISHED || (state == State.IDLE && !isAwaitingUpdate(task))));
   }
 
-  private Optional<RoundNotice> applyOutcome(
+  private void applyOutcome(
       RoleTask.Decide task,
       Optional<Collector.Outcome> outcome,
       List<SealedContent.Proposal> approved) {
-    if (isClosing) {
-      return Optional.empty();
-    }
-    search.getLoop().setTimeLimit(clock.estimateRemainingCount(search.getLoop().isSynchronous()));
+    SearchLoop loop = search.getLoop();
+    clock.recordDecision(
+        task.millisUntilFinal(),
+        state == State.SEARCHING || state == State.CERTIFYING,
+        state == State.CERTIFYING || loop.isSynchronous());
+    loop.setTimeLimit(clock.estimateRemainingCount(loop.isSynchronous()));
     if (hasRounds) {
-      batches.recordMemberCounts(
-          task.memberCounts(), -task.millisUntilStart(), task.millisUntilFinal());
       search.recordMemberCounts(task.memberCounts());
     }
     switch (state) {
       case LOADING -> {
-        hasRounds = task.baseline().orElseThrow().state() != RunState.JOINING;
-        search =
-            new Search(
-                spec,
-                task.baseline().orElseThrow(),
-                Optional.of(search).filter(unused -> idlesAfterLoading));
-        idlesAfterLoading = false;
+        RoleTask.Baseline baseline = task.baseline().orElseThrow();
+        hasRounds = baseline.state() != RunState.JOINING;
+        search = new Search(spec, baseline);
+        isGateClosed |= search.hasSearchRound();
       }
       case JOINING -> {
-        return approved.isEmpty()
-            ? Optional.empty()
-            : Optional.of(search.proposeJoins(approved, withheld));
-      }
-      case ADMITTING -> {
-        batches.recordAttempt(
-            approved.isEmpty() ? 0 : outcome.orElseThrow().report().memberCount());
-        search.addBatch(approved);
         if (!approved.isEmpty()) {
-          revisions.recordBatch();
+          notice = Optional.of(search.proposeJoins(approved, withheld));
+          // Round 0 has awaited every connected member.
+          isGateClosed = isGateDue(task);
         }
       }
-      case REVISING -> search.addRevisedShifts(approved);
-      case SEARCHING, CERTIFYING ->
-          outcome.ifPresent(sums -> search.applyMoves(sums, approved, task));
-      case WAITING, WARMING_UP, AWAITING_MEMBERS, IDLE, FINISHED -> {}
+      case CLOSING_GATE -> isGateClosed = true;
+      case UPDATING -> {
+        updates.recordAttempt(task, !approved.isEmpty(), search.getIterationCount());
+        if (!approved.isEmpty()) {
+          search.applyUpdate(approved);
+        }
+      }
+      case SEARCHING, CERTIFYING -> outcome.ifPresent(search::applyMoves);
+      case WAITING, WARMING_UP, AWAITING_GATE, IDLE, FINISHED -> {}
     }
-    if (search.isInherited() && state != State.REVISING) {
-      revisions.requireShifts(task.memberCounts().revisedCount());
-    }
-    return hasRounds && !revisions.isDue()
-        ? search.proposeRound(reserve.updateShare(), withheld)
-        : Optional.empty();
   }
 
-  private static int countMovers(Optional<Collector.Outcome> outcome) {
-    return outcome.stream()
-        .flatMap(sums -> sums.offered().stream())
-        .mapToInt(IterationOutcome.Proposal::moverCount)
-        .sum();
+  private boolean isGateDue(RoleTask.Decide task) {
+    return gate.isDue(task, search.isInherited())
+        && (!search.isInherited() || start.canStartAmendment(task));
   }
 
   private State selectSearchState(RoleTask.Decide task) {
-    if (search.isInherited()) {
-      if (state == State.LOADING
-          || (state == State.AWAITING_MEMBERS && !start.canStartAmendment(task))) {
-        return State.AWAITING_MEMBERS;
-      }
-      // Only the first round may raise the cost, so the waiting offsets precede every move.
-      if (batches.isPending() || (batches.isRequired() && !StartPolicy.isPastHalfOfWindow(task))) {
-        return batches.isDue() ? State.ADMITTING : State.AWAITING_MEMBERS;
-      }
+    SearchLoop loop = search.getLoop();
+    MemberCounts memberCounts = task.memberCounts();
+    if (isAwaitingUpdate(task)) {
+      return updates.isBackingOff(task) ? State.IDLE : State.UPDATING;
     }
-    if (resumption.shouldResume(task, search)) {
-      search.resume();
+    if (resumption.shouldResume(task, loop)) {
+      loop.resume();
     }
-    if (revisions.isDue()) {
-      return State.REVISING;
+    if (loop.lacksReplies() && memberCounts.activeCount() > 0 && resumption.claimRetry(task)) {
+      loop.awaitAllReplies();
     }
-    if (search.getLoop().lacksReplies()
-        && task.memberCounts().activeCount() > 0
-        && resumption.claimRetry(task)) {
-      search.getLoop().awaitAllReplies();
+    boolean isBlocked = isBlocked(memberCounts);
+    notice = search.proposeRound(task.millisUntilFinal(), isBlocked, withheld);
+    boolean isStopped = isBlocked || loop.isStopped();
+    boolean needsUpdate = updates.isRequired(task, search.getIterationCount(), isStopped);
+    if (needsUpdate && !updates.isBackingOff(task)) {
+      return State.UPDATING;
     }
-    if (batches.isDue()) {
-      return State.ADMITTING;
+    if (!isStopped) {
+      return loop.needsAllReplies() ? State.CERTIFYING : State.SEARCHING;
     }
-    if (isSearchDelayed(task)) {
-      return State.IDLE;
-    }
-    if (!search.isConverged() && task.memberCounts().joinedCount() > 0) {
-      return search.getLoop().needsAllReplies() ? State.CERTIFYING : State.SEARCHING;
-    }
-    if (search.isDeferred()) {
-      return State.IDLE;
-    }
-    if (spec.request().finalizeWhenConverged() && !batches.isPending()) {
-      isClosing = search.hasUncommittedRevisions() && state.canPrecede(State.LOADING);
-      return isClosing ? State.LOADING : State.FINISHED;
-    }
-    // A home that leaves an idle run follows its committed plan, so the search must resume from
-    // that.
-    idlesAfterLoading = search.hasUncommittedMoves() && state.canPrecede(State.LOADING);
-    return idlesAfterLoading ? State.LOADING : State.IDLE;
+    return spec.request().finalizeWhenConverged() && !needsUpdate ? State.FINISHED : State.IDLE;
   }
 
-  private boolean isSearchDelayed(RoleTask.Decide task) {
-    return batches.delaysSearch() && task.memberCounts().joinedCount() > 0;
+  /** Returns whether nothing may be committed before the gate's update has been opened. */
+  private boolean isAwaitingUpdate(RoleTask.Decide task) {
+    return !search.hasSearchRound()
+        && updates.isRequiredAtGate(task)
+        && (!updates.hasFailed() || gate.leavesTimeToWait(task));
+  }
+
+  /** Returns whether no move could be opened even if the absent members returned. */
+  private boolean isBlocked(MemberCounts memberCounts) {
+    int fixedCount = memberCounts.waitingCount() - memberCounts.optOutCount();
+    return memberCounts.joinedCount() == 0
+        || (memberCounts.activeCount() < spec.request().tree().minMovers()
+            && 2 * fixedCount > spec.roster().getAgentCount());
   }
 
   private void transitionTo(State next) {
@@ -316,14 +256,15 @@ public final class Root {
   }
 
   private Optional<Order> createOrder(RoleTask.Decide task) {
+    SearchLoop loop = search.getLoop();
     long untilStartNanos = TimeUnit.MILLISECONDS.toNanos(Math.max(0, task.millisUntilStart()));
+    long untilCloseNanos = TimeUnit.MILLISECONDS.toNanos(task.millisUntilFinal());
     long fullWaitNanos =
         Math.min(
             Timeouts.MAX_LATENCY_NANOS,
             TimeUnit.MILLISECONDS.toNanos(Math.max(1, task.millisUntilFinal())) / 4);
-    long waitNanos = search.getLoop().isSynchronous() ? fullWaitNanos : 0;
+    long waitNanos = loop.isSynchronous() ? fullWaitNanos : 0;
     // A relay repeats a poll only once per second unless it is awaited, and so would miss a return.
-    long untilCloseNanos = TimeUnit.MILLISECONDS.toNanos(task.millisUntilFinal());
     boolean pollsAbsentHomes =
         state == State.IDLE
             && untilCloseNanos > 0
@@ -335,51 +276,42 @@ public final class Root {
     if (state == State.WAITING && untilStartNanos > 0) {
       pauseNanos = Math.min(pauseNanos, untilStartNanos);
     }
+    if (state == State.AWAITING_GATE && task.millisUntilGate() > 0) {
+      pauseNanos = Math.min(pauseNanos, TimeUnit.MILLISECONDS.toNanos(task.millisUntilGate()));
+    }
     return switch (state) {
       case LOADING, FINISHED -> Optional.empty();
       case WAITING -> createOrder(IterationKind.ROLL_CALL, Optional.empty(), 0);
       case WARMING_UP ->
-          createOrder(
-              IterationKind.DRY_RUN,
-              search.createSignal(),
-              Math.min(fullWaitNanos, untilStartNanos / 4));
+          createOrder(IterationKind.DRY_RUN, Math.min(fullWaitNanos, untilStartNanos / 4));
       case JOINING ->
           createOrder(
-              IterationKind.JOIN,
-              search.createJoinSignal(),
+              IterationKind.UPDATE,
+              SearchLoop.createJoinSignal(spec.request().search(), spec.request().getSlotCount()),
               Math.max(waitNanos, Math.min(fullWaitNanos, StartPolicy.getJoinWaitNanos(task))));
-      case SEARCHING -> createOrder(IterationKind.MOVE, search.createSignal(), waitNanos);
-      case AWAITING_MEMBERS ->
-          createOrder(IterationKind.ROLL_CALL, search.createSignal(), fullWaitNanos);
-      case ADMITTING ->
-          createOrder(
-              IterationKind.JOIN,
-              search.createSignal(),
-              search.isInherited() || batches.hasFailed() ? fullWaitNanos : waitNanos);
-      case REVISING, CERTIFYING ->
-          createOrder(IterationKind.MOVE, search.createSignal(), fullWaitNanos);
-      case IDLE ->
-          createOrder(
-              IterationKind.ROLL_CALL, search.createSignal(), pollsAbsentHomes ? fullWaitNanos : 0);
+      case AWAITING_GATE -> createOrder(IterationKind.ROLL_CALL, 0);
+      case CLOSING_GATE -> createOrder(IterationKind.ROLL_CALL, fullWaitNanos);
+      case UPDATING -> createOrder(IterationKind.UPDATE, fullWaitNanos);
+      case SEARCHING -> createOrder(IterationKind.MOVE, waitNanos);
+      case CERTIFYING -> createOrder(IterationKind.MOVE, fullWaitNanos);
+      case IDLE -> createOrder(IterationKind.ROLL_CALL, pollsAbsentHomes ? fullWaitNanos : 0);
     };
   }
 
+  private Optional<Order> createOrder(IterationKind kind, long waitNanos) {
+    return createOrder(kind, Optional.of(search.getLoop().getSignal()), waitNanos);
+  }
+
   private Optional<Order> createOrder(IterationKind kind, Optional<Signal> signal, long waitNanos) {
-    boolean redraws = kind == IterationKind.MOVE && pauseNanos == 0 && search.needsRedraw();
+    SearchLoop loop = search.getLoop();
     return Optional.of(
         new Order(
             kind,
             signal,
             waitNanos,
             pauseNanos,
-            redraws,
-            hasRounds ? createZoneSignals() : List.of()));
-  }
-
-  private List<ZoneSignal> createZoneSignals() {
-    return state == State.REVISING
-        ? search.createRevisionSignals(
-            revisions.getAbstentionProbability(), revisions.getRetentionProbability())
-        : search.createZoneSignals();
+            kind == IterationKind.MOVE && pauseNanos == 0 && loop.needsReshuffle(),
+            hasRounds ? loop.getZoneSignals() : List.of(),
+            new BitSet()));
   }
 }

@@ -1,240 +1,148 @@
 package org.treeplan.protocol.root;
 
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Optional;
-import org.treeplan.core.optimize.Certificate;
-import org.treeplan.core.search.SearchLoop;
-import org.treeplan.core.search.SearchState;
-import org.treeplan.core.search.StopReport;
-import org.treeplan.protocol.message.ReplyLayout;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.treeplan.core.cost.Cost;
 import org.treeplan.protocol.message.RoundNotice;
-import org.treeplan.protocol.message.RoundProposal;
-import org.treeplan.protocol.privacy.LoadGuard;
-import org.treeplan.protocol.privacy.LookaheadGuard;
-import org.treeplan.protocol.privacy.PublicationGuard;
 
 /**
- * Chooses the totals that become rounds: those that are no worse than the last round, that differ
- * enough from all revealed ones, and that the {@link Reserve} does not hold back.
+ * Tracks three totals, whose tokens the coordinator holds: the last round's, the working one, and
+ * the best one since that round which could follow it. Totals are compared by identity, because
+ * equal sums can have different tokens.
+ *
+ * <p>The operator sees only the totals that become rounds, and the working total always descends
+ * from the last of them. So every move in a round was chosen with knowledge of all earlier ones.
  */
+@SuppressWarnings("ReferenceEquality")
 final class RoundSelector {
-  /** Totals, and the state from which a new root continues at them. */
-  private record Candidate(WorkingTotals totals, SearchState state) {}
+  private final int zoneCount;
+  private final BitSet updatedZones = new BitSet();
+  private WorkingTotals last;
+  private WorkingTotals working;
+  private @Nullable WorkingTotals best;
+  private boolean isBestUnannounced;
+  private boolean hasRevertedSomeZones;
+  private int[] revertedZones = {};
 
-  private final SearchLoop loop;
-  private final Reserve<Candidate> reserve = new Reserve<>();
-  private Candidate last;
-  private PublicationGuard guard;
-  private LoadGuard loadGuard;
-  private LookaheadGuard lookaheadGuard;
+  RoundSelector(WorkingTotals committed, int zoneCount) {
+    this.zoneCount = zoneCount;
+    last = committed;
+    working = committed;
+  }
 
-  /** The totals with the latest batch, which may have been subtracted since. */
-  private WorkingTotals batchTotals;
+  WorkingTotals getLast() {
+    return last;
+  }
 
-  private boolean isDeferred;
-  private boolean hasNewDeferredRound;
-  private boolean hasRevisedShifts;
+  WorkingTotals getWorking() {
+    return working;
+  }
 
-  /** The best totals with the new plans, while all of them are worse than the last round. */
-  private Optional<Candidate> bestWithNewPlans = Optional.empty();
+  /** Returns whether the working total has an update that no round has. */
+  boolean hasUpdate() {
+    return !updatedZones.isEmpty();
+  }
 
-  /** Totals with some of the revised shifts, for the case that none with all can be revealed. */
-  private Optional<Candidate> partlyRevised = Optional.empty();
+  boolean hasBest() {
+    return best != null;
+  }
+
+  /** Returns whether the working total is the best one, or without that the last round. */
+  boolean isAtBest() {
+    return working == (best == null ? last : best);
+  }
+
+  boolean isAtLastRound() {
+    return working == last;
+  }
+
+  /** Takes an update of {@code zones}. The best total lacks it, and so is forgotten. */
+  void recordUpdate(BitSet zones) {
+    updatedZones.or(zones);
+    best = null;
+  }
 
   /**
-   * The checkpoint of an inherited round is that of another search, so {@code loop} replaces it.
+   * Makes {@code next} the working total.
+   *
+   * @param mayRaiseCost whether a round with an update may be worse than the last
+   * @param permitsRound the search's conditions on any other round
    */
-  RoundSelector(
-      WorkingTotals committed,
-      SearchLoop loop,
-      PublicationGuard guard,
-      LoadGuard loadGuard,
-      long[] lookaheadSketches) {
-    lookaheadGuard =
-        new LookaheadGuard(committed.zones().size(), lookaheadSketches)
-            .addRound(committed.concatLookaheadSketches());
-    this.loadGuard = loadGuard;
-    batchTotals = committed;
-    this.loop = loop;
-    this.guard = guard.addSketches(committed.concatSketches());
-    last = new Candidate(committed, loop.getState());
+  void advanceTo(WorkingTotals next, boolean mayRaiseCost, Predicate<WorkingTotals> permitsRound) {
+    working = next;
+    int order = next.computeCost().compareTo((best == null ? last : best).computeCost());
+    boolean isFirstWithUpdate = best == null && hasUpdate();
+    boolean isBetter = order < 0 || (isFirstWithUpdate && (order == 0 || mayRaiseCost));
+    if (isBetter && ((mayRaiseCost && hasUpdate()) || permitsRound.test(next))) {
+      best = next;
+      isBestUnannounced = true;
+    }
   }
 
-  WorkingTotals getLastTotals() {
-    return last.totals();
+  /** Makes the best total the last round and the working total. Empty if there is none. */
+  Optional<RoundNotice.Source> publishBest() {
+    if (best == null) {
+      return Optional.empty();
+    }
+    RoundNotice.Source source =
+        best == working ? RoundNotice.Source.WORKING : RoundNotice.Source.KEPT;
+    last = best;
+    working = best;
+    best = null;
+    updatedZones.clear();
+    hasRevertedSomeZones = false;
+    return Optional.of(source);
   }
 
-  /** Returns whether the working total could be committed, but the reserve holds it back. */
-  boolean isDeferred() {
-    return isDeferred;
+  void revertAllZones() {
+    revertedZones = working == last ? new int[0] : listAllZones();
+    working = last;
+    updatedZones.clear();
+    hasRevertedSomeZones = false;
   }
 
-  /** Returns true once if the latest working totals have been kept for a later round. */
-  boolean takeNewDeferredRound() {
-    boolean isNew = hasNewDeferredRound;
-    hasNewDeferredRound = false;
+  /**
+   * Reverts the zones that keep the updates from fitting: those without whose changes the total
+   * would be better. If that has failed before, or would leave no update, it reverts all.
+   */
+  void revertUnfitZones() {
+    Cost cost = working.computeCost();
+    int[] unfitZones =
+        updatedZones.stream()
+            .filter(zone -> working.replaceZones(last, zone).computeCost().compareTo(cost) < 0)
+            .toArray();
+    if (hasRevertedSomeZones
+        || unfitZones.length == 0
+        || unfitZones.length == updatedZones.cardinality()) {
+      revertAllZones();
+      return;
+    }
+    hasRevertedSomeZones = true;
+    revertedZones = unfitZones;
+    working = working.replaceZones(last, unfitZones);
+    Arrays.stream(unfitZones).forEach(updatedZones::clear);
+  }
+
+  /** Returns the zones that have returned to the last round since the previous call. */
+  int[] takeRevertedZones() {
+    int[] zones = revertedZones;
+    revertedZones = new int[0];
+    return zones;
+  }
+
+  /** Returns whether the working total has become the best one since the previous call. */
+  boolean takeNewBest() {
+    boolean isNew = isBestUnannounced && best == working;
+    isBestUnannounced = false;
     return isNew;
   }
 
-  void discardDeferredRound() {
-    partlyRevised = Optional.empty();
-    bestWithNewPlans = Optional.empty();
-    reserve.discardRound();
-  }
-
-  /** Records that the working shifts have replaced some that must not get a new batch. */
-  void recordRevisedShifts(WorkingTotals working) {
-    hasRevisedShifts = true;
-    bestWithNewPlans = Optional.empty();
-    if (canPublish(working)) {
-      reserve.discardRound();
-      partlyRevised = Optional.of(new Candidate(working, loop.getState()));
-      hasNewDeferredRound = true;
-    }
-  }
-
-  boolean hasRevisedShifts() {
-    return hasRevisedShifts;
-  }
-
-  boolean canPublish(WorkingTotals totals) {
-    return totals.isPermittedBy(guard, lookaheadGuard)
-        && !cancelsOffsets(totals)
-        // The operator can add a subtracted batch to any total.
-        && (totals.batches().size() >= batchTotals.batches().size()
-            || !cancelsOffsets(totals.withBatchesOf(batchTotals)));
-  }
-
-  boolean hidesLookahead(WorkingTotals totals, int zone) {
-    return totals.hidesLookahead(zone, lookaheadGuard);
-  }
-
-  void recordBatch(WorkingTotals working) {
-    batchTotals = working;
-  }
-
-  /** Records that the batches of {@code working} which the last round lacks are subtracted. */
-  void recordSubtraction(WorkingTotals working) {
-    loadGuard =
-        loadGuard.addSubtractedBatches(
-            working.batches().stream()
-                .skip(last.totals().batches().size())
-                .map(batch -> ReplyLayout.getBatchLoads(batch.wordsByZone()))
-                .toList());
-  }
-
-  boolean fitsLatestBatch() {
-    return fitsLastRound(batchTotals);
-  }
-
-  /**
-   * Returns whether moves and offsets that cancel bring {@code totals} too close to a revealed one.
-   */
-  private boolean cancelsOffsets(WorkingTotals totals) {
-    return !loadGuard.permitsTotal(
-        totals.spec().request().tree().toOpeningPolicy(), totals.listLoads());
-  }
-
-  boolean hasNewBatches(WorkingTotals working) {
-    return working.batches().size() > last.totals().batches().size();
-  }
-
-  /**
-   * Returns whether {@code working} has new batches, and they would not raise the last round's
-   * cost.
-   */
-  private boolean fitsLastRound(WorkingTotals working) {
-    return hasNewBatches(working)
-        && !hasRevisedShifts
-        && canCommit(last.totals().withBatchesOf(working));
-  }
-
-  /** Returns the shifts of the new last round, if there is one. */
-  Optional<RoundNotice.Shifts> offerTotals(
-      WorkingTotals working, boolean mayRaiseCost, double reserveShare) {
-    boolean isEligible =
-        (hasNewBatches(working) || !working.hasTotalsOf(last.totals()))
-            && (mayRaiseCost ? canPublish(working) : canCommit(working));
-    isDeferred = isEligible && reserveShare > 0;
-    Candidate latest = new Candidate(working, loop.getState());
-    Optional<Candidate> better =
-        bestWithNewPlans.filter(
-            best ->
-                best.totals().batches().size() == working.batches().size()
-                    && canPublish(best.totals())
-                    && (!canPublish(working)
-                        || best.totals().computeCost().compareTo(working.computeCost()) < 0));
-    if (mayRaiseCost && better.isEmpty() && !canPublish(working)) {
-      better =
-          partlyRevised
-              .map(part -> new Candidate(part.totals().withBatchesOf(working), part.state()))
-              .filter(part -> canPublish(part.totals()));
-    }
-    if (mayRaiseCost && better.isPresent()) {
-      isDeferred = false;
-      hasRevisedShifts = false;
-      return Optional.of(selectRound(better.get(), RoundNotice.Shifts.DEFERRED));
-    } else if (isDeferred) {
-      partlyRevised = Optional.empty();
-      bestWithNewPlans = Optional.empty();
-      Optional<Candidate> earlier =
-          reserve.deferRound(latest, loop.computeSaving(working.copyUnfrozenSlots()), reserveShare);
-      hasNewDeferredRound = reserve.findDeferredRound().equals(Optional.of(latest));
-      // The reserve compares savings, but the violation of node limits ranks before them.
-      return earlier
-          .filter(candidate -> canCommit(candidate.totals()))
-          .map(candidate -> selectRound(candidate, RoundNotice.Shifts.DEFERRED));
-    } else if (isEligible) {
-      return Optional.of(selectRound(latest, RoundNotice.Shifts.WORKING));
-    } else if ((reserveShare == 0 && fitsLastRound(working))
-        || (mayRaiseCost
-            && hasNewBatches(working)
-            && !cancelsOffsets(last.totals().withBatchesOf(working)))) {
-      // Shifts that cannot be revealed must not keep a batch out.
-      hasRevisedShifts = false;
-      Candidate extended = new Candidate(last.totals().withBatchesOf(working), latest.state());
-      return Optional.of(selectRound(extended, RoundNotice.Shifts.LAST_ROUND));
-    } else if (reserveShare == 0
-        && (hasNewBatches(working) || hasRevisedShifts)
-        && better.isEmpty()
-        && canPublish(working)) {
-      // The coordinator keeps the tokens of only one deferred round.
-      discardDeferredRound();
-      bestWithNewPlans = Optional.of(latest);
-      hasNewDeferredRound = true;
-    }
-    return Optional.empty();
-  }
-
-  RoundProposal createProposal(
-      int iterationCount, Optional<Certificate> certificate, Optional<StopReport> report) {
-    RootCheckpoint checkpoint =
-        new RootCheckpoint(
-            report.isPresent() ? loop.getState() : last.state(),
-            last.totals().concatSketches(),
-            lookaheadGuard.subtractLatestRound());
-    return last.totals()
-        .createRound(iterationCount, certificate, RootCheckpoint.CODEC.encode(checkpoint), report);
-  }
-
-  private RoundNotice.Shifts selectRound(Candidate candidate, RoundNotice.Shifts shifts) {
-    if (shifts != RoundNotice.Shifts.DEFERRED) {
-      reserve.discardRound();
-    }
-    hasRevisedShifts &= shifts != RoundNotice.Shifts.WORKING;
-    bestWithNewPlans = Optional.empty();
-    partlyRevised = Optional.empty();
-    last = candidate;
-    guard = guard.addSketches(candidate.totals().concatSketches());
-    lookaheadGuard = lookaheadGuard.addRound(candidate.totals().concatLookaheadSketches());
-    loadGuard = loadGuard.revealTotal(candidate.totals().listLoads());
-    return shifts;
-  }
-
-  private boolean isNoWorse(WorkingTotals totals) {
-    return totals.computeCost().compareTo(last.totals().computeCost()) <= 0;
-  }
-
-  boolean canCommit(WorkingTotals totals) {
-    return isNoWorse(totals) && loop.permitsRound(totals.copyUnfrozenSlots()) && canPublish(totals);
+  private int[] listAllZones() {
+    int[] zones = new int[zoneCount];
+    Arrays.setAll(zones, zone -> zone);
+    return zones;
   }
 }

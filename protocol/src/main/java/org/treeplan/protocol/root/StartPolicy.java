@@ -49,7 +49,7 @@ final class StartPolicy {
         : Root.State.WAITING;
   }
 
-  static boolean isPastHalfOfWindow(RoleTask.Decide task) {
+  private static boolean isPastHalfOfWindow(RoleTask.Decide task) {
     return -task.millisUntilStart() >= task.millisUntilFinal();
   }
 

@@ -5,23 +5,15 @@ import java.util.Optional;
 import java.util.TreeMap;
 import org.treeplan.protocol.message.RoundNotice;
 import org.treeplan.protocol.message.RoundProposal;
-import org.treeplan.protocol.privacy.ZoneLoads;
 
 /** The rounds that the root has announced, until the coordinator asks for a later one. */
 final class WithheldRounds {
   private final NavigableMap<Integer, RoundProposal> roundsByNumber = new TreeMap<>();
   private int lastNumber;
 
-  RoundNotice addRound(RoundProposal round, RoundNotice.Shifts shifts, WorkingTotals totals) {
+  RoundNotice addRound(RoundProposal round, RoundNotice.Source source) {
     roundsByNumber.put(++lastNumber, round);
-    boolean isPrivate = totals.spec().request().tree().toOpeningPolicy().isPrivate();
-    return new RoundNotice(
-        lastNumber,
-        shifts,
-        totals.batches().size(),
-        isPrivate ? totals.concatSketches() : new long[0],
-        isPrivate ? totals.listLoads() : ZoneLoads.ROUND_ZERO,
-        round.certificate());
+    return new RoundNotice(lastNumber, source, round.certificate());
   }
 
   Optional<RoundProposal> revealRound(int number) {

@@ -1,0 +1,45 @@
+package org.treeplan.protocol.root;
+
+import org.treeplan.protocol.message.RoleTask;
+import org.treeplan.protocol.run.RunRequest;
+import org.treeplan.protocol.run.RunSpec;
+
+/**
+ * Decides when the search begins. A round of the search leaves little room for a later rise, so the
+ * plans that arrive until gate closure are counted first.
+ */
+final class Gate {
+  /** A larger share of disconnected homes postpones the closure. */
+  private static final double MAX_DISCONNECTED_SHARE = 0.1;
+
+  /** A postponed search gets a quarter of the window, or up to this long if it has half. */
+  private static final long MIN_SEARCH_MILLIS = 60_000;
+
+  private final RunSpec spec;
+  private final long searchMillis;
+
+  Gate(RunSpec spec) {
+    this.spec = spec;
+    long windowMillis = spec.getCloseAtMillis() - spec.getStartAtMillis();
+    searchMillis = Math.max(windowMillis / 4, Math.min(windowMillis / 2, MIN_SEARCH_MILLIS));
+  }
+
+  /** Returns whether the gate closes now. Absent homes keep their selections in an amendment. */
+  boolean isDue(RoleTask.Decide task, boolean isAmendment) {
+    RunRequest request = spec.request();
+    boolean isReached =
+        task.millisUntilGate() <= 0 || request.gateClosureMillis() <= request.startAtMillis();
+    int agentCount = spec.roster().getAgentCount();
+    boolean isPostponed =
+        !isAmendment
+            && !request.finalizeWhenConverged()
+            && agentCount - task.memberCounts().presentCount() > MAX_DISCONNECTED_SHARE * agentCount
+            && leavesTimeToWait(task);
+    return isReached && !isPostponed;
+  }
+
+  /** Returns whether a search would still fit after a further wait. */
+  boolean leavesTimeToWait(RoleTask.Decide task) {
+    return task.millisUntilFinal() > searchMillis;
+  }
+}

@@ -1,0 +1,96 @@
+package org.treeplan.protocol.root;
+
+import org.treeplan.protocol.message.RoleTask;
+import org.treeplan.protocol.run.RunSpec;
+
+/**
+ * Decides when the root opens an update after round 0. Each one costs a search and a seen total, so
+ * a few waiting homes get only a few updates. Times are in milliseconds until the run closes.
+ */
+final class UpdatePolicy {
+  /** This many updates are opened as soon as they are possible, if the search has not begun or has stopped. */
+  private static final int PROMPT_UPDATE_COUNT = 3;
+
+  /** A stream of revisions must not keep a run from ending at convergence. */
+  private static final int MAX_CONVERGING_UPDATE_COUNT = 2 * PROMPT_UPDATE_COUNT;
+
+  /** This share of the roster interrupts a search, once it has had the iterations below. */
+  private static final double SIGNIFICANT_SHARE = 0.02;
+
+  private static final int MIN_SEARCH_ITERATION_COUNT = 20;
+
+  /** The least time that the search gets after the last update, in a window of a minute or more. */
+  private static final long MIN_CLOSING_MILLIS = 15_000;
+
+  private static final long FIRST_BACKOFF_MILLIS = 250;
+  private static final int MAX_BACKOFF_SHIFT = 5;
+
+  /** After this many failed attempts in a row, neither the search nor the result waits for another. */
+  private static final int MAX_AWAITED_ATTEMPTS = 8;
+
+  private final double significantCount;
+  private final boolean finalizesWhenConverged;
+  private final long closingMillis;
+  private long lastUpdateMillis;
+  private int lastUpdateIteration;
+  private long retryMillis = Long.MAX_VALUE;
+  private int openedCount;
+  private int failedCount;
+
+  UpdatePolicy(RunSpec spec) {
+    long windowMillis = spec.getCloseAtMillis() - spec.getStartAtMillis();
+    significantCount = SIGNIFICANT_SHARE * spec.roster().getAgentCount();
+    finalizesWhenConverged = spec.request().finalizeWhenConverged();
+    closingMillis = Math.min(windowMillis / 4, Math.max(MIN_CLOSING_MILLIS, windowMillis / 20));
+    lastUpdateMillis = windowMillis;
+  }
+
+  void recordAttempt(RoleTask.Decide task, boolean hasOpened, int iterationCount) {
+    if (hasOpened) {
+      openedCount++;
+      failedCount = 0;
+      lastUpdateMillis = task.millisUntilFinal();
+      lastUpdateIteration = iterationCount;
+    } else {
+      retryMillis =
+          task.millisUntilFinal()
+              - (FIRST_BACKOFF_MILLIS << Math.min(failedCount++, MAX_BACKOFF_SHIFT));
+    }
+  }
+
+  /** Returns whether the first round of the search should wait for an update. */
+  boolean isRequiredAtGate(RoleTask.Decide task) {
+    return task.memberCounts().updateCount() > 0 && openedCount < PROMPT_UPDATE_COUNT && isAwaited();
+  }
+
+  /** Returns whether an update is due now or after a backoff. */
+  boolean isRequired(RoleTask.Decide task, int iterationCount, boolean isSearchStopped) {
+    int updateCount = task.memberCounts().updateCount();
+    if (updateCount == 0) {
+      return false;
+    }
+    if (finalizesWhenConverged) {
+      return isSearchStopped && openedCount < MAX_CONVERGING_UPDATE_COUNT && isAwaited();
+    }
+    long nowMillis = task.millisUntilFinal();
+    boolean isLast = nowMillis <= closingMillis && closingMillis < lastUpdateMillis;
+    boolean isSignificant =
+        updateCount >= significantCount
+            && (isSearchStopped
+                || iterationCount - lastUpdateIteration >= MIN_SEARCH_ITERATION_COUNT);
+    boolean isSpaced = openedCount < PROMPT_UPDATE_COUNT || nowMillis <= lastUpdateMillis / 2;
+    return isLast || isSignificant || (isSearchStopped && isSpaced);
+  }
+
+  boolean isBackingOff(RoleTask.Decide task) {
+    return task.millisUntilFinal() > retryMillis;
+  }
+
+  boolean hasFailed() {
+    return failedCount > 0;
+  }
+
+  private boolean isAwaited() {
+    return failedCount < MAX_AWAITED_ATTEMPTS;
+  }
+}
