@@ -27,7 +27,7 @@ class SearchLoopTest {
   void endsACycleAsOptimalAtASmallRegretAndProbesOnceAfterAResumption() {
     assertThat(runUntilStopped(PEAK_WATTS, AGENT_COUNT, 100)).isLessThanOrEqualTo(60);
     assertThat(getReason()).isEqualTo(StopReason.OPTIMAL);
-    assertThat(loop.getCertificate()).contains(new Certificate(PEAK_WATTS - 100, AGENT_COUNT));
+    assertThat(loop.getCertificate()).contains(new Certificate(PEAK_WATTS - 100, AGENT_COUNT, 0));
 
     loop.resume();
 
@@ -95,19 +95,19 @@ class SearchLoopTest {
     loop.resume();
 
     assertThat(getReason()).isEqualTo(StopReason.DEADLINE);
-    assertThat(loop.getCertificate()).contains(new Certificate(PEAK_WATTS - 5000, 990));
+    assertThat(loop.getCertificate()).contains(new Certificate(PEAK_WATTS - 5000, 990, 0));
   }
 
   @Test
   void prefersTheBoundThatCoversMoreHomes() {
     runUntilStopped(PEAK_WATTS, 900, 0);
-    assertThat(loop.getCertificate()).contains(new Certificate(PEAK_WATTS, 900));
+    assertThat(loop.getCertificate()).contains(new Certificate(PEAK_WATTS, 900, 0));
     assertThat(loop.lacksReplies()).isTrue();
 
     loop.awaitAllReplies();
     runIteration(PEAK_WATTS, AGENT_COUNT, 50);
 
-    assertThat(loop.getCertificate()).contains(new Certificate(PEAK_WATTS - 50, AGENT_COUNT));
+    assertThat(loop.getCertificate()).contains(new Certificate(PEAK_WATTS - 50, AGENT_COUNT, 0));
     assertThat(loop.lacksReplies()).isFalse();
   }
 
@@ -121,13 +121,13 @@ class SearchLoopTest {
       runIteration(PEAK_WATTS, AGENT_COUNT - missingCount, 5000 - 100 * missingCount);
     }
 
-    assertThat(loop.getCertificate()).contains(new Certificate(PEAK_WATTS - 5000, AGENT_COUNT));
+    assertThat(loop.getCertificate()).contains(new Certificate(PEAK_WATTS - 5000, AGENT_COUNT, 0));
   }
 
   @Test
   void discardsABoundThatATotalUndercuts() {
     runIteration(2 * PEAK_WATTS, AGENT_COUNT, 0);
-    assertThat(loop.getCertificate()).contains(new Certificate(2 * PEAK_WATTS, AGENT_COUNT));
+    assertThat(loop.getCertificate()).contains(new Certificate(2 * PEAK_WATTS, AGENT_COUNT, 0));
 
     runIteration(PEAK_WATTS, 900, 0);
 
@@ -194,7 +194,7 @@ class SearchLoopTest {
     runUntilStopped(PEAK_WATTS, AGENT_COUNT, 4000);
 
     assertThat(loop.getStopReport())
-        .contains(new StopReport(StopReason.LIMIT_INFEASIBLE, List.of(new LimitProof(0, 6000))));
+        .contains(new StopReport(StopReason.LIMIT_INFEASIBLE, List.of(new LimitProof(0, 6000, AGENT_COUNT, 0))));
 
     loop = createLoop(PEAK, grid, 200, PEAK_WATTS);
 
@@ -255,6 +255,29 @@ class SearchLoopTest {
         .isEqualTo(first);
   }
 
+  @Test
+  void aBoundCountsWaitingHomesAsFixed() {
+    loop = createLoop(PEAK, Grid.NONE, 1, PEAK_WATTS);
+
+    loop.recordOutcome(
+        new IterationOutcome(
+            createTotals(PEAK_WATTS), List.of(), 970, 0, new long[1], 970, 10, 40, false));
+
+    assertThat(loop.getCertificate()).contains(new Certificate(PEAK_WATTS, 960, 40));
+  }
+
+  @Test
+  void aReturnThatVoidsTheBoundRepeatsIt() {
+    stopAtTwoSlots();
+    loop.returnToBest(createTotals(10_000, 0), true);
+    assertThat(loop.isStopped()).isTrue();
+
+    loop.returnToBest(createTotals(10_000, 0), false);
+
+    assertThat(loop.getCertificate()).isEmpty();
+    assertThat(loop.needsAllReplies()).isTrue();
+  }
+
   private void stopAtTwoSlots() {
     loop = createLoop(PEAK, Grid.NONE, 1, 10_000, 0);
     loop.recordOutcome(createOutcome(createTotals(10_000, 0), AGENT_COUNT, 0));
@@ -293,7 +316,7 @@ class SearchLoopTest {
 
   private static IterationOutcome createOutcome(List<long[]> totals, int replyCount, long regret) {
     return new IterationOutcome(
-        totals, List.of(), replyCount, 0, new long[] {regret}, 0, AGENT_COUNT, false, true);
+        totals, List.of(), replyCount, 0, new long[] {regret}, AGENT_COUNT, 0, 0, false);
   }
 
   private static SearchLoop createLoop(

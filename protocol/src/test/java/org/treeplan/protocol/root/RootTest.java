@@ -17,7 +17,9 @@ import org.treeplan.protocol.message.RoleResult;
 import org.treeplan.protocol.message.RoleTask;
 import org.treeplan.protocol.message.RoundProposal;
 import org.treeplan.protocol.message.SealedContent;
-import org.treeplan.protocol.privacy.PublicationGuard;
+import org.treeplan.protocol.message.Order;
+import org.treeplan.protocol.run.RunSpec;
+import org.treeplan.protocol.timing.Timeouts;
 import org.treeplan.protocol.run.RunState;
 import org.treeplan.protocol.run.TestSpecs;
 import org.treeplan.protocol.run.ZoneTotals;
@@ -26,12 +28,13 @@ import org.treeplan.protocol.tree.Collector;
 class RootTest {
   private static final int AGENT_COUNT = TestSpecs.AGENT_COUNT;
   private static final long MILLIS_UNTIL_FINAL = 500_000;
-  private static final MemberCounts ABSENT =
-      new MemberCounts(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
+  private static final MemberCounts ABSENT = MemberCounts.EMPTY;
   private static final MemberCounts READY =
-      new MemberCounts(AGENT_COUNT, 0, 0, AGENT_COUNT, 0, 0, 0, 0, 0, 0, 0, 0, 0);
+      new MemberCounts(AGENT_COUNT, 0, 0, 0, AGENT_COUNT, AGENT_COUNT, 0, 0, 0);
   private static final MemberCounts JOINED =
-      new MemberCounts(AGENT_COUNT, AGENT_COUNT, AGENT_COUNT, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
+      new MemberCounts(AGENT_COUNT, AGENT_COUNT, AGENT_COUNT, 0, 0, 0, 0, 0, 0);
+  private static final MemberCounts REVISED =
+      new MemberCounts(AGENT_COUNT, AGENT_COUNT, 60, 0, 40, 40, 0, 0, 0);
 
   private final Root root = new Root(TestSpecs.createSpec(false), createBaseline(false));
 
@@ -41,12 +44,12 @@ class RootTest {
     for (int dryRun = 0; dryRun < 3; dryRun++) {
       assertThat(decideKind(createTask(READY, 1_000))).isEqualTo(IterationKind.DRY_RUN);
     }
-    assertThat(decideKind(createTask(READY, 1_000))).isEqualTo(IterationKind.JOIN);
+    assertThat(decideKind(createTask(READY, 1_000))).isEqualTo(IterationKind.UPDATE);
   }
 
   @Test
   void proposesTheJoinsAsRoundZeroAndSearchesAfterAReload() {
-    assertThat(decideKind(createLoadTask(false, READY))).isEqualTo(IterationKind.JOIN);
+    assertThat(decideKind(createLoadTask(false, READY))).isEqualTo(IterationKind.UPDATE);
     long[] total = createTotal();
     SealedContent.Proposal joins =
         new SealedContent.Proposal(
@@ -58,7 +61,7 @@ class RootTest {
 
     RoleResult.Decision decision =
         root.decide(
-            createTask(READY, 0), Optional.of(new Collector.Outcome(report, List.of(), List.of())));
+            createTask(READY, 0), Optional.of(new Collector.Outcome(report, List.of())));
 
     assertThat(decision.action()).isEqualTo(RoleResult.Action.RELOAD);
     assertThat(decision.approvedPools()).containsExactly(0, 1);
@@ -66,35 +69,34 @@ class RootTest {
         root.revealRound(new RoleTask.Reveal(decision.round().orElseThrow().number()));
     assertThat(((RoleResult.RevealedRound) revealed).round().total()).isEqualTo(total);
     assertThat(root.expectsTask(createTask(JOINED, 0))).isFalse();
-    assertSearchStartsAfterASilence();
+    assertThat(decideKind(createLoadTask(true, JOINED))).isEqualTo(IterationKind.MOVE);
   }
 
   @Test
-  void idlesWithoutMembersUntilABatchCanBeOpened() {
-    assertThat(root.decide(createLoadTask(true, ABSENT), Optional.empty()).status().isIdle())
-        .isTrue();
-    MemberCounts late =
-        new MemberCounts(
-            AGENT_COUNT,
-            AGENT_COUNT,
-            AGENT_COUNT,
-            AGENT_COUNT,
-            0,
-            0,
-            0,
-            AGENT_COUNT,
-            0,
-            0,
-            0,
-            0,
-            0);
-    assertThat(decideKind(createTask(late, 0))).isEqualTo(IterationKind.JOIN);
+  void aNewRootAwaitsEveryHomeAndOpensTheirUpdateBeforeItSearches() {
+    Order rollCall = root.decide(createLoadTask(true, JOINED), Optional.empty()).order().orElseThrow();
+
+    assertThat(rollCall.kind()).isEqualTo(IterationKind.ROLL_CALL);
+    assertThat(rollCall.waitNanos()).isEqualTo(Timeouts.MAX_LATENCY_NANOS);
+    assertThat(decideKind(createTask(REVISED, 0))).isEqualTo(IterationKind.UPDATE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1000, 100, 500000, false", "0, 100, 500000, true", "0, 89, 500000, false", "0, 90, 500000, true", "0, 89, 100000, true"})
+  void theGateClosesAtItsTimeUnlessManyHomesAreDisconnected(
+      long millisUntilGate, int presentCount, long millisUntilFinal, boolean isDue) {
+    RunSpec spec = TestSpecs.createSpec(false);
+    var gate = new Gate(spec.withRequest(spec.request().withGateClosure(200_000)));
+    var counts = new MemberCounts(presentCount, AGENT_COUNT, presentCount, 0, 0, 0, 0, 0, 0);
+    var task = new RoleTask.Decide(Optional.empty(), counts, Optional.empty(), 0, millisUntilGate, millisUntilFinal);
+
+    assertThat(gate.isDue(task, false)).isEqualTo(isDue);
   }
 
   @Test
   void expectsABaselineExactlyWhileLoading() {
     assertRefused(createTask(JOINED, 0));
-    assertSearchStartsAfterASilence();
+    assertSearchStartsAfterARollCall();
 
     assertRefused(createLoadTask(true, JOINED));
     assertThat(decideKind(createTask(JOINED, 0))).isEqualTo(IterationKind.MOVE);
@@ -104,7 +106,8 @@ class RootTest {
   void throwsOnATransitionAfterItHasFinished() {
     Root finalizing = new Root(TestSpecs.createSpec(true), createBaseline(true));
 
-    assertThat(finalizing.decide(createLoadTask(true, ABSENT), Optional.empty()).action())
+    finalizing.decide(createLoadTask(true, ABSENT), Optional.empty());
+    assertThat(finalizing.decide(createTask(ABSENT, 0), Optional.empty()).action())
         .isEqualTo(RoleResult.Action.FINALIZE);
     assertThatIllegalStateException()
         .isThrownBy(() -> finalizing.decide(createTask(JOINED, 0), Optional.empty()))
@@ -113,12 +116,12 @@ class RootTest {
 
   @ParameterizedTest
   @CsvSource({
-    "LOADING, AWAITING_MEMBERS, true",
+    "LOADING, AWAITING_GATE, true",
     "JOINING, WAITING, true",
-    "AWAITING_MEMBERS, ADMITTING, true",
-    "SEARCHING, LOADING, true",
-    "CERTIFYING, LOADING, true",
+    "CLOSING_GATE, UPDATING, true",
     "IDLE, SEARCHING, true",
+    "AWAITING_GATE, SEARCHING, false",
+    "SEARCHING, LOADING, false",
     "LOADING, LOADING, false",
     "WAITING, SEARCHING, false",
     "WARMING_UP, LOADING, false",
@@ -131,17 +134,9 @@ class RootTest {
     assertThat(state.canPrecede(next)).isEqualTo(isLegal);
   }
 
-  private void assertSearchStartsAfterASilence() {
+  private void assertSearchStartsAfterARollCall() {
     assertThat(decideKind(createLoadTask(true, JOINED))).isEqualTo(IterationKind.ROLL_CALL);
-    assertThat(decideKind(createTask(JOINED, 0))).isEqualTo(IterationKind.ROLL_CALL);
-    var later =
-        new RoleTask.Decide(
-            Optional.empty(), JOINED, Optional.empty(), -3_000, MILLIS_UNTIL_FINAL - 3_000);
-    assertThat(decideKind(later)).isEqualTo(IterationKind.ROLL_CALL);
-    var afterWait =
-        new RoleTask.Decide(
-            Optional.empty(), JOINED, Optional.empty(), -40_000, MILLIS_UNTIL_FINAL - 40_000);
-    assertThat(decideKind(afterWait)).isEqualTo(IterationKind.MOVE);
+    assertThat(decideKind(createTask(JOINED, 0))).isEqualTo(IterationKind.MOVE);
   }
 
   private void assertRefused(RoleTask.Decide task) {
@@ -157,7 +152,7 @@ class RootTest {
 
   private static RoleTask.Decide createTask(MemberCounts memberCounts, long millisUntilStart) {
     return new RoleTask.Decide(
-        Optional.empty(), memberCounts, Optional.empty(), millisUntilStart, MILLIS_UNTIL_FINAL);
+        Optional.empty(), memberCounts, Optional.empty(), millisUntilStart, millisUntilStart, MILLIS_UNTIL_FINAL);
   }
 
   private static RoleTask.Decide createLoadTask(boolean isRound, MemberCounts memberCounts) {
@@ -165,7 +160,7 @@ class RootTest {
         Optional.of(createBaseline(isRound)),
         memberCounts,
         Optional.empty(),
-        0,
+        0, 0,
         MILLIS_UNTIL_FINAL);
   }
 
@@ -180,8 +175,7 @@ class RootTest {
             new byte[0],
             ZoneTotals.NONE,
             new long[0],
-            Optional.empty()),
-        PublicationGuard.EMPTY);
+            Optional.empty()));
   }
 
   private static long[] createTotal() {
