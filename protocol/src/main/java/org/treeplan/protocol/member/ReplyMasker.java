@@ -6,6 +6,7 @@ import org.treeplan.protocol.crypto.MaskKeys;
 import org.treeplan.protocol.message.MaskedReply;
 import org.treeplan.protocol.message.Party;
 import org.treeplan.protocol.message.ReplyLayout;
+import org.treeplan.protocol.privacy.Change;
 import org.treeplan.protocol.token.Token;
 import org.treeplan.protocol.topology.Role;
 import org.treeplan.protocol.topology.Topology;
@@ -72,16 +73,18 @@ final class ReplyMasker {
   }
 
   /** Adds every holder's mask to {@code words}. No token iteration may be used twice. */
-  MaskedReply maskReply(long basis, long[] words, Token token, boolean movesLookahead) {
+  MaskedReply maskReply(long basis, long[] words, Token token, Change change) {
+    long boundBasis = ReplyLayout.isUpdate(words) ? MaskedReply.bindChange(basis, change) : basis;
+    long nonce = token.getIteration(context.getSpec().key());
     int sideCount = holderKeyIds.length;
     long[] residuals = new long[sideCount];
-    long[] lookaheadCounts = new long[sideCount];
+    long[] hiddenCounts = new long[sideCount];
     long previousResidual = ReplyLayout.computeResidual(words);
     for (int side = 0; side < sideCount; side++) {
-      keys.addMask(words, side, token.iteration());
+      keys.addMask(words, side, nonce);
       long countMask = ReplyLayout.takeSpareWord(words);
       long residual = ReplyLayout.computeResidual(words);
-      lookaheadCounts[side] = countMask + (movesLookahead ? 1 : 0);
+      hiddenCounts[side] = countMask + ReplyLayout.encodeHiddenCounts(change);
       residuals[side] =
           residual
               - previousResidual
@@ -89,7 +92,7 @@ final class ReplyMasker {
       previousResidual = residual;
     }
     words[words.length - 1] = context.getRandom().nextLong();
-    return new MaskedReply(basis, words, token, residuals, lookaheadCounts);
+    return new MaskedReply(boundBasis, words, token, residuals, hiddenCounts);
   }
 
   /** The holders must be candidates of this member's own cohort, each on another host. */

@@ -14,6 +14,7 @@ import org.treeplan.protocol.token.TokenTable;
  * @param feedback the approved change of the cohort's subtree; empty unless the run awaits it
  * @param agents roster indexes
  * @param committed their tokens in the latest committed round, if there is one
+ * @param seen absent if each member is taken to know {@link Poll#seenCount} totals
  */
 public record CohortPoll(
     int cohort,
@@ -22,7 +23,9 @@ public record CohortPoll(
     int[] agents,
     TokenTable tokens,
     ZoneSignal zoneSignal,
-    Optional<CommittedTokens> committed) {
+    Optional<CommittedTokens> committed,
+    LookaheadMode lookaheadMode,
+    Optional<SeenTokens> seen) {
 
   /** Returns a value that changes whenever the members' mask keys do. */
   public long computeHolderSetId(int layout) {
@@ -44,6 +47,8 @@ public record CohortPoll(
         selected,
         tokens.select(rows),
         zoneSignal,
-        committed.map(all -> all.select(rows)));
+        committed.map(all -> all.select(rows)),
+        lookaheadMode,
+        seen.map(all -> all.select(rows)));
   }
 }

@@ -7,7 +7,7 @@ import org.treeplan.protocol.token.TokenTable;
  *
  * @param agents the roster indexes of the members that replied
  * @param residuals the {@link MaskedReply#maskResiduals} of each member in turn
- * @param lookaheadCounts the sum of the {@link MaskedReply#lookaheadCounts}
+ * @param hiddenCounts the sum of the {@link MaskedReply#hiddenCounts}
  */
 public record CohortSum(
     int cohort,
@@ -15,4 +15,4 @@ public record CohortSum(
     TokenTable tokens,
     long[] residuals,
     long[] words,
-    long[] lookaheadCounts) {}
+    long[] hiddenCounts) {}

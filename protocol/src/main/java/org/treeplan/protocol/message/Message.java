@@ -3,8 +3,7 @@ package org.treeplan.protocol.message;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
-import org.treeplan.protocol.admission.Offer;
-import org.treeplan.protocol.admission.OfferTable;
+import org.treeplan.protocol.privacy.Change;
 import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.run.TreeHealth;
@@ -88,19 +87,18 @@ public sealed interface Message {
   /**
    * Which replies a relay accepts, and how long it waits for them.
    *
-   * @param firstValidIteration moves in answer to earlier polls are void
-   * @param releasedJoinIteration offsets that were summed in this iteration or before are void
+   * @param firstValidIteration replies to earlier polls are void
    * @param waitNanos how long each member is awaited; 0 to close after most have answered
    */
   record RelayRules(
       int slotCount,
       long firstValidIteration,
-      long releasedJoinIteration,
+      
       double closeFraction,
       long waitNanos) {
     public RelayRules withWaitNanos(long nanos) {
       return new RelayRules(
-          slotCount, firstValidIteration, releasedJoinIteration, closeFraction, nanos);
+          slotCount, firstValidIteration, closeFraction, nanos);
     }
   }
 
@@ -111,7 +109,9 @@ public sealed interface Message {
    * Member to its gateway: the answer to the poll of {@code iteration}.
    *
    * @param hasLongPlans whether its plans reach into the lookahead, or a move may change that
-   * @param offer present if it has an offset
+   * @param update what an update would change, if {@link MemberStatus#canUpdate}
+   * @param seenCount how many totals of {@link Poll#historyId} it knows its plans in
+   * @param waitsInCommittedRound whether its latest plans lack the plan of its committed token
    */
   record MemberAnswer(
       long run,
@@ -120,13 +120,15 @@ public sealed interface Message {
       MemberStatus status,
       Optional<MaskedReply> reply,
       boolean hasLongPlans,
-      Optional<Offer> offer)
+      Change update,
+      int seenCount,
+      boolean waitsInCommittedRound)
       implements Message {}
 
   /**
    * A member's key in one run, and the largest magnitude that its plans can have.
    *
-   * @param revisionCount how often its latest plans have changed after round 0, under this key
+   * @param revisionCount how often its latest plans have changed under this key
    */
   record Announcement(int agent, byte[] publicKey, int powerLimitWatts, int revisionCount) {
     /** Returns an id that changes with the key and with {@code revisionCount}. */
@@ -144,9 +146,7 @@ public sealed interface Message {
    * @param announcements those whose ids differ from {@link RelayPoll#keyIds}
    * @param requestingAgents members that have sent a {@link PollRequest}
    * @param isFirst whether the relay knows of no earlier poll, as after a restart
-   * @param longPlanAgents those of {@code answers} with {@link MemberAnswer#hasLongPlans}
    * @param lateAgents members that have answered between polls
-   * @param offers of the members in {@code answers}
    */
   record RelayReply(
       long run,
@@ -157,9 +157,7 @@ public sealed interface Message {
       List<Announcement> announcements,
       int[] requestingAgents,
       boolean isFirst,
-      BitSet longPlanAgents,
-      int[] lateAgents,
-      OfferTable offers)
+      int[] lateAgents)
       implements Message {}
 
   /**
@@ -167,7 +165,7 @@ public sealed interface Message {
    *
    * @param isPrompt whether they answered this very poll, about as fast as most members
    */
-  record AnswerGroup(MemberStatus status, boolean isPrompt, int[] agents) {}
+  record AnswerGroup(MemberReport report, boolean isPrompt, int[] agents) {}
 
   /** Coordinator to every replica, so that all can report on the run and any can take it over. */
   record Heartbeat(long run, int epoch, TreeHealth health, LayoutState layout) implements Message {}

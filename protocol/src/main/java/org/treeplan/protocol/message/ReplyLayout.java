@@ -1,15 +1,13 @@
 package org.treeplan.protocol.message;
 
 import java.util.Arrays;
-import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.treeplan.core.optimize.PlanChooser;
 import org.treeplan.core.plan.Aggregate;
-import org.treeplan.protocol.privacy.DifferenceLayout;
-import org.treeplan.protocol.privacy.LoadSketch;
-import org.treeplan.protocol.privacy.SelectionSketch;
+import org.treeplan.protocol.privacy.Change;
+import org.treeplan.protocol.privacy.Part;
 import org.treeplan.protocol.privacy.SumSize;
-import org.treeplan.protocol.privacy.ZoneLoads;
 import org.treeplan.protocol.token.LinearChecksum;
 import org.treeplan.protocol.token.Token;
 
@@ -18,16 +16,15 @@ import org.treeplan.protocol.token.Token;
  * verified by itself.
  *
  * <pre>
- * delta:      | an Aggregate | DifferenceLayout | LoadSketch | SelectionSketch | blinding |
- *                                                                 its checksum follows from the tokens
- * statistics: | statistics | mover flags | check word |           its checksum is zero
- * count:      | mover flags * COUNT_FACTOR |                      it decodes to a possible count
- * spare:      | ignored |                                         its masks hide the lookahead counts
+ * delta:      | an Aggregate | blinding change |      its checksum follows from the tokens
+ * statistics: | statistics | counts | check word |    its checksum is zero
+ * count:      | counts * COUNT_FACTOR |               it decodes to possible counts
+ * spare:      | ignored |                             its masks hide the hidden counts
  * </pre>
  *
- * <p>The flags are bit 0 for a mover, bit 21 for an offset that keeps its energy and bit 42 for an
- * exposed site; see {@link SumSize}. The blinding word is the change of the token's blinding, less
- * the checksum of the counts and the sketches.
+ * <p>A word holds three counts of a {@link SumSize}, in 21 bits each. The operator opens those of
+ * movers, anonymous members and move replies per cohort. The hidden ones are those of energy
+ * movers, lookahead movers and members that are anonymous in the lookahead.
  */
 public final class ReplyLayout {
   public static final int STATISTICS_WIDTH = PlanChooser.STATISTIC_COUNT + 2;
@@ -46,68 +43,45 @@ public final class ReplyLayout {
   }
 
   public static int getDeltaWidth(int slotCount) {
-    return Aggregate.getWidth(slotCount)
-        + DifferenceLayout.WIDTH
-        + LoadSketch.WIDTH
-        + SelectionSketch.WIDTH
-        + 1;
+    return Aggregate.getWidth(slotCount) + 1;
   }
 
-  /** Adds the words of {@link DifferenceLayout#encodeReply}. */
-  public static void addDifferenceCounts(long[] words, long[] counts) {
-    addSketchTerms(words, getAggregateEnd(getStatisticsStart(words)), counts);
+  /** Sets every word of a move or a dry run that follows the aggregate. */
+  public static void complete(long[] words, long blindingChange, long[] statistics, Change change) {
+    System.arraycopy(statistics, 0, words, getStatisticsStart(words), statistics.length);
+    completeCounts(words, blindingChange, change, /* isMove= */ true);
   }
 
-  /** Adds the {@link LoadSketch} of the delivery day's watts in {@code words}. */
-  public static void addLoadSketch(long[] words, int daySlotCount, long key) {
-    addSketchTerms(
-        words,
-        getAggregateEnd(getStatisticsStart(words)) + DifferenceLayout.WIDTH,
-        LoadSketch.encodeDelta(words, daySlotCount, key));
+  /** Sets every word of an update that follows the aggregate. */
+  public static void completeUpdate(long[] words, long blindingChange, Change change) {
+    completeCounts(words, blindingChange, change, /* isMove= */ false);
   }
 
-  private static void addSketchTerms(long[] words, int start, long[] terms) {
-    for (int index = 0; index < terms.length; index++) {
-      addSketchTerm(words, start + index, terms[index]);
-    }
-  }
-
-  /** Adds {@code sign} (1 or -1) times the load with {@code loadHash} to the sketch. */
-  public static void addToSketch(long[] words, long loadHash, int sign) {
-    long[] terms = new long[SelectionSketch.WIDTH];
-    SelectionSketch.addLoad(terms, loadHash, sign);
-    addSketchTerms(words, getStatisticsStart(words) - 1 - terms.length, terms);
-  }
-
-  private static void addSketchTerm(long[] words, int index, long term) {
-    words[index] += term;
-    words[getStatisticsStart(words) - 1] -= LinearChecksum.getCoefficient(index) * term;
-  }
-
-  /** Sets every word that follows the sketch. */
-  public static void complete(
-      long[] words, long blindingChange, long[] statistics, boolean moved, boolean isExposed) {
-    complete(words, blindingChange, statistics, moved, isExposed, false);
-  }
-
-  /** Also sets the flag of an offset that keeps its energy. */
-  public static void complete(
-      long[] words,
-      long blindingChange,
-      long[] statistics,
-      boolean moved,
-      boolean isExposed,
-      boolean isNeutral) {
+  private static void completeCounts(
+      long[] words, long blindingChange, Change change, boolean isMove) {
     int start = getStatisticsStart(words);
     int countIndex = words.length - 2;
-    words[start - 1] += blindingChange;
-    System.arraycopy(statistics, 0, words, start, statistics.length);
+    Change hiding = change.isExposed() ? Change.NONE : change;
+    words[start - 1] = blindingChange;
     words[countIndex - 2] =
-        (moved ? 1 : 0)
-            + (isNeutral ? 1L << COUNT_BITS : 0)
-            + (isExposed ? 1L << (2 * COUNT_BITS) : 0);
+        packCounts(hiding.changes(Part.LOAD), hiding.isAnonymous(Part.LOAD), isMove);
     words[countIndex - 1] = -LinearChecksum.compute(words, start, countIndex - 1);
     words[countIndex] = COUNT_FACTOR * words[countIndex - 2];
+  }
+
+  /** Returns whether the unmasked {@code words} are those of {@link #completeUpdate}. */
+  public static boolean isUpdate(long[] words) {
+    return getCount(words[words.length - 4], 2) == 0;
+  }
+
+  /** Returns the counts of one member that only its holders open. */
+  public static long encodeHiddenCounts(Change change) {
+    return change.isExposed()
+        ? 0
+        : packCounts(
+            change.changes(Part.ENERGY),
+            change.changes(Part.LOOKAHEAD),
+            change.isAnonymous(Part.LOOKAHEAD));
   }
 
   /**
@@ -132,7 +106,7 @@ public final class ReplyLayout {
   }
 
   /**
-   * Returns what the lookahead count of {@code side} adds to a residual. Equal counts of all {@code
+   * Returns what the hidden counts of {@code side} add to a residual. Equal counts of all {@code
    * sideCount} sides add up to 0.
    */
   public static long computeCountResidual(long count, int side, int sideCount) {
@@ -157,37 +131,11 @@ public final class ReplyLayout {
   }
 
   public static long[] getAggregate(long[] deltaSection) {
-    return Arrays.copyOf(deltaSection, getAggregateEnd(deltaSection.length));
-  }
-
-  public static long[] getDifferenceCounts(long[] deltaSection) {
-    int start = getAggregateEnd(deltaSection.length);
-    return Arrays.copyOfRange(deltaSection, start, start + DifferenceLayout.WIDTH);
-  }
-
-  public static long[] getLoadSketch(long[] deltaSection) {
-    int start = getAggregateEnd(deltaSection.length) + DifferenceLayout.WIDTH;
-    return Arrays.copyOfRange(deltaSection, start, start + LoadSketch.WIDTH);
-  }
-
-  /** Returns the sketches of a batch that has these delta sections. */
-  public static ZoneLoads getBatchLoads(Map<Integer, long[]> wordsByZone) {
-    ZoneLoads loads = ZoneLoads.ROUND_ZERO;
-    for (Map.Entry<Integer, long[]> zone : wordsByZone.entrySet()) {
-      loads =
-          loads.updateZone(
-              zone.getKey(), sketch -> sketch.addOffsets(getLoadSketch(zone.getValue())));
-    }
-    return loads;
-  }
-
-  public static long[] getSketch(long[] deltaSection) {
-    int end = deltaSection.length - 1;
-    return Arrays.copyOfRange(deltaSection, end - SelectionSketch.WIDTH, end);
+    return Arrays.copyOf(deltaSection, deltaSection.length - 1);
   }
 
   public static long getBlindingChange(long[] deltaSection) {
-    return computeChecksum(deltaSection) - LinearChecksum.compute(getAggregate(deltaSection));
+    return deltaSection[deltaSection.length - 1];
   }
 
   public static long[] getStatisticsSection(long[] words) {
@@ -199,31 +147,40 @@ public final class ReplyLayout {
   }
 
   public static int getMoverCount(long[] statisticsSection) {
-    return getLowCount(statisticsSection[PlanChooser.STATISTIC_COUNT]);
+    return getCount(statisticsSection[PlanChooser.STATISTIC_COUNT], 0);
   }
 
   public static long getCountWord(long[] words) {
     return words[words.length - 2];
   }
 
-  /** Returns the movers among {@code memberCount} members, or empty if a word is damaged. */
-  public static Optional<SumSize> openMoverCounts(
-      long maskedCount, long[] countMasks, int memberCount) {
-    long counts = (maskedCount - Arrays.stream(countMasks).sum()) * COUNT_FACTOR_INVERSE;
-    int moverCount = getLowCount(counts);
-    int neutralCount = getLowCount(counts >>> COUNT_BITS);
-    int exposedCount = (int) (counts >>> (2 * COUNT_BITS));
-    return moverCount + neutralCount <= memberCount && exposedCount <= memberCount
-        ? Optional.of(new SumSize(0, moverCount, exposedCount, 0, 0, neutralCount))
+  /** Returns the counts of {@code replyCount} replies, or empty if a word is damaged. */
+  public static Optional<SumSize> openCounts(long maskedCount, long[] countMasks, int replyCount) {
+    long word = (maskedCount - Arrays.stream(countMasks).sum()) * COUNT_FACTOR_INVERSE;
+    return hasCountsUpTo(word, replyCount)
+        ? Optional.of(
+            new SumSize(0, 0, getCount(word, 2), getCount(word, 0), getCount(word, 1), 0, 0, 0))
         : Optional.empty();
   }
 
-  private static int getLowCount(long counts) {
-    return (int) counts & ((1 << COUNT_BITS) - 1);
+  /** Returns the hidden counts of {@code replyCount} replies, or empty if the word is damaged. */
+  public static Optional<SumSize> decodeHiddenCounts(long word, int replyCount) {
+    return hasCountsUpTo(word, replyCount)
+        ? Optional.of(
+            new SumSize(0, 0, 0, 0, 0, getCount(word, 0), getCount(word, 1), getCount(word, 2)))
+        : Optional.empty();
   }
 
-  private static int getAggregateEnd(int deltaWidth) {
-    return deltaWidth - 1 - SelectionSketch.WIDTH - LoadSketch.WIDTH - DifferenceLayout.WIDTH;
+  private static long packCounts(boolean first, boolean second, boolean third) {
+    return (first ? 1 : 0) + (second ? 1L << COUNT_BITS : 0) + (third ? 1L << (2 * COUNT_BITS) : 0);
+  }
+
+  private static int getCount(long word, int index) {
+    return (int) (word >>> (index * COUNT_BITS)) & ((1 << COUNT_BITS) - 1);
+  }
+
+  private static boolean hasCountsUpTo(long word, int maxCount) {
+    return word >= 0 && IntStream.range(0, 3).allMatch(index -> getCount(word, index) <= maxCount);
   }
 
   private static int getStatisticsStart(long[] words) {

@@ -24,12 +24,13 @@ public sealed interface RoleResult {
    *
    * @param padCiphertext a part of forwarded masks that is sealed to the collector instead; empty
    *     if the list could be opened by itself and the run has no lookahead
+   * @param opensDelta whether the masks of the delta section are released
    * @param lookaheadMoverCount of the whole pool, in answer to {@link RoleTask.Release#DELTA}
    */
-  record SealedOutput(byte[] ciphertext, byte[] padCiphertext, int lookaheadMoverCount)
+  record SealedOutput(byte[] ciphertext, byte[] padCiphertext, boolean opensDelta, int lookaheadMoverCount)
       implements RoleResult {
     public SealedOutput(byte[] ciphertext) {
-      this(ciphertext, new byte[0], 0);
+      this(ciphertext, new byte[0], false, 0);
     }
   }
 

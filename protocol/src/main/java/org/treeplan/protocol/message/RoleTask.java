@@ -19,17 +19,16 @@ public sealed interface RoleTask {
   /**
    * To a holder: the list of an iteration's replies.
    *
-   * @param offsets the members' offsets in the cohort
+   * @param positions the members' positions in the cohort
    * @param nonceAges per member, the iteration minus the reply's nonce; 0 unless it is late
-   * @param hasOffsets whether the replies are offsets, and not moves
    * @param side the rank of this holder among those of the cohort
    * @param newKeys the listed members whose current key the holder may not have
    */
   record CheckList(
       Scope scope,
-      int[] offsets,
+      int[] positions,
       long[] nonceAges,
-      boolean hasOffsets,
+      
       List<Party> newKeys,
       int side)
       implements RoleTask {}
@@ -40,7 +39,7 @@ public sealed interface RoleTask {
     FORWARD,
     /** To a collector, without the delta section. */
     STATISTICS,
-    /** To a collector; like {@link #STATISTICS} if too few members change the lookahead. */
+    /** To a collector; like {@link #STATISTICS} if the hidden counts are too low. */
     DELTA
   }
 
@@ -49,7 +48,7 @@ public sealed interface RoleTask {
    *
    * @param maskedCount the relays' sum of the count words
    * @param countMasks each holder's sum of its masks of that word
-   * @param maskedLookaheadCount this holder's word of {@link CohortSum#lookaheadCounts}
+   * @param maskedHiddenCounts this holder's word of {@link CohortSum#hiddenCounts}
    * @param collector opens the pool; it is the {@code recipient} unless the masks are forwarded
    */
   record ReleaseMasks(
@@ -57,7 +56,7 @@ public sealed interface RoleTask {
       Release release,
       long maskedCount,
       long[] countMasks,
-      long maskedLookaheadCount,
+      long maskedHiddenCounts,
       List<Sealed> parts,
       int recipientCohort,
       Party recipient,

@@ -1,5 +1,6 @@
 package org.treeplan.protocol.message;
 
+import java.util.stream.IntStream;
 import org.treeplan.protocol.token.TokenTable;
 
 /**
@@ -11,4 +12,23 @@ import org.treeplan.protocol.token.TokenTable;
  * @param tokenCounts per member, its number of rows in {@code tokens}
  * @param tokens those of each member in turn, without tags
  */
-public record SeenTokens(int[] firstIndexes, int[] tokenCounts, TokenTable tokens) {}
+public record SeenTokens(int[] firstIndexes, int[] tokenCounts, TokenTable tokens) {
+  /** Returns the tokens of the members at {@code rows}, which are in ascending order. */
+  public SeenTokens select(int[] rows) {
+    int[] selectedFirstIndexes = new int[rows.length];
+    int[] selectedCounts = new int[rows.length];
+    IntStream.Builder tokenRows = IntStream.builder();
+    for (int index = 0, row = 0, start = 0; index < rows.length; index++) {
+      for (; row < rows[index]; row++) {
+        start += tokenCounts[row];
+      }
+      selectedFirstIndexes[index] = firstIndexes[row];
+      selectedCounts[index] = tokenCounts[row];
+      IntStream.range(start, start + tokenCounts[row]).forEach(tokenRows);
+    }
+    return new SeenTokens(
+        selectedFirstIndexes,
+        selectedCounts,
+        tokens.select(tokenRows.build().toArray()).withoutTags());
+  }
+}

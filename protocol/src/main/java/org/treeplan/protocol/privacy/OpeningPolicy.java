@@ -2,10 +2,11 @@ package org.treeplan.protocol.privacy;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.ToIntFunction;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /**
- * Decides which sums may be opened. The coordinator plans by these rules, and each holder enforces
+ * Decides which sums of one zone may be opened. The coordinator plans by these rules, and each holder enforces
  * them by itself.
  */
 public record OpeningPolicy(int minMovers) {
@@ -17,33 +18,32 @@ public record OpeningPolicy(int minMovers) {
     return minMovers > 1;
   }
 
-  /** Slow homes are a known group, so their late replies do not count as members of a sum. */
+  /**
+   * Slow homes are a known group, so their late replies do not count as members of a sum. An update
+   * has no statistics.
+   */
   public boolean canOpenStatistics(SumSize size) {
-    return size.memberCount() - (isPrivate() ? size.lateCount() : 0) >= minMovers;
-  }
-
-  public boolean canOpenMoves(SumSize size) {
-    return canOpenStatistics(size) && hidesMovers(size);
-  }
-
-  /** Offsets that keep their energy hide each other, but not the energy of any other one. */
-  public boolean canOpenOffsets(SumSize size) {
-    return hidesMovers(size)
-        || (size.neutralCount() >= Math.max(minMovers, size.memberCount())
-            && hidesLookahead(size.lookaheadMoverCount()))
-        || (size.exposedCount() > 0 && size.exposedCount() == size.memberCount());
-  }
-
-  private boolean hidesMovers(SumSize size) {
-    return size.moverCount() >= minMovers && hidesLookahead(size.lookaheadMoverCount());
+    return size.isUpdate()
+        || size.memberCount() - (isPrivate() ? size.lateCount() : 0) >= minMovers;
   }
 
   /**
-   * A run extends short plans by a public rule, so their share can be subtracted from a sum's
-   * lookahead. Returns whether the remainder is empty or has enough movers of its own.
+   * Returns whether each {@link Part} has no mover or enough of them. An update is made anonymous
+   * by its {@link UpdateSelection}, and the energy of moves is exempt.
    */
-  public boolean hidesLookahead(int lookaheadMoverCount) {
-    return lookaheadMoverCount == 0 || lookaheadMoverCount >= minMovers;
+  public boolean canOpenDelta(SumSize size) {
+    if (size.isUpdate()) {
+      return IntStream.of(size.moverCount(), size.energyMoverCount(), size.lookaheadMoverCount())
+          .allMatch(count -> count == 0 || count >= minMovers);
+    }
+    return canOpenStatistics(size)
+        && hidesMovers(size.moverCount(), size.anonymousCount())
+        && (size.lookaheadMoverCount() == 0
+            || hidesMovers(size.lookaheadMoverCount(), size.lookaheadAnonymousCount()));
+  }
+
+  private boolean hidesMovers(int moverCount, int anonymousCount) {
+    return moverCount >= minMovers && (!isPrivate() || anonymousCount >= minMovers);
   }
 
   /** Returns whether cohorts of {@code memberCount} members must be drawn again. */
@@ -53,21 +53,23 @@ public record OpeningPolicy(int minMovers) {
 
   /**
    * Splits the sums of a zone's cohorts into pools of consecutive ones. Only a sole pool can have
-   * fewer movers than {@code poolMoverCount}, which the root chooses.
+   * too low an anonymity count, or fewer movers than {@code poolMoverCount}, which the root chooses.
    */
   public <T> List<List<T>> formPools(
-      List<T> sums, ToIntFunction<T> moverCounts, int poolMoverCount) {
-    long threshold = isPrivate() ? Math.max(minMovers, poolMoverCount) : 0;
+      List<T> sums, Function<T, SumSize> sizes, int poolMoverCount) {
+    
     List<List<T>> pools = new ArrayList<>();
     List<T> remainder = new ArrayList<>();
-    int moverCount = 0;
+    SumSize size = SumSize.EMPTY;
     for (T sum : sums) {
       remainder.add(sum);
-      moverCount += moverCounts.applyAsInt(sum);
-      if (moverCount >= threshold) {
+      size = size.add(sizes.apply(sum));
+      if (!isPrivate()
+          || (size.moverCount() >= poolMoverCount
+              && hidesMovers(size.moverCount(), size.anonymousCount()))) {
         pools.add(remainder);
         remainder = new ArrayList<>();
-        moverCount = 0;
+        size = SumSize.EMPTY;
       }
     }
     if (!pools.isEmpty()) {

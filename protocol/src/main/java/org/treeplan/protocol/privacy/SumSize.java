@@ -1,28 +1,29 @@
 package org.treeplan.protocol.privacy;
 
+import java.util.Arrays;
+
 /**
- * What a masked sum consists of.
+ * What a masked sum consists of. Only holders know the last three counts.
  *
- * @param moverCount the members whose move is not zero, or whose offset changes their energy
- * @param exposedCount the offsets of sites that have accepted exposure, and those that change no
- *     slot
- * @param lookaheadMoverCount the members whose delta in the lookahead does not follow from their
- *     delta in the delivery day. Only holders know it
- * @param lateCount those of {@code memberCount} whose reply answers an earlier poll
- * @param neutralCount the offsets that change a load, but not its energy
+ * @param memberCount the replies that count toward {@code min_movers}
+ * @param lateCount those of {@code memberCount} that answer an earlier poll
+ * @param moveReplyCount the replies, of any member, that are not updates
+ * @param moverCount the members that change their {@link Part#LOAD}
+ * @param anonymousCount the members that are {@link Change#isAnonymous} in their load
  */
 public record SumSize(
     int memberCount,
-    int moverCount,
-    int exposedCount,
-    int lookaheadMoverCount,
     int lateCount,
-    int neutralCount) {
-  public static final SumSize EMPTY = new SumSize(0, 0, 0, 0, 0);
+    int moveReplyCount,
+    int moverCount,
+    int anonymousCount,
+    int energyMoverCount,
+    int lookaheadMoverCount,
+    int lookaheadAnonymousCount) {
+  public static final SumSize EMPTY = ofMembers(0, 0);
 
-  public SumSize(
-      int memberCount, int moverCount, int exposedCount, int lookaheadMoverCount, int lateCount) {
-    this(memberCount, moverCount, exposedCount, lookaheadMoverCount, lateCount, 0);
+  public static SumSize ofMembers(int memberCount, int lateCount) {
+    return new SumSize(memberCount, lateCount, 0, 0, 0, 0, 0, 0);
   }
 
   /** Reverses {@link #toWords}. */
@@ -31,22 +32,31 @@ public record SumSize(
       throw new IllegalArgumentException(
           "words has length " + words.length + ", expected " + EMPTY.toWords().length);
     }
-    return new SumSize(words[0], words[1], words[2], words[3], words[4], words[5]);
+    return new SumSize(
+        words[0], words[1], words[2], words[3], words[4], words[5], words[6], words[7]);
   }
 
   public int[] toWords() {
     return new int[] {
-      memberCount, moverCount, exposedCount, lookaheadMoverCount, lateCount, neutralCount
+      memberCount,
+      lateCount,
+      moveReplyCount,
+      moverCount,
+      anonymousCount,
+      energyMoverCount,
+      lookaheadMoverCount,
+      lookaheadAnonymousCount
     };
   }
 
+  public boolean isUpdate() {
+    return moveReplyCount == 0;
+  }
+
   public SumSize add(SumSize other) {
-    return new SumSize(
-        memberCount + other.memberCount,
-        moverCount + other.moverCount,
-        exposedCount + other.exposedCount,
-        lookaheadMoverCount + other.lookaheadMoverCount,
-        lateCount + other.lateCount,
-        neutralCount + other.neutralCount);
+    int[] words = toWords();
+    int[] otherWords = other.toWords();
+    Arrays.setAll(words, index -> words[index] + otherWords[index]);
+    return fromWords(words);
   }
 }

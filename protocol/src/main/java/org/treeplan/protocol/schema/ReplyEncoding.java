@@ -12,7 +12,7 @@ import org.treeplan.protocol.token.Token;
  * layout of {@code message.proto} (journal/0401-reply-codec.md).
  */
 final class ReplyEncoding extends ValueEncoding {
-  private static final int FIXED_WORD_COUNT = 9;
+  private static final int FIXED_WORD_COUNT = 7;
 
   @Override
   void writeValue(WireWriter output, Object value) {
@@ -22,13 +22,12 @@ final class ReplyEncoding extends ValueEncoding {
         FIXED_WORD_COUNT
             + reply.words().length
             + reply.maskResiduals().length
-            + reply.lookaheadCounts().length;
+            + reply.hiddenCounts().length;
     LongBuffer words = output.reserveDelimited(wordCount * Long.BYTES).asLongBuffer();
-    words.put(reply.basis()).put(token.iteration()).put(token.ciphertext());
-    words.put(token.digest()).put(token.tag()).put(token.anchor());
+    words.put(reply.basis()).put(token.nonce()).put(token.ciphertext()).put(token.tag());
     words.put(reply.words().length).put(reply.words());
     words.put(reply.maskResiduals().length).put(reply.maskResiduals());
-    words.put(reply.lookaheadCounts().length).put(reply.lookaheadCounts());
+    words.put(reply.hiddenCounts().length).put(reply.hiddenCounts());
   }
 
   @Override
@@ -36,7 +35,7 @@ final class ReplyEncoding extends ValueEncoding {
     LongBuffer words = input.readByteBuffer().order(ByteOrder.LITTLE_ENDIAN).asLongBuffer();
     requireWords(words, FIXED_WORD_COUNT);
     long basis = words.get();
-    var token = new Token(words.get(), (byte) words.get(), words.get(), words.get(), words.get());
+    var token = new Token(words.get(), words.get(), words.get());
     return new MaskedReply(basis, readArray(words), token, readArray(words), readArray(words));
   }
 
