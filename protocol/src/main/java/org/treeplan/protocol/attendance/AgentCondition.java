@@ -8,7 +8,7 @@ public enum AgentCondition {
   UNREACHABLE,
   HAS_PLANS,
   NO_PLANS,
-  /** It no longer has the plan set with which it joined. */
+  /** It is counted at a plan that it no longer has. */
   LOST_PLANS,
   /** The run is below its privacy floors. */
   REFUSING,
@@ -17,7 +17,7 @@ public enum AgentCondition {
   FAULTY,
   /** Its host dials a gateway with another wire version. */
   WRONG_WIRE_VERSION,
-  /** The latest round counts its latest plans only by an estimate. */
+  /** Its latest plans lack the plan at which the latest round counts it. */
   HAS_REVISION,
   /** Both {@link #UNREACHABLE} and {@link #HAS_REVISION}. */
   UNREACHABLE_WITH_REVISION;
@@ -27,14 +27,6 @@ public enum AgentCondition {
     return this == HAS_REVISION || this == UNREACHABLE_WITH_REVISION
         ? UNREACHABLE_WITH_REVISION
         : UNREACHABLE;
-  }
-
-  AgentCondition withRevision() {
-    return switch (this) {
-      case UNREPORTED, HAS_PLANS -> HAS_REVISION;
-      case UNREACHABLE -> UNREACHABLE_WITH_REVISION;
-      default -> this;
-    };
   }
 
   AgentCondition withoutRevision() {

@@ -7,4 +7,5 @@ package org.treeplan.protocol.attendance;
  *     agents
  * @param statusCounts by the ordinal of an {@link AgentStatus}
  */
-public record AttendanceCounts(int[] conditionCounts, int[] statusCounts, int[] zoneOffsetCounts) {}
+public record AttendanceCounts(
+    int[] conditionCounts, int[] statusCounts, int[] zoneWaitingCounts) {}

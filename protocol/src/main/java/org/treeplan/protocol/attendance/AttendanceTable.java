@@ -5,7 +5,6 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.UnaryOperator;
 import org.treeplan.protocol.run.TreeHealth;
 import org.treeplan.protocol.token.TokenTable;
 import org.treeplan.protocol.topology.Roster;
@@ -104,24 +103,15 @@ public record AttendanceTable(
    * Returns the table once a round counts {@code agents}. Its revision voids the earlier updates.
    */
   public AttendanceTable clearRevisions(BitSet agents) {
-    return mapConditions(agents, conditions.length, AgentCondition::withoutRevision);
-  }
-
-  /** Returns the table once {@code agents} have plans that no round can count any more. */
-  public AttendanceTable addRevisions(BitSet agents, int agentCount) {
-    return mapConditions(agents, agentCount, AgentCondition::withRevision);
-  }
-
-  private AttendanceTable mapConditions(
-      BitSet agents, int agentCount, UnaryOperator<AgentCondition> mapping) {
     if (agents.isEmpty()) {
       return this;
     }
-    byte[] next = Arrays.copyOf(conditions, agentCount);
+    byte[] next = conditions.clone();
     agents.stream()
         .filter(agent -> agent < next.length)
         .forEach(
-            agent -> next[agent] = (byte) CONDITIONS.indexOf(mapping.apply(getCondition(agent))));
+            agent ->
+                next[agent] = (byte) CONDITIONS.indexOf(getCondition(agent).withoutRevision()));
     return new AttendanceTable(
         revision + 1, next, lastSeenSeconds, versionNumbers, versions, health, counts);
   }

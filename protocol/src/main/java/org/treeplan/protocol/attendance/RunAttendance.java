@@ -2,7 +2,6 @@ package org.treeplan.protocol.attendance;
 
 import java.util.BitSet;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.treeplan.protocol.run.RunGrid;
 import org.treeplan.protocol.token.TokenTable;
 import org.treeplan.protocol.topology.Roster;
@@ -17,8 +16,8 @@ public final class RunAttendance {
   private final RosterIndex roster;
   private final AttendanceTable table;
   private final BitSet joinedAgents = new BitSet();
-  private final BitSet shiftedProfiles = new BitSet();
-  private final BitSet offsetAgents = new BitSet();
+
+  private final BitSet waitingAgents = new BitSet();
   private final long finalizedAtMillis;
   private final int[] conditionCounts = new int[2 * AgentCondition.values().length];
   private final int[] statusCounts = new int[AgentStatus.values().length];
@@ -31,8 +30,7 @@ public final class RunAttendance {
     this.finalizedAtMillis = finalizedAtMillis;
     for (int agent = 0; agent < getSize(); agent++) {
       joinedAgents.set(agent, tokens.isJoined(agent));
-      shiftedProfiles.set(agent, isJoined(agent) && !tokens.get(agent).isAnchored());
-      offsetAgents.set(
+      waitingAgents.set(
           agent,
           getStatus(agent) == AgentStatus.WAITING
               && getCondition(agent) != AgentCondition.TOO_FEW_ENROLLED);
@@ -52,7 +50,7 @@ public final class RunAttendance {
   }
 
   public AttendanceCounts createCounts(RunGrid grid) {
-    return new AttendanceCounts(conditionCounts, statusCounts, countOffsets(grid));
+    return new AttendanceCounts(conditionCounts, statusCounts, countWaitingAgents(grid));
   }
 
   /** Returns the roster size, or 0 if the run is abandoned or past retention. */
@@ -80,12 +78,11 @@ public final class RunAttendance {
 
   /** A committed token outranks the coordinator's report, which can be older. */
   public AgentStatus getStatus(int agent) {
-    AgentStatus counted = shiftedProfiles.get(agent) ? AgentStatus.WAITING : AgentStatus.SELECTED;
     return switch (getCondition(agent)) {
-      case UNREPORTED -> isJoined(agent) ? counted : AgentStatus.OFFLINE;
-      case UNREACHABLE -> shiftedProfiles.get(agent) ? counted : AgentStatus.OFFLINE;
-      case HAS_PLANS -> isJoined(agent) ? counted : AgentStatus.WAITING;
-      case NO_PLANS -> isJoined(agent) ? counted : AgentStatus.NO_PLANS;
+      case UNREPORTED -> isJoined(agent) ? AgentStatus.SELECTED : AgentStatus.OFFLINE;
+      case UNREACHABLE -> AgentStatus.OFFLINE;
+      case HAS_PLANS -> isJoined(agent) ? AgentStatus.SELECTED : AgentStatus.WAITING;
+      case NO_PLANS -> isJoined(agent) ? AgentStatus.SELECTED : AgentStatus.NO_PLANS;
       case LOST_PLANS -> AgentStatus.NO_PLANS;
       case TOO_FEW_ENROLLED, HAS_REVISION, UNREACHABLE_WITH_REVISION -> AgentStatus.WAITING;
       case FAULTY -> AgentStatus.FAULTY;
@@ -117,14 +114,6 @@ public final class RunAttendance {
     return statusCounts[status.ordinal()];
   }
 
-  public int countWaitingAgents(IntStream agentNumbers) {
-    return (int)
-        agentNumbers
-            .map(this::findIndex)
-            .filter(agent -> agent >= 0 && offsetAgents.get(agent))
-            .count();
-  }
-
   /** Counts the joined agents that are disconnected or silent; none before the first report. */
   public int countUnreachableAgents() {
     return hasReport() || finalizedAtMillis > 0
@@ -133,11 +122,11 @@ public final class RunAttendance {
         : 0;
   }
 
-  /** Counts, by zone of {@code grid}, the agents whose latest plans the tokens do not name. */
-  public int[] countOffsets(RunGrid grid) {
+  /** Counts, by zone of {@code grid}, the agents whose latest plans lack their counted plan. */
+  public int[] countWaitingAgents(RunGrid grid) {
     int[] zoneCounts = new int[grid.grid().getZoneCount()];
-    offsetAgents.stream().forEach(agent -> zoneCounts[grid.getZone(agent)]++);
-    return table.counts().map(stored -> stored.zoneOffsetCounts().clone()).orElse(zoneCounts);
+    waitingAgents.stream().forEach(agent -> zoneCounts[grid.getZone(agent)]++);
+    return table.counts().map(stored -> stored.zoneWaitingCounts().clone()).orElse(zoneCounts);
   }
 
   /**

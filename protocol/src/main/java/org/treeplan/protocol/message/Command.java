@@ -5,13 +5,9 @@ import java.util.List;
 import java.util.Optional;
 import org.treeplan.core.optimize.Certificate;
 import org.treeplan.core.search.StopReport;
-import org.treeplan.protocol.admission.OfferTable;
-import org.treeplan.protocol.admission.SubtractedBatch;
 import org.treeplan.protocol.attendance.AttendanceUpdate;
 import org.treeplan.protocol.grid.GridDefinition;
-import org.treeplan.protocol.privacy.ZoneLoads;
 import org.treeplan.protocol.registry.RegistryCommand;
-import org.treeplan.protocol.run.JoinBatch;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.ZoneTotals;
 import org.treeplan.protocol.token.TokenUpdate;
@@ -85,7 +81,7 @@ public sealed interface Command extends Request {
 
   record StoreBackups(long run, List<Backup> backups) implements Command {}
 
-  /** An agent's final plan, encrypted to itself. */
+  /** An agent's final plan and state, encrypted to itself. It replaces the agent's earlier one. */
   record Backup(int agent, byte[] ciphertext) {}
 
   /** A command that is refused unless {@code epoch} is the current epoch of an unfinished run. */
@@ -95,67 +91,61 @@ public sealed interface Command extends Request {
     int epoch();
   }
 
-  /** Before round 0, sets the horizon of the epochs that follow. */
-  record SetHorizon(long run, int epoch, boolean includesLookahead) implements Fenced {}
+  /**
+   * Precedes the poll of round 0. It freezes the previous date's load after midnight, and ends each
+   * open run of that date that could still change it.
+   */
+  record FreezePreviousDate(long run, int epoch) implements Fenced {}
 
-  /** Precedes the release of the masks of one batch per zone, whose agents are agent numbers. */
-  record ReleaseBatches(long run, int epoch, List<OfferTable> batches) implements Fenced {}
+  /**
+   * Before round 0, sets the horizon of the epochs that follow.
+   *
+   * @param lookaheadZones the zones that count load after midnight; empty to exclude the lookahead
+   */
+  record SetHorizon(long run, int epoch, BitSet lookaheadZones) implements Fenced {}
 
-  /** Keeps {@code batches} for the amendments of the run, and {@code loads} for its own guard. */
-  record StoreBatches(long run, int epoch, List<SubtractedBatch> batches, List<ZoneLoads> loads)
+  /**
+   * Precedes the root's disclosure of a total, and appends that to the date's seen totals.
+   *
+   * @param id of the round that will have these tokens; greater than every earlier id of the run
+   * @param baseId the id of the latest round, or 0 without one
+   * @param updates the tokens that differ from those of the latest round
+   */
+  record RecordTokens(long run, int epoch, long id, long baseId, List<TokenUpdate> updates)
       implements Fenced {}
 
   /**
-   * Adds {@code batch} to the result from which an amendment without rounds starts, at most once.
-   */
-  record AddStoredBatch(long run, int epoch, SubtractedBatch batch) implements Fenced {}
-
-  /** Precedes the root's disclosure of a total; see {@link RoundNotice}. */
-  record RecordSketches(long run, int epoch, long[] sketches, ZoneLoads loads) implements Fenced {
-    /** Creates the command as ledger format 5 logged it. */
-    public RecordSketches(long run, int epoch, long[] sketches) {
-      this(run, epoch, sketches, ZoneLoads.ROUND_ZERO);
-    }
-  }
-
-  /** {@link ReleaseBatches} without the members, in a log of ledger format 4. */
-  record OpenJoins(long run, int epoch) implements Fenced {}
-
-  /**
-   * A sum with the tokens that it must match.
+   * A sum, which must match the tokens that are recorded for its round.
    *
    * @param blinding the sum of the blinding values in all tokens
-   * @param updates the tokens that have changed
    * @param addedLimitWatts the rise of the summed power limits of the joined agents
    * @param zoneBlindings see {@link RoundProposal}
-   * @param addedOffsets for every zone, the batches that this round adds; empty without any
    */
   record RoundContent(
       long[] total,
       long blinding,
-      List<TokenUpdate> updates,
       long addedLimitWatts,
       ZoneTotals zoneTotals,
-      long[] zoneBlindings,
-      ZoneTotals addedOffsets) {
-
+      long[] zoneBlindings) {
     public List<long[]> listZoneTotals() {
       return zoneTotals.splitTotal(total);
     }
   }
 
-  /** Commits round 0. The ledger adds the standard profiles of the agents that are not in it. */
-  record CommitJoins(long run, int epoch, RoundContent joins) implements Fenced {}
+  /**
+   * Commits round 0 with the tokens that are recorded under {@code id}. The ledger adds the
+   * standard profiles of the agents that are not in it.
+   */
+  record CommitJoins(long run, int epoch, long id, RoundContent joins) implements Fenced {}
 
   /**
-   * Proposes the next round.
+   * Proposes the next round. Unless tokens are recorded under {@code id}, it must have the totals
+   * of the latest round.
    *
    * @param id greater than the id of every iteration in this round
-   * @param baseId the id of the round that this one extends; round 0 has id 0
+   * @param baseId the id of the round that this one extends, or 0 for an inherited result
    * @param checkpoint opaque to the ledger
-   * @param hasRevisedShifts whether a member has told the coordinator that it cannot follow its
-   *     shift, which elapsed slots can cause without new plans
-   * @param countedRevisions the roster indexes whose latest plans this round is the first to count
+   * @param updatedAgents the roster indexes that an update or an opt-out's move has changed
    */
   record CommitRound(
       long run,
@@ -167,39 +157,13 @@ public sealed interface Command extends Request {
       Optional<Certificate> certificate,
       byte[] checkpoint,
       Optional<StopReport> stopReport,
-      boolean hasRevisedShifts,
-      BitSet countedRevisions)
-      implements Fenced {
-    /** Creates a round of members that can all follow their shifts. */
-    public CommitRound(
-        long run,
-        int epoch,
-        long id,
-        long baseId,
-        RoundContent content,
-        int iterationCount,
-        Optional<Certificate> certificate,
-        byte[] checkpoint,
-        Optional<StopReport> stopReport) {
-      this(
-          run,
-          epoch,
-          id,
-          baseId,
-          content,
-          iterationCount,
-          certificate,
-          checkpoint,
-          stopReport,
-          false,
-          new BitSet());
-    }
-  }
+      BitSet updatedAgents)
+      implements Fenced {}
 
   /** Makes the latest round the last one, so that hosts can back it up before the final entry. */
   record CloseRun(long run, int epoch) implements Fenced {}
 
-  /** Finalizes a run that has asked to end at convergence. */
+  /** Finalizes a run that ends at convergence, or that the next date has closed. */
   record FinalizeRun(long run, int epoch) implements Fenced {}
 
   /**
@@ -207,47 +171,11 @@ public sealed interface Command extends Request {
    *
    * @param restoreId random, and new for every restore; it has no order
    */
-  record MarkRestored(long restoreId) implements Command {
-    /** Creates the command of a restore without an id, as ledger formats 3 to 5 logged it. */
-    public MarkRestored() {
-      this(0);
-    }
-  }
+  record MarkRestored(long restoreId) implements Command {}
 
   /** The wall clock of the replica with index {@code replica}. */
   record ReportClock(int replica, int replicaCount, long millis) implements Command {}
 
   /** Applies the retention periods, and erases the removed agents that no retained run lists. */
   record EraseRemovedAgents() implements Command {}
-
-  /** {@link OpenRun} in a log of ledger format 3. */
-  record Format3Open(RunRequest request) implements Command {}
-
-  /** A command on a run that occurs only in a log of ledger format 3. */
-  sealed interface Format3 extends Command {
-    long run();
-  }
-
-  record Format3Deadlines(long run) implements Format3 {}
-
-  record Format3Claim(long run, int previousEpoch, int agent, long nonce) implements Format3 {}
-
-  record Format3Joins(long run, int epoch, JoinBatch batch) implements Format3 {}
-
-  record Format3Start(long run, int epoch) implements Format3 {}
-
-  record Format3Round(
-      long run,
-      int epoch,
-      long id,
-      long baseId,
-      int iterationCount,
-      long[] total,
-      int admittedBatchCount,
-      List<TokenUpdate> updates,
-      long tableChecksum,
-      Optional<Certificate> certificate)
-      implements Format3 {}
-
-  record Format3Finalize(long run, int epoch) implements Format3 {}
 }

@@ -9,6 +9,7 @@ import org.treeplan.protocol.registry.HostRecord;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.runtime.RefusedException;
+import org.treeplan.protocol.token.Token;
 import org.treeplan.protocol.token.TokenTable;
 
 /** The ledger's answer to a {@link Request}. */
@@ -38,8 +39,7 @@ public sealed interface Reply {
       byte[] seedCommitment,
       int[] inheritingAgents,
       TokenTable inheritedTokens,
-      long[] recordedRuns,
-      List<TokenTable> earlierSelections)
+      long[] recordedRuns)
       implements Reply {}
 
   record Agents(List<PublicAgent> agents) implements Reply {}
@@ -57,12 +57,10 @@ public sealed interface Reply {
    * @param isLast whether no round can follow this one
    * @param backedUpRows the indexes into {@code agents} that have a backup of the last round
    * @param initialTotalWatts the total of round 0
-   * @param earlierTokens the starts of the runs since the first with frozen slots, oldest first. An
-   *     amendment has at least its own
-   * @param anchorRunIndexes by row: the index into {@code startMillisByRun} of the run that counted
-   *     the anchor; empty without ancestors
-   * @param startMillisByRun when each ancestor, oldest first, and then this run began to count
-   *     plans
+   * @param dayOnlyRows the agents of zones with {@link LookaheadMode#DAY_ONLY}
+   * @param firstCountedSlots by row, the first slot in which the total has the agent. It is 0
+   *     unless an amendment with frozen slots has added the agent to the roster
+   * @param isLookaheadFrozen see {@link Runs}
    */
   record Tokens(
       long run,
@@ -79,25 +77,27 @@ public sealed interface Reply {
       BitSet backedUpRows,
       int[] fallbackWatts,
       long[] initialTotalWatts,
-      List<EarlierTokens> earlierTokens,
-      long[] startMillisByRun,
-      int[] anchorRunIndexes)
+      BitSet dayOnlyRows,
+      int[] firstCountedSlots,
+      boolean isLookaheadFrozen)
       implements Reply {}
 
   /**
    * An agent's standing in a run.
    *
    * @param hasStarted whether plans may have been polled for round 0
+   * @param hasGateClosed whether plans may have been polled for the update at gate closure
    * @param isOpen whether the agent is on the roster and further rounds are possible
-   * @param digest the plan set digest of the agent's committed token, if it is anchored there
-   * @param firstRun the key of the first ancestor, or {@code run} without one
+   * @param token the agent's committed or inherited token, unless it is at its standard profile
+   * @param firstRun see {@link RunRequest#getFirstRun}
    */
   record Join(
       long run,
       long openedAtMillis,
       boolean hasStarted,
+      boolean hasGateClosed,
       boolean isOpen,
-      Optional<Long> digest,
+      Optional<Token> token,
       long firstRun)
       implements Reply {}
 
@@ -106,8 +106,10 @@ public sealed interface Reply {
    *
    * @param runs the keys of those that are not abandoned
    * @param result the key of the final run that stands for the date
+   * @param isLookaheadFrozen whether the next date counts on this date's load after midnight, which
+   *     no further round changes
    */
-  record Runs(long[] runs, Optional<Long> result) implements Reply {}
+  record Runs(long[] runs, Optional<Long> result, boolean isLookaheadFrozen) implements Reply {}
 
   record Backups(List<Command.Backup> backups) implements Reply {}
 }

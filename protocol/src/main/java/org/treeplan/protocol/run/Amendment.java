@@ -1,32 +1,14 @@
 package org.treeplan.protocol.run;
 
-import java.util.List;
 
 /**
- * The runs whose result a run continues. An amendment goes on with its base's epoch numbers, so the
- * epoch in a token's iteration names the run that encrypted it.
+ * The result that a run continues. The ledger sets both keys when it opens the run, and leaves them
+ * 0 if the date has no result to continue.
  *
- * @param ancestors oldest first. The ledger sets them when it opens the run
- * @param countsUnderPrices {@link RunRequest#countsUnderPrices} of the base
- * @param freezesNextDay whether the next day has a result, so that no load after midnight may
- *     change
- * @param tracksNextDay whether the ledger also reacts to a result that the next day gets later.
- *     False in requests of earlier releases, whose logged rounds must replay
- * @param dropsShifts whether this is a fresh run, which keeps only the anchors of its last ancestor
+ * @param baseRun the key of the final run whose tokens and totals this one starts from
+ * @param firstRun the key of the run whose round 0 that result descends from
  */
-public record Amendment(
-    List<Ancestor> ancestors,
-    boolean countsUnderPrices,
-    boolean freezesNextDay,
-    boolean tracksNextDay,
-    boolean dropsShifts) {
+public record Amendment(long baseRun, long firstRun) {
   /** Asks to continue the date's result, if there is one. */
-  public static final Amendment REQUESTED = new Amendment(List.of(), false, false);
-
-  public Amendment(List<Ancestor> ancestors, boolean countsUnderPrices, boolean freezesNextDay) {
-    this(ancestors, countsUnderPrices, freezesNextDay, true, false);
-  }
-
-  /** The final run with key {@code run}, whose tokens have at most epoch {@code lastEpoch}. */
-  public record Ancestor(long run, int lastEpoch) {}
+  public static final Amendment REQUESTED = new Amendment(0, 0);
 }

@@ -16,15 +16,17 @@ import org.treeplan.core.grid.Grid;
  * @param omittedNodeIds nodes that have enough homes, but whose totals would reveal a smaller group
  *     or do not follow from the amended result
  * @param smallNodeIds the other nodes that are not enforced
+ * @param zoneMinMovers the {@code min_movers} of each zone; empty if all have that of the tree
  */
 public record RunGrid(
     Grid grid,
     int[] zoneSizes,
     BitSet zoneBits,
     List<String> omittedNodeIds,
-    List<String> smallNodeIds) {
+    List<String> smallNodeIds,
+    int[] zoneMinMovers) {
   public static final RunGrid NONE =
-      new RunGrid(Grid.NONE, new int[0], new BitSet(), List.of(), List.of());
+      new RunGrid(Grid.NONE, new int[0], new BitSet(), List.of(), List.of(), new int[0]);
 
   /** Creates a run's grid in which roster index {@code i} is in zone {@code zones[i]}. */
   public static RunGrid create(
@@ -39,7 +41,7 @@ public record RunGrid(
       }
     }
     return new RunGrid(
-        grid, grid.isEmpty() ? new int[0] : sizes, bits, omittedNodeIds, smallNodeIds);
+        grid, grid.isEmpty() ? new int[0] : sizes, bits, omittedNodeIds, smallNodeIds, new int[0]);
   }
 
   public int getZone(int rosterIndex) {
@@ -89,7 +91,7 @@ public record RunGrid(
 
   /** Returns what a host needs. A grid can have thousands of unchecked nodes. */
   RunGrid withoutUncheckedNodes() {
-    return new RunGrid(grid, zoneSizes, zoneBits, List.of(), List.of());
+    return new RunGrid(grid, zoneSizes, zoneBits, List.of(), List.of(), zoneMinMovers);
   }
 
   public RunGrid addOmittedNodes(List<String> ids) {
@@ -98,11 +100,12 @@ public record RunGrid(
         zoneSizes,
         zoneBits,
         Stream.concat(omittedNodeIds.stream(), ids.stream()).toList(),
-        smallNodeIds);
+        smallNodeIds,
+        zoneMinMovers);
   }
 
   RunGrid withoutAgents() {
-    return new RunGrid(grid, zoneSizes, new BitSet(), omittedNodeIds, smallNodeIds);
+    return new RunGrid(grid, zoneSizes, new BitSet(), omittedNodeIds, smallNodeIds, zoneMinMovers);
   }
 
   private static int countZoneBits(Grid grid) {

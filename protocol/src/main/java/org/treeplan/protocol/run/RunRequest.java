@@ -5,7 +5,6 @@ import java.time.LocalDate;
 import java.time.ZoneId;
 import java.time.ZonedDateTime;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.treeplan.core.calendar.DeliveryDay;
@@ -13,6 +12,7 @@ import org.treeplan.core.calendar.Horizon;
 import org.treeplan.core.calendar.StandardProfile;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.optimize.SearchSettings;
+import org.treeplan.core.plan.Freeze;
 
 /**
  * What the operator asks for. Instants are epoch milliseconds on the ledger's clock.
@@ -25,6 +25,10 @@ import org.treeplan.core.optimize.SearchSettings;
  * @param lookahead absent for plans without a calendar. While it is included, {@code profileShape}
  *     and the objective cover its slots too
  * @param amendment empty in the request for a fresh run
+ * @param gateClosureMillis when the search begins. Up to {@code startAtMillis}, it stands for right
+ *     after round 0, also if the run starts early
+ * @param freezesLookahead whether the next date counts on the load after midnight. The ledger sets
+ *     it
  */
 public record RunRequest(
     long nonce,
@@ -40,7 +44,9 @@ public record RunRequest(
     SearchSettings search,
     boolean waitsForStart,
     Optional<Lookahead> lookahead,
-    Optional<Amendment> amendment) {
+    Optional<Amendment> amendment,
+    long gateClosureMillis,
+    boolean freezesLookahead) {
   public RunRequest {
     tree.requireSupport(search);
   }
@@ -72,7 +78,9 @@ public record RunRequest(
         search,
         false,
         Optional.empty(),
-        Optional.empty());
+        Optional.empty(),
+        0,
+        false);
   }
 
   public RunRequest withTree(TreeSettings other) {
@@ -90,7 +98,17 @@ public record RunRequest(
         search,
         waitsForStart,
         lookahead,
-        amendment);
+        amendment,
+        gateClosureMillis,
+        freezesLookahead);
+  }
+
+  public RunRequest withGateClosure(long millis) {
+    return copyWith(millis, freezesLookahead);
+  }
+
+  public RunRequest withFrozenLookahead(boolean isFrozen) {
+    return copyWith(gateClosureMillis, isFrozen);
   }
 
   public RunRequest withFixedStart() {
@@ -135,11 +153,13 @@ public record RunRequest(
     return search.objective().frozenSlotCount();
   }
 
-  /** Returns how many slots after midnight are frozen, because the next day has a result. */
+  /** Returns how many slots after midnight are frozen, because the next date counts on them. */
   public int getFrozenLookaheadCount() {
-    return amendment.filter(Amendment::freezesNextDay).isPresent()
-        ? getSlotCount() - getDaySlotCount()
-        : 0;
+    return freezesLookahead ? getSlotCount() - getDaySlotCount() : 0;
+  }
+
+  public Freeze getFreeze() {
+    return new Freeze(getFrozenSlotCount(), getSlotCount() - getFrozenLookaheadCount());
   }
 
   public boolean hasFrozenSlots() {
@@ -156,28 +176,9 @@ public record RunRequest(
         startAtMillis, profileShape, search, waitsForStart, lookahead, Optional.of(other));
   }
 
-  /** Returns the runs whose result this one continues, oldest first. */
-  public List<Amendment.Ancestor> getAncestors() {
-    return amendment.map(Amendment::ancestors).orElse(List.of());
-  }
-
-  /** Returns the key of the first ancestor, or without one {@code run}, this request's own key. */
+  /** Returns {@link Amendment#firstRun}, or without a base {@code run}, this request's own key. */
   public long getFirstRun(long run) {
-    return getAncestors().isEmpty() ? run : getAncestors().get(0).run();
-  }
-
-  /**
-   * Returns whether plans are counted as under prices. An amendment counts them as its base does.
-   */
-  public boolean countsUnderPrices() {
-    return getAncestors().isEmpty()
-        ? search.objective().name().equals("price")
-        : amendment.orElseThrow().countsUnderPrices();
-  }
-
-  /** Returns whether the cost has the price of a short plan's morning again in the lookahead. */
-  public boolean pricesMorningTwice() {
-    return search.objective().name().equals("price") && includesLookahead() && !countsUnderPrices();
+    return findBase().isEmpty() ? run : amendment.orElseThrow().firstRun();
   }
 
   /** Returns the settings of the search, whose vectors and signals omit the frozen slots. */
@@ -185,20 +186,9 @@ public record RunRequest(
     return search.withObjective(search.objective().dropFrozenSlots());
   }
 
-  /** Returns the run whose result this one amends. */
-  public Optional<Amendment.Ancestor> findBase() {
-    return findParent().filter(unused -> !dropsShifts());
-  }
-
-  /**
-   * Returns the run whose anchors this one starts from: its base, or the result that it replaces.
-   */
-  public Optional<Amendment.Ancestor> findParent() {
-    return getAncestors().stream().reduce((older, newer) -> newer);
-  }
-
-  public boolean dropsShifts() {
-    return amendment.filter(Amendment::dropsShifts).isPresent();
+  /** Returns the key of the run whose result this one amends. */
+  public Optional<Long> findBase() {
+    return amendment.map(Amendment::baseRun).filter(key -> key != 0);
   }
 
   /** Returns the slots of the delivery day, which are the first of {@link #getSlotCount}. */
@@ -277,7 +267,29 @@ public record RunRequest(
         settings,
         hasFixedStart,
         offered,
-        newAmendment);
+        newAmendment,
+        gateClosureMillis,
+        freezesLookahead);
+  }
+
+  private RunRequest copyWith(long gateMillis, boolean isLookaheadFrozen) {
+    return new RunRequest(
+        nonce,
+        date,
+        timeZone,
+        dayStartMillis,
+        slotSeconds,
+        profileShape,
+        startAtMillis,
+        cutoffMillis,
+        finalizeWhenConverged,
+        tree,
+        search,
+        waitsForStart,
+        lookahead,
+        amendment,
+        gateMillis,
+        isLookaheadFrozen);
   }
 
   /** Returns the highest slot of the delivery day in {@code total}. */

@@ -3,7 +3,6 @@ package org.treeplan.protocol.run;
 import java.util.BitSet;
 import java.util.List;
 import org.treeplan.core.grid.Grid;
-import org.treeplan.protocol.privacy.DifferenceLayout;
 import org.treeplan.protocol.topology.Roster;
 import org.treeplan.protocol.topology.RosterIndex;
 import org.treeplan.protocol.topology.ZoneIndex;
@@ -13,43 +12,49 @@ import org.treeplan.protocol.topology.ZoneIndex;
  *
  * @param key identifies the run in messages and key derivation; unlike {@code id}, it is not reused
  *     after the ledger is restored from a backup
- * @param repeat whether an earlier run exists for the same date, or a restore may have lost one
  * @param openedAtMillis rises with each run of a date, like {@code key}, whatever the clock says. A
  *     reopened run keeps it
- * @param windowStartMillis the leader's time when this was created; 0 stands for {@code
- *     openedAtMillis}
+ * @param windowStartMillis the leader's time when this was created
  * @param omittedHomeCount the enrolled agents that the roster lacks
+ * @param lookaheadZones the zones that count load after midnight. Until round 0, this and the
+ *     horizon of {@code request} can change
  */
 public record RunSpec(
     long key,
     int number,
     String id,
-    boolean repeat,
     long openedAtMillis,
     RunRequest request,
     Roster roster,
     RunGrid runGrid,
     long windowStartMillis,
-    int omittedHomeCount) {
+    int omittedHomeCount,
+    BitSet lookaheadZones) {
 
   /** Creates a run whose window starts when it opens, and that has every enrolled home. */
   public RunSpec(
       long key,
       int number,
       String id,
-      boolean repeat,
       long openedAtMillis,
       RunRequest request,
       Roster roster,
       RunGrid runGrid) {
-    this(key, number, id, repeat, openedAtMillis, request, roster, runGrid, 0, 0);
+    this(
+        key,
+        number,
+        id,
+        openedAtMillis,
+        request,
+        roster,
+        runGrid,
+        openedAtMillis,
+        0,
+        selectAllZones(runGrid, request.includesLookahead()));
   }
 
   private static final long MAX_BACKUP_TIMEOUT_MILLIS = 8_000;
   private static final long MAX_MARGIN_MILLIS = 60_000;
-
-  /** The longest time by which {@link #getCloseAtMillis} precedes the cutoff. */
-  public static final long MAX_CLOSING_MILLIS = MAX_MARGIN_MILLIS + MAX_BACKUP_TIMEOUT_MILLIS;
 
   /** Returns the enforced nodes and their zones. */
   public Grid getGrid() {
@@ -58,6 +63,12 @@ public record RunSpec(
 
   public int getZone(int rosterIndex) {
     return runGrid.getZone(rosterIndex);
+  }
+
+  /** Returns the fewest changes in a sum of {@code zone} that may be opened. */
+  public int getMinMovers(int zone) {
+    int[] counts = runGrid.zoneMinMovers();
+    return counts.length == 0 ? request.tree().minMovers() : counts[zone];
   }
 
   /** Returns an index that does not tell enrolled homes from stand-ins. */
@@ -93,22 +104,18 @@ public record RunSpec(
     return getFinalizeAtMillis() - getBackupTimeoutMillis();
   }
 
-  /** Returns whether an entry of ledger format 6 or later opened the run. */
-  public boolean wasOpenedInFormat6() {
-    return windowStartMillis != 0;
-  }
-
-  public long getWindowStartMillis() {
-    return wasOpenedInFormat6() ? windowStartMillis : openedAtMillis;
-  }
-
   private long getMarginMillis() {
-    long window = request.cutoffMillis() - getWindowStartMillis();
+    long window = request.cutoffMillis() - windowStartMillis;
     return Math.max(Math.min(window / 3, 5_000), Math.min(window / 10, MAX_MARGIN_MILLIS));
   }
 
   public long getStartAtMillis() {
     return Math.min(request.startAtMillis(), getFinalizeAtMillis());
+  }
+
+  /** Returns when the gate closes, unless the root postpones that. */
+  public long getGateClosureMillis() {
+    return Math.max(getStartAtMillis(), Math.min(request.gateClosureMillis(), getCloseAtMillis()));
   }
 
   /** Returns whether the joins may be opened, when {@code readyCount} agents have plans. */
@@ -126,29 +133,44 @@ public record RunSpec(
         key,
         number,
         id,
-        repeat,
         openedAtMillis,
         newRequest,
         newRoster,
         newGrid,
         windowStartMillis,
-        omittedHomeCount);
+        omittedHomeCount,
+        lookaheadZones);
   }
 
+  /** Includes the lookahead in all zones, or excludes it. */
   public RunSpec withLookaheadIncluded(boolean isIncluded) {
-    return withRequest(request.withLookaheadIncluded(isIncluded));
+    return withLookaheadZones(selectAllZones(runGrid, isIncluded));
   }
 
-  /** Without ancestors, all totals of the date are equal in the frozen slots. */
-  public DifferenceLayout createDifferenceLayout() {
-    return createDifferenceLayout(request);
+  /** Includes the lookahead, if the request offers one, unless {@code zones} is empty. */
+  public RunSpec withLookaheadZones(BitSet zones) {
+    RunRequest fitted = request.withLookaheadIncluded(!zones.isEmpty());
+    return new RunSpec(
+        key,
+        number,
+        id,
+        openedAtMillis,
+        fitted,
+        roster,
+        runGrid,
+        windowStartMillis,
+        omittedHomeCount,
+        fitted.includesLookahead() ? zones : new BitSet());
   }
 
-  /** {@code polled} is this run's request with the horizon of an epoch. */
-  public DifferenceLayout createDifferenceLayout(RunRequest polled) {
-    return DifferenceLayout.create(
-        roster.getAgentCount(),
-        polled.getFrozenSlotCount() > 0 && !polled.getAncestors().isEmpty(),
-        polled.includesLookahead());
+  /** Returns whether the run has a lookahead, in which {@code zone} counts no plan's own load. */
+  public boolean isDayOnly(int zone) {
+    return request.includesLookahead() && !lookaheadZones.get(zone);
+  }
+
+  private static BitSet selectAllZones(RunGrid runGrid, boolean isSelected) {
+    BitSet zones = new BitSet();
+    zones.set(0, runGrid.grid().getZoneCount(), isSelected);
+    return zones;
   }
 }

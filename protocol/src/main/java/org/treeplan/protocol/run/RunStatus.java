@@ -10,9 +10,10 @@ import org.treeplan.core.search.StopReport;
  *
  * @param joinedCount agents that are counted at one of their plans; before round 0, those that are
  *     ready to be
- * @param waitingCount agents whose late or revised plans are not admitted yet
+ * @param waitingCount agents whose latest plans lack their counted plan
  * @param startedAtMillis the time of round 0, or 0
  * @param finalizedAtMillis the time of the final entry, or 0
+ * @param isConverted whether a release before ledger format 7 stored the run
  */
 public record RunStatus(
     int number,
@@ -27,22 +28,22 @@ public record RunStatus(
     Optional<Round> latestRound,
     long startedAtMillis,
     long finalizedAtMillis,
-    RunGrid runGrid) {
+    RunGrid runGrid,
+    boolean isConverted) {
   /**
-   * Returns why a final run has ended. It has met its deadline unless its search had stopped. The
-   * search of ledger format 4 or older did not record that, so its reason is unknown.
+   * Returns why a final run has ended. It has met its deadline unless its search had stopped. A
+   * converted run has only the report that it was stored with.
    */
   public Optional<StopReport> findStopReport() {
-    boolean isReasonUnknown =
-        !health.countsOffsets()
-            && latestRound
-                .filter(round -> round.iteration() > 0 && round.stopReport().isEmpty())
-                .isPresent();
-    return phase == RunPhase.FINAL && !isReasonUnknown
-        ? latestRound
+    if (phase != RunPhase.FINAL) {
+      return Optional.empty();
+    }
+    Optional<StopReport> stored =
+        latestRound
             .flatMap(Round::stopReport)
-            .map(report -> health.hasUncoveredChanges() ? report.withoutClaims() : report)
-            .or(() -> Optional.of(new StopReport(StopReason.DEADLINE, List.of())))
-        : Optional.empty();
+            .map(report -> health.hasUncoveredChanges() ? report.withoutClaims() : report);
+    return stored.isPresent() || isConverted
+        ? stored
+        : Optional.of(new StopReport(StopReason.DEADLINE, List.of()));
   }
 }

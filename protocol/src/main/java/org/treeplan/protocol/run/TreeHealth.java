@@ -7,11 +7,10 @@ package org.treeplan.protocol.run;
  * @param rootAgent -1 before the first report
  * @param rootChildAgents the collectors directly below the root
  * @param replyCount joined members that answer polls
- * @param offsetCount present members with an offset
+ * @param waitingCount connected members that do not follow their counted plan; before round 0,
+ *     those that have plans
  * @param latencyMicros the duration of the latest iteration
  * @param faultyAgents the devices that are excluded
- * @param countsOffsets false in a report of ledger format 4, where only members that have not
- *     joined count as waiting
  * @param hasUncoveredChanges whether a home has returned or changed its plans since the root
  *     decided on the latest round
  */
@@ -21,13 +20,12 @@ public record TreeHealth(
     int cohortCount,
     int failedCohortCount,
     int replyCount,
-    int offsetCount,
+    int waitingCount,
     long latencyMicros,
     int iterationCount,
     boolean converged,
     int[] faultyAgents,
-    boolean countsOffsets,
     boolean hasUncoveredChanges) {
   public static final TreeHealth UNKNOWN =
-      new TreeHealth(-1, new int[0], 0, 0, 0, 0, 0, 0, false, new int[0], false, false);
+      new TreeHealth(-1, new int[0], 0, 0, 0, 0, 0, 0, false, new int[0], false);
 }

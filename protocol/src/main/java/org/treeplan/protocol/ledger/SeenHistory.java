@@ -1,0 +1,140 @@
+package org.treeplan.protocol.ledger;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.LongStream;
+import org.treeplan.protocol.message.Poll;
+import org.treeplan.protocol.message.SeenTokens;
+import org.treeplan.protocol.token.TokenTable;
+import org.treeplan.protocol.token.TokenUpdate;
+
+/**
+ * The tokens of all totals that the operator has seen for a date, committed or not. A total stores
+ * only the tokens that are new in it, in 9 bytes each. Immutable.
+ *
+ * @param id {@link Poll#INCOMPLETE_HISTORY} if a total may be missing. No tokens are kept then
+ * @param count the number of totals, which rises in an incomplete history too
+ * @param blocks in the order of their totals
+ */
+public record SeenHistory(long id, int count, List<Block> blocks) {
+  private static final int MAX_NONCES_PER_BLOCK = 1 << Byte.SIZE;
+
+  /**
+   * New tokens of one total, in the order of their agents' numbers.
+   *
+   * @param agentWords a bit set of those numbers
+   * @param ranks for each word, the number of bits that are set in the earlier ones
+   * @param nonceIndexes per token, an unsigned index into {@code nonces}
+   */
+  public record Block(
+      int totalIndex,
+      long[] agentWords,
+      int[] ranks,
+      long[] nonces,
+      byte[] nonceIndexes,
+      long[] ciphertexts) {
+    private static Block create(
+        int totalIndex, List<TokenUpdate> updates, IntUnaryOperator getAgentNumber) {
+      BitSet agents = new BitSet();
+      updates.forEach(update -> update.agents().stream().map(getAgentNumber).forEach(agents::set));
+      long[] words = agents.toLongArray();
+      int[] ranks = new int[words.length];
+      for (int word = 1; word < words.length; word++) {
+        ranks[word] = ranks[word - 1] + Long.bitCount(words[word - 1]);
+      }
+      long[] nonces = updates.stream().mapToLong(TokenUpdate::nonce).toArray();
+      int size = agents.cardinality();
+      Block block = new Block(totalIndex, words, ranks, nonces, new byte[size], new long[size]);
+      for (int nonceIndex = 0; nonceIndex < nonces.length; nonceIndex++) {
+        TokenUpdate update = updates.get(nonceIndex);
+        int[] numbers = update.agents().stream().map(getAgentNumber).toArray();
+        for (int rank = 0; rank < numbers.length; rank++) {
+          int row = block.findRow(numbers[rank]);
+          block.nonceIndexes[row] = (byte) nonceIndex;
+          block.ciphertexts[row] = update.ciphertexts()[rank];
+        }
+      }
+      return block;
+    }
+
+    /** Returns the row of the agent's token, or -1. */
+    private int findRow(int agentNumber) {
+      int word = agentNumber / Long.SIZE;
+      long bit = 1L << agentNumber;
+      return word < agentWords.length && (agentWords[word] & bit) != 0
+          ? ranks[word] + Long.bitCount(agentWords[word] & (bit - 1))
+          : -1;
+    }
+  }
+
+  public static SeenHistory createEmpty(long id) {
+    return new SeenHistory(id, 0, List.of());
+  }
+
+  public long getId() {
+    return id;
+  }
+
+  public int getCount() {
+    return count;
+  }
+
+  /** Returns each agent's tokens that are new in the totals from its first index on. */
+  public SeenTokens selectTokens(int[] agentNumbers, int[] firstIndexes) {
+    int[] tokenCounts = new int[agentNumbers.length];
+    LongStream.Builder nonces = LongStream.builder();
+    LongStream.Builder ciphertexts = LongStream.builder();
+    for (int member = 0; member < agentNumbers.length; member++) {
+      for (int index = findFirstBlock(firstIndexes[member]); index < blocks.size(); index++) {
+        Block block = blocks.get(index);
+        int row = block.findRow(agentNumbers[member]);
+        if (row >= 0) {
+          nonces.add(block.nonces[Byte.toUnsignedInt(block.nonceIndexes[row])]);
+          ciphertexts.add(block.ciphertexts[row]);
+          tokenCounts[member]++;
+        }
+      }
+    }
+    return new SeenTokens(
+        firstIndexes,
+        tokenCounts,
+        new TokenTable(nonces.build().toArray(), ciphertexts.build().toArray(), new long[0]));
+  }
+
+  /** Appends a total with {@code updates}, whose agents are roster indexes. */
+  public SeenHistory addTotal(List<TokenUpdate> updates, IntUnaryOperator getAgentNumber) {
+    List<Block> next = new ArrayList<>(blocks);
+    if (id != Poll.INCOMPLETE_HISTORY) {
+      List<TokenUpdate> joined = updates.stream().filter(update -> update.nonce() != 0).toList();
+      for (int first = 0; first < joined.size(); first += MAX_NONCES_PER_BLOCK) {
+        int end = Math.min(joined.size(), first + MAX_NONCES_PER_BLOCK);
+        next.add(Block.create(count, joined.subList(first, end), getAgentNumber));
+      }
+    }
+    return new SeenHistory(id, count + 1, List.copyOf(next));
+  }
+
+  SeenHistory toIncomplete() {
+    return new SeenHistory(Poll.INCOMPLETE_HISTORY, count, List.of());
+  }
+
+  long estimateBytes() {
+    return blocks.stream()
+        .mapToLong(
+            block ->
+                (Long.BYTES + 1L) * block.ciphertexts.length
+                    + (long) (Long.BYTES + Integer.BYTES) * block.agentWords.length)
+        .sum();
+  }
+
+  /** Most members lack only the newest total, so the search starts there. */
+  private int findFirstBlock(int totalIndex) {
+    int index = blocks.size();
+    while (index > 0 && blocks.get(index - 1).totalIndex >= totalIndex) {
+      index--;
+    }
+    return index;
+  }
+}
