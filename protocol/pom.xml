@@ -54,19 +54,6 @@
             </configuration>
           </execution>
           <execution>
-            <id>positional</id>
-            <goals>
-              <goal>generate</goal>
-            </goals>
-            <configuration>
-              <sourceDirectories>
-                <sourceDirectory>${project.basedir}/src/main/proto-frozen</sourceDirectory>
-              </sourceDirectories>
-              <outputDirectory>${project.build.outputDirectory}/org/treeplan/protocol/schema</outputDirectory>
-              <outputDescriptorFile>${project.build.outputDirectory}/org/treeplan/protocol/schema/positional.binpb</outputDescriptorFile>
-            </configuration>
-          </execution>
-          <execution>
             <id>test</id>
             <goals>
               <goal>generate-test</goal>

@@ -5,7 +5,6 @@ import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.treeplan.node.raft.ReplicaProtocol.EntryKind;
 import org.treeplan.protocol.schema.Codec;
-import org.treeplan.protocol.schema.PositionalTranscoder;
 
 /**
  * The content of one Raft log entry, stored after a version byte. A payload above {@link
@@ -25,15 +24,11 @@ public record Envelope(
   static final int MAX_CHUNK_BYTES = 1 << 20;
 
   private static final ByteString VERSION = ByteString.copyFrom(new byte[] {2});
-  private static final byte POSITIONAL_VERSION = 1;
+
   private static final Codec<Envelope> CODEC = Codec.of(Envelope.class);
 
   static Envelope decode(LogEntryProto entry) {
     ByteString data = entry.getStateMachineLogEntry().getLogData();
-    if (data.byteAt(0) == POSITIONAL_VERSION) {
-      return CODEC.decode(
-          PositionalTranscoder.transcodeMessage("Envelope", data.toByteArray(), VERSION.size()));
-    }
     if (!data.startsWith(VERSION)) {
       throw new IllegalStateException(
           "log entry " + entry.getIndex() + " has unsupported format version " + data.byteAt(0));

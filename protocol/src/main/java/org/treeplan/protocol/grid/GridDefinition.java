@@ -9,13 +9,10 @@ import org.treeplan.core.grid.Grid;
  *
  * @param nodes each parent precedes its children
  * @param minHomeCount the smallest group of homes whose total may follow from published totals
- * @param enforcesPublishedNodes whether a node of any size is enforced if its total follows from
- *     the published ones. False in grids that earlier releases stored, whose logged runs must
- *     replay with the same zones
  */
-public record GridDefinition(List<Entry> nodes, int minHomeCount, boolean enforcesPublishedNodes) {
+public record GridDefinition(List<Entry> nodes, int minHomeCount) {
   public static final int MIN_HOME_COUNT = 1_000;
-  public static final GridDefinition NONE = new GridDefinition(List.of(), 0, false);
+  public static final GridDefinition NONE = new GridDefinition(List.of(), 0);
 
   /**
    * A node and the agents that are connected directly to it. They are named by id, because an
@@ -28,10 +25,6 @@ public record GridDefinition(List<Entry> nodes, int minHomeCount, boolean enforc
     var unused = new Grid(nodes.stream().map(Entry::node).toList(), List.of());
   }
 
-  public GridDefinition(List<Entry> nodes, int minHomeCount) {
-    this(nodes, minHomeCount, true);
-  }
-
   public GridDefinition withoutAgents(Set<String> agentIds) {
     return new GridDefinition(
         nodes.stream()
@@ -41,8 +34,7 @@ public record GridDefinition(List<Entry> nodes, int minHomeCount, boolean enforc
                         entry.node(),
                         entry.agentIds().stream().filter(id -> !agentIds.contains(id)).toList()))
             .toList(),
-        minHomeCount,
-        enforcesPublishedNodes);
+        minHomeCount);
   }
 
   public List<Grid.Node> listNodes() {

@@ -2,7 +2,6 @@ package org.treeplan.protocol.grid;
 
 import static org.treeplan.core.grid.Grid.NO_NODE;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -23,7 +22,6 @@ public final class GridPlanner {
   private final List<Grid.Node> nodes;
   private final RosterPolicy policy;
   private final int minHomeCount;
-  private final boolean enforcesPublishedNodes;
 
   /** For each roster index, an index into {@link #nodes}, or {@code NO_NODE}. */
   private final int[] agentNodes;
@@ -35,7 +33,7 @@ public final class GridPlanner {
       GridDefinition definition, RosterPolicy policy, IntFunction<String> agentIdsByNumber) {
     this.policy = policy;
     nodes = definition.listNodes();
-    enforcesPublishedNodes = definition.enforcesPublishedNodes();
+
     // Sums are opened within a zone, so a zone must be able to provide min_movers.
     minHomeCount = Math.max(definition.minHomeCount(), 2 * policy.settings().minMovers());
     Map<String, Integer> nodesByAgentId = new HashMap<>();
@@ -99,54 +97,10 @@ public final class GridPlanner {
             listOtherIds(Set.of(), node -> selection.isEnforced(node) && !placement.isExact(node)));
   }
 
-  /**
-   * Returns the grid of an amendment before ledger format 6: the nodes of {@code base}, with their
-   * current limits. Only the totals of its zones are known, so a zone can be merged, but no agent
-   * can leave it. A new node is added only if it holds every agent.
-   */
-  public RunGrid planAmendment(RunSpec base) {
-    Map<String, Integer> indexes = indexById(nodes);
-    List<Grid.Node> inherited = new ArrayList<>();
-    for (Grid.Node node : base.getGrid().nodes()) {
-      Integer index = indexes.get(node.id());
-      inherited.add(copyWithParent(index == null ? node : nodes.get(index), node.parentIndex()));
-    }
-    RosterIndex baseRoster = base.createRosterIndex();
-    int[] inheritedNodes = mapToAncestors(nodes, agentNodes, inherited);
-    for (int agent = 0; agent < inheritedNodes.length; agent++) {
-      int baseIndex = baseRoster.findIndex(policy.roster().getAgentNumber(agent));
-      if (baseIndex >= 0) {
-        inheritedNodes[agent] = base.getGrid().zoneNodes().get(base.getZone(baseIndex));
-      }
-    }
-    List<Grid.Node> tree = new ArrayList<>();
-    for (Grid.Node node : listNewTopNodes(base)) {
-      tree.add(copyWithParent(node, tree.size() - 1));
-    }
-    // Adding this to NO_NODE gives the lowest new node.
-    int shift = tree.size();
-    inherited.forEach(node -> tree.add(copyWithParent(node, node.parentIndex() + shift)));
-    int[] leaves = Arrays.stream(inheritedNodes).map(node -> node + shift).toArray();
-    return createGrid(
-        tree, leaves, selectNodes(tree, leaves, node -> indexes.containsKey(tree.get(node).id())));
-  }
-
-  /** Returns the nodes that hold every agent and that {@code base} lacks, from the top down. */
-  private List<Grid.Node> listNewTopNodes(RunSpec base) {
-    Set<String> baseIds = indexById(base.getGrid().nodes()).keySet();
-    return IntStream.range(0, enforcesPublishedNodes ? nodes.size() : 0)
-        .filter(node -> selector.countAgents(node) == agentNodes.length)
-        .mapToObj(nodes::get)
-        .filter(node -> !baseIds.contains(node.id()))
-        .toList();
-  }
-
   private NodeSelector selectNodes(List<Grid.Node> tree, int[] leaves, IntPredicate isCandidate) {
     var selection =
         new NodeSelector(tree, leaves, policy::countsTowardMinMovers, isCandidate, minHomeCount);
-    if (enforcesPublishedNodes) {
-      selection.enforcePublishedNodes(isCandidate);
-    }
+    selection.enforcePublishedNodes(isCandidate);
     return selection;
   }
 

@@ -7,9 +7,9 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.authority.DropReason;
@@ -23,7 +23,6 @@ import org.treeplan.protocol.registry.Registry;
 import org.treeplan.protocol.run.Round;
 import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.run.RunSpec;
-import org.treeplan.protocol.runtime.LruCache;
 import org.treeplan.protocol.runtime.Peers;
 import org.treeplan.protocol.runtime.RefusedException;
 import org.treeplan.protocol.token.Token;
@@ -32,16 +31,14 @@ import org.treeplan.protocol.topology.RosterIndex;
 
 /** Authorizes and serves the requests of hosts. A host can act only for its own agents. */
 final class HostRequests {
-  private static final int MAX_BACKUP_BYTES = 64 + 3 * Integer.BYTES * PlanSet.MAX_SLOT_COUNT;
+  private static final int MAX_BACKUP_BYTES =
+      (24 << 10) + 3 * Integer.BYTES * PlanSet.MAX_SLOT_COUNT;
   private static final int MAX_NAME_LENGTH = 256;
 
   private final QueryBarrier barrier;
   private final LedgerState state;
   private final BackupQueue backupQueue;
   private final ReplicaEnvironment environment;
-
-  /** Every host asks for each open run, of which there are usually at most two. */
-  private final LruCache<Long, EarlierSelections> selectionsByRun = new LruCache<>(4);
 
   HostRequests(ReplicaEnvironment environment) {
     this.environment = environment;
@@ -162,7 +159,7 @@ final class HostRequests {
                 state.getFirstEnrolledHost());
           }
           if (query instanceof Query.GetSpec spec) {
-            return describeRun(runs.getByKey(spec.run()), host);
+            return describeRun(runs, runs.getByKey(spec.run()), host);
           }
           if (query instanceof Query.GetRuns listing) {
             return listRuns(runs, listing.date());
@@ -180,53 +177,50 @@ final class HostRequests {
         });
   }
 
-  private Reply describeRun(RunRecord run, int host) {
+  private Reply describeRun(RunCatalog runs, RunRecord run, int host) {
     run.requireUnfinished();
     RunSpec spec = run.getSpec();
-    int[] indexes =
-        spec.request().findParent().isEmpty()
-            ? new int[0]
-            : state
-                .readRegistry(registry -> registry.streamAgentNumbers(host))
-                .map(state.createRosterIndex(spec.roster())::findIndex)
-                .filter(index -> index >= 0)
-                .toArray();
-
-    EarlierSelections earlier =
-        selectionsByRun.computeIfAbsent(
-            spec.key(), unused -> state.readRuns(runs -> EarlierSelections.create(runs, spec)));
+    Optional<RunRecord> base = spec.request().findBase().map(runs::getByKey);
+    RosterIndex roster = state.createRosterIndex(spec.roster());
+    int[] numbers = base.isEmpty() ? new int[0] : listAgentNumbers(host, roster);
     return new Reply.Spec(
         spec.withoutUncheckedNodes(),
         state.getFirstEnrolledHost(),
         Grant.computeCommitment(environment.key().deriveSeedShare(spec.key())),
-        indexes,
-        run.getInheritedTokens().select(spec.request().findBase().isEmpty() ? new int[0] : indexes),
-        state.readRuns(runs -> runs.listRecordedKeys(spec.request().date())),
-        earlier.selectAgents(indexes));
+        Arrays.stream(numbers).map(roster::findIndex).toArray(),
+        base.map(result -> result.selectLatestTokens(numbers)).orElse(TokenTable.create(0)),
+        runs.listRecordedKeys(spec.request().date()));
   }
 
-  private static Reply listRuns(RunCatalog runs, String date) {
+  /** Returns the ascending numbers of the agents of {@code host} that are in {@code roster}. */
+  private int[] listAgentNumbers(int host, RosterIndex roster) {
+    return state
+        .readRegistry(registry -> registry.streamAgentNumbers(host))
+        .filter(agent -> roster.findIndex(agent) >= 0)
+        .toArray();
+  }
+
+  private Reply listRuns(RunCatalog runs, String date) {
     return new Reply.Runs(
         runs.streamByDate(date)
             .filter(run -> run.getPhase() != RunPhase.ABANDONED)
             .mapToLong(run -> run.getSpec().key())
             .toArray(),
-        runs.findResult(date).map(run -> run.getSpec().key()));
+        runs.findResult(date).map(run -> run.getSpec().key()),
+        state.getDateOrder().isLookaheadFrozen(date));
   }
 
   private Reply describeJoin(RunRecord run, int agent) {
     RunSpec spec = run.getSpec();
     int index = state.createRosterIndex(spec.roster()).findIndex(agent);
+    long nowMillis = environment.wallClockMillis().getAsLong();
     return new Reply.Join(
         spec.key(),
         spec.openedAtMillis(),
-        run.hasStarted(environment.wallClockMillis().getAsLong()),
+        run.hasStarted(nowMillis),
+        run.hasGateClosed(nowMillis),
         index >= 0 && !run.isClosed(),
-        index < 0
-            ? Optional.empty()
-            : Optional.of(run.getTokens().get(index))
-                .filter(token -> token.isJoined() && token.anchor() == 0)
-                .map(Token::digest),
+        Optional.of(run.selectLatestTokens(new int[] {agent}).get(0)).filter(Token::isJoined),
         spec.request().getFirstRun(spec.key()));
   }
 
@@ -240,17 +234,9 @@ final class HostRequests {
       return new Reply.Done();
     }
     RosterIndex roster = state.createRosterIndex(spec.roster());
-    int[] numbers =
-        state
-            .readRegistry(registry -> registry.streamAgentNumbers(host))
-            .filter(agent -> roster.findIndex(agent) >= 0)
-            .toArray();
-    BitSet backedUpRows = new BitSet();
-    IntStream.range(0, numbers.length)
-        .filter(row -> run.getBackupTable().hasBackup(numbers[row]))
-        .forEach(backedUpRows::set);
-    TokenTable tokens =
-        run.getTokens(round, Arrays.stream(numbers).map(roster::findIndex).toArray());
+    int[] numbers = listAgentNumbers(host, roster);
+    int[] indexes = Arrays.stream(numbers).map(roster::findIndex).toArray();
+    TokenTable tokens = run.getTokens(round, indexes);
     return new Reply.Tokens(
         spec.key(),
         spec.id(),
@@ -266,22 +252,18 @@ final class HostRequests {
         spec.openedAtMillis(),
         Aggregate.getWatts(round.total()),
         round.isFinal() || (run.isClosed() && selector.round().isEmpty()),
-        backedUpRows,
+        selectRows(numbers, run.getBackupTable()::hasBackup),
         numbers.length == 0 ? new int[0] : getAgent(numbers[0]).fallbackWatts(),
         Aggregate.getWatts(run.getRoundLog().entries().get(0).round().total()),
-        Inheritance.listEarlierTokens(runs, run, numbers),
-        Stream.concat(
-                spec.request().getAncestors().stream()
-                    .map(ancestor -> runs.getByKey(ancestor.run())),
-                Stream.of(run))
-            .mapToLong(this::getStartMillis)
-            .toArray(),
-        Inheritance.findAnchorRunIndexes(runs, run, tokens, numbers));
+        selectRows(indexes, index -> spec.isDayOnly(spec.getZone(index))),
+        Arrays.stream(numbers).map(run.getProfiles()::getFirstCountedSlot).toArray(),
+        state.getDateOrder().isLookaheadFrozen(spec.request().date()));
   }
 
-  /** A run starts before its start time once all agents are ready. */
-  private long getStartMillis(RunRecord run) {
-    return Math.min(run.getSpec().getStartAtMillis(), state.getStatus(run).startedAtMillis());
+  private static BitSet selectRows(int[] values, IntPredicate filter) {
+    return IntStream.range(0, values.length)
+        .filter(row -> filter.test(values[row]))
+        .collect(BitSet::new, BitSet::set, BitSet::or);
   }
 
   private AgentRecord getAgent(int number) {

@@ -3,234 +3,126 @@ package org.treeplan.protocol.ledger;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.treeplan.core.optimize.SearchSettings;
-import org.treeplan.protocol.message.EarlierTokens;
-import org.treeplan.protocol.registry.Registry;
+import org.treeplan.core.plan.Aggregate;
 import org.treeplan.protocol.run.Amendment;
 import org.treeplan.protocol.run.RunGrid;
 import org.treeplan.protocol.run.RunRequest;
-import org.treeplan.protocol.run.RunSpec;
-import org.treeplan.protocol.run.ZoneTotals;
-import org.treeplan.protocol.token.Token;
 import org.treeplan.protocol.token.TokenTable;
 import org.treeplan.protocol.topology.Roster;
 import org.treeplan.protocol.topology.RosterIndex;
 
-/** The result that an unfinished amendment starts from, on the amendment's roster. */
-record Inheritance(long[] total, TokenTable tokens, ZoneTotals zoneTotals) {
-  private static final int BACKUPS_PER_BLOCK = 256;
-
-  /**
-   * Returns the current roster, plus the removed agents that {@code base} counts at a plan. Only
-   * they know that plan, and a total without it would reveal it. From ledger format 6 on, {@link
-   * ContinuedRoster} applies instead.
-   */
-  static Roster createRoster(RunRecord base, Registry registry) {
-    RosterIndex baseRoster = base.getSpec().createRosterIndex();
-    return registry.createRoster(
-        number -> {
-          int index = baseRoster.findIndex(number);
-          return index >= 0 && base.getTokens().isJoined(index);
-        });
+/** Maps the result of the final run {@code base} to the roster and the zones of its amendment. */
+record Inheritance(RunRecord base, Roster roster, RunGrid grid, int[] baseIndexes) {
+  static Inheritance create(RunRecord base, Roster roster, RunGrid grid) {
+    return new Inheritance(base, roster, grid, findBaseIndexes(base, roster));
   }
 
-  /** Returns {@code request} with the ancestors and the standard profiles of {@code base}. */
-  static RunRequest createRequest(RunRecord base, RunRequest request, boolean isNextDayFinal) {
+  /** Returns, for each agent of {@code roster}, its roster index in {@code base} or -1. */
+  private static int[] findBaseIndexes(RunRecord base, Roster roster) {
+    return roster.streamAgents().map(base.getSpec().createRosterIndex()::findIndex).toArray();
+  }
+
+  /** Returns {@code request} with the horizon and the standard profiles of {@code base}. */
+  static RunRequest createRequest(RunRecord base, RunRequest request) {
     RunRequest baseRequest = base.getRequest();
-    List<Amendment.Ancestor> ancestors = new ArrayList<>(baseRequest.getAncestors());
-    ancestors.add(new Amendment.Ancestor(base.getSpec().key(), base.getEpoch()));
-    boolean isFresh = request.amendment().isEmpty() || request.dropsShifts();
-    // The comfort phase would move homes that the amendment does not need.
+    long baseKey = base.getSpec().key();
     SearchSettings search = request.search();
+    // The comfort phase would move homes that the amendment does not need.
     return request
         .withSearch(
             new SearchSettings(
                 search.objective(),
                 search.maxIterations(),
-                isFresh && search.comfortPhase(),
+                false,
                 search.method(),
                 search.burdenWeight()),
             request.startAtMillis())
-        .withAmendment(
-            new Amendment(
-                ancestors,
-                baseRequest.countsUnderPrices(),
-                isNextDayFinal,
-                NextDayGuard.tracksNextDay(request),
-                isFresh))
+        .withAmendment(new Amendment(baseKey, baseRequest.getFirstRun(baseKey)))
         .withLookaheadIncluded(baseRequest.includesLookahead())
         .withProfileShape(baseRequest.profileShape());
   }
 
-  /** Returns the tokens of the final run {@code base} on the roster of {@code spec}. */
-  static TokenTable mapTokens(RunRecord base, RunSpec spec) {
-    return selectTokens(base, base.getTokens(), spec.roster().streamAgents().toArray()).copy();
+  /** Returns the base's own table if the roster is unchanged. */
+  TokenTable mapTokens() {
+    TokenTable baseTokens = base.getTokens();
+    if (baseIndexes.length == baseTokens.getSize()
+        && Arrays.stream(baseIndexes).allMatch(index -> index >= 0)) {
+      return baseTokens;
+    }
+    TokenTable tokens = TokenTable.create(baseIndexes.length);
+    streamKeptIndexes().forEach(index -> tokens.set(index, baseTokens.get(baseIndexes[index])));
+    return tokens.withoutTags();
   }
 
-  /**
-   * Returns the zone in {@code grid} of each zone of {@code base} with agents in {@code roster}.
-   */
-  static Map<Integer, Integer> mapZones(RunSpec base, Roster roster, RunGrid grid) {
-    Map<Integer, Integer> zonesByBaseZone = new HashMap<>();
-    int[] baseIndexes = roster.streamAgents().map(base.createRosterIndex()::findIndex).toArray();
-    IntStream.range(0, baseIndexes.length)
-        .filter(index -> baseIndexes[index] >= 0)
+  /** A zone counts the lookahead if any zone that it merges did. */
+  BitSet mapLookaheadZones() {
+    BitSet zones = new BitSet();
+    mapZones()
         .forEach(
-            index -> zonesByBaseZone.put(base.getZone(baseIndexes[index]), grid.getZone(index)));
-    return zonesByBaseZone;
+            (baseZone, zone) ->
+                zones.set(zone, zones.get(zone) || base.getSpec().lookaheadZones().get(baseZone)));
+    return zones;
   }
 
-  /**
-   * Returns the tokens of the {@code agents} (numbers) of {@code run} on which frozen slots depend.
-   */
-  static List<EarlierTokens> listEarlierTokens(RunCatalog runs, RunRecord run, int[] agents) {
-    List<RunRecord> chain =
-        Stream.concat(
-                run.getRequest().getAncestors().stream()
-                    .map(ancestor -> runs.getByKey(ancestor.run())),
-                Stream.of(run))
-            .toList();
-    List<EarlierTokens> earlier = new ArrayList<>();
-    RunRecord first = chain.get(0);
-    first
-        .getAnchors()
-        .firstTokens()
-        .ifPresent(
-            tokens ->
-                earlier.add(
-                    new EarlierTokens(
-                        selectTokens(first, tokens, agents),
-                        first.getRequest().getFrozenSlotCount())));
-    for (int age = 1; age < chain.size(); age++) {
-      RunRequest request = chain.get(age).getRequest();
-      RunRecord parent = chain.get(age - 1);
-      if (request.dropsShifts()) {
-        earlier.replaceAll(
-            step ->
-                new EarlierTokens(
-                    step.tokens().withoutShifts(), step.frozenSlotCount(), step.addedRows()));
-      }
-      if (request.getFrozenSlotCount() > 0 || !earlier.isEmpty() || age == chain.size() - 1) {
-        TokenTable tokens = selectTokens(parent, parent.getTokens(), agents);
-        earlier.add(
-            new EarlierTokens(
-                request.dropsShifts() ? tokens.withoutShifts() : tokens,
-                request.getFrozenSlotCount(),
-                findAddedRows(parent, chain.get(age), agents)));
-      }
+  List<StandardProfiles.AddedAgents> listAddedAgents(int frozenSlotCount) {
+    RosterIndex index = new RosterIndex(roster, Integer.MAX_VALUE);
+    BitSet numbers =
+        IntStream.range(0, baseIndexes.length)
+            .filter(agent -> baseIndexes[agent] < 0)
+            .map(index::getAgentNumber)
+            .collect(BitSet::new, BitSet::set, BitSet::or);
+    List<StandardProfiles.AddedAgents> added = new ArrayList<>(base.getProfiles().getAddedAgents());
+    if (frozenSlotCount > 0 && !numbers.isEmpty()) {
+      added.add(new StandardProfiles.AddedAgents(frozenSlotCount, numbers));
     }
-    return earlier;
+    return List.copyOf(added);
   }
 
-  /**
-   * Returns, for each of the {@code tokens} of {@code agents} (numbers), how many ancestors of
-   * {@code run} precede the run that counted its anchor. Empty without ancestors.
-   */
-  static int[] findAnchorRunIndexes(
-      RunCatalog runs, RunRecord run, TokenTable tokens, int[] agents) {
-    List<Amendment.Ancestor> ancestors = run.getRequest().getAncestors();
-    int[] indexes = new int[ancestors.isEmpty() ? 0 : agents.length];
-    for (int age = 0; age < ancestors.size(); age++) {
-      RunRecord ancestor = runs.getByKey(ancestors.get(age).run());
-      if (ancestor.hasSelections()) {
-        TokenTable earlier = selectTokens(ancestor, ancestor.getTokens(), agents);
-        for (int row = 0; row < agents.length; row++) {
-          if (earlier.get(row).getAnchorDigest() != tokens.get(row).getAnchorDigest()) {
-            indexes[row] = age + 1;
-          }
-        }
-      }
-    }
-    return indexes;
+  /** Adds the base's sums of plans to {@code profileTotals}, which has one total per zone. */
+  List<long[]> addPlanTotals(List<long[]> profileTotals) {
+    List<long[]> plans =
+        base.getProfiles()
+            .subtractProfiles(base.getSpec(), base.getTokens(), base.getLatestTotals());
+    mapZones()
+        .forEach((baseZone, zone) -> Aggregate.add(profileTotals.get(zone), plans.get(baseZone)));
+    return profileTotals;
   }
 
-  /** Returns none for a run of ledger format 5 or older, which counts new agents in all slots. */
-  private static BitSet findAddedRows(RunRecord parent, RunRecord run, int[] agents) {
-    if (!run.getSpec().wasOpenedInFormat6()) {
-      return new BitSet();
-    }
-    RosterIndex before = parent.getSpec().createRosterIndex();
-    RosterIndex after = run.getSpec().createRosterIndex();
-    return IntStream.range(0, agents.length)
-        .filter(row -> before.findIndex(agents[row]) < 0 && after.findIndex(agents[row]) >= 0)
-        .collect(BitSet::new, BitSet::set, BitSet::or);
+  /** Gives the final {@code amendment} the backups of the agents whose tokens it has left alone. */
+  static void moveBackups(RunRecord base, RunRecord amendment) {
+    RosterIndex baseRoster = base.getSpec().createRosterIndex();
+    RosterIndex roster = amendment.getSpec().createRosterIndex();
+    amendment
+        .getBackupTable()
+        .inheritBackups(
+            base.getBackupTable(),
+            number -> {
+              int baseIndex = baseRoster.findIndex(number);
+              int index = roster.findIndex(number);
+              return baseIndex < 0
+                  || index < 0
+                  || !base.getTokens().get(baseIndex).equals(amendment.getTokens().get(index));
+            });
   }
 
-  /**
-   * Returns the number of leading slots in which the total of {@code result} lacks a change of
-   * plans or agents, because they were frozen when it was counted. No later sum can add that
-   * change.
-   */
-  static int countOutdatedSlots(RunCatalog runs, RunRecord result) {
-    int count = 0;
-    for (Optional<RunRecord> next = Optional.of(result); next.isPresent(); ) {
-      RunRecord run = next.get();
-      next =
-          run.getRequest()
-              .findParent()
-              .map(parent -> runs.getByKey(parent.run()))
-              .filter(RunRecord::hasSelections);
-      if (run.getRequest().getFrozenSlotCount() > count
-          && (run.hasRevisedShifts() || hasChangedPlans(run, next))) {
-        count = run.getRequest().getFrozenSlotCount();
-      }
-    }
-    return count;
+  /** Returns the zone of each zone of the base that has agents in the roster. */
+  private Map<Integer, Integer> mapZones() {
+    int[] zones = new int[base.getSpec().getGrid().getZoneCount()];
+    Arrays.fill(zones, -1);
+    streamKeptIndexes()
+        .forEach(index -> zones[base.getSpec().getZone(baseIndexes[index])] = grid.getZone(index));
+    return IntStream.range(0, zones.length)
+        .filter(baseZone -> zones[baseZone] >= 0)
+        .boxed()
+        .collect(Collectors.toMap(baseZone -> baseZone, baseZone -> zones[baseZone]));
   }
 
-  private static boolean hasChangedPlans(RunRecord run, Optional<RunRecord> parent) {
-    int[] agents = run.getSpec().roster().streamAgents().toArray();
-    return parent.filter(base -> !findAddedRows(base, run, agents).isEmpty()).isPresent()
-        || parent
-            .map(base -> selectTokens(base, base.getTokens(), agents))
-            .or(run.getAnchors()::firstTokens)
-            .filter(start -> hasNewPlans(start, run.getTokens()))
-            .isPresent();
-  }
-
-  static TokenTable selectTokens(RunRecord run, TokenTable tokens, int[] agents) {
-    run.requireSelections(tokens.getSize() > 0);
-    RosterIndex roster = run.getSpec().createRosterIndex();
-    TokenTable selected = TokenTable.create(agents.length);
-    for (int row = 0; row < agents.length; row++) {
-      int index = roster.findIndex(agents[row]);
-      selected.set(row, index < 0 ? Token.STANDARD_PROFILE : tokens.get(index));
-    }
-    return selected.withoutTags();
-  }
-
-  /** Gives the final {@code amendment} the backups of the agents whose token it has inherited. */
-  static void copyBackups(RunRecord base, RunRecord amendment) {
-    TokenTable tokens = amendment.getTokens();
-    int[] numbers = amendment.getSpec().roster().streamAgents().toArray();
-    TokenTable inherited = selectTokens(base, base.getTokens(), numbers);
-    int[] agents =
-        IntStream.range(0, numbers.length)
-            .filter(index -> tokens.get(index).equals(inherited.get(index)))
-            .map(index -> numbers[index])
-            .toArray();
-    for (int first = 0; first < agents.length; first += BACKUPS_PER_BLOCK) {
-      int[] block =
-          Arrays.copyOfRange(agents, first, Math.min(first + BACKUPS_PER_BLOCK, agents.length));
-      amendment.getBackupTable().addBackups(base.getBackupTable().getBackups(block));
-    }
-  }
-
-  /** Returns whether {@code next} has a shift or an anchor from other plans. */
-  boolean hasNewPlansIn(TokenTable next) {
-    return hasNewPlans(tokens, next);
-  }
-
-  private static boolean hasNewPlans(TokenTable tokens, TokenTable next) {
-    return IntStream.range(0, tokens.getSize())
-        .anyMatch(
-            index ->
-                next.get(index).isJoined() && next.get(index).hasOtherPlansThan(tokens.get(index)));
+  private IntStream streamKeptIndexes() {
+    return IntStream.range(0, baseIndexes.length).filter(index -> baseIndexes[index] >= 0);
   }
 }

@@ -16,12 +16,10 @@ import org.treeplan.protocol.registry.Registry;
 import org.treeplan.protocol.runtime.ReplicatedLog;
 import org.treeplan.protocol.schema.Codec;
 import org.treeplan.protocol.schema.MalformedDataException;
-import org.treeplan.protocol.schema.PositionalTranscoder;
 
 /**
  * The stored form of log entries and snapshots. Integers are big-endian, and blocks use {@link
- * Codec}. Versions 4 and 5 lack only fields. Version 3 has the same layout with positional blocks,
- * which are converted as they are read.
+ * Codec}. The migration module reads earlier versions.
  *
  * <pre>
  * entry:    | version (1 byte) | Command |
@@ -37,22 +35,15 @@ public final class LedgerFormat {
       boolean isRestored,
       GridDefinition grid,
       WriteOutcomes.Snapshot writeOutcomes,
-      ClockReadings clocks) {}
+      ClockReadings clocks,
+      List<RunCatalog.StoredHistory> histories) {}
 
   /** A snapshot as it was read, with the registry that its runs refer to. */
   record Loaded(Head head, Registry registry, List<RunRecord> runs) {}
 
   static final Codec<Reply> REPLY = Codec.of(Reply.class);
 
-  static final byte VERSION = 6;
-
-  /** The first version whose entries follow the rules behind {@link RunLifecycle#usesFormat6}. */
-  static final byte FORMAT_6_VERSION = 6;
-
-  /** The first version in which late plans are offsets, and a fresh run keeps the anchors. */
-  static final byte ANCHOR_VERSION = 5;
-
-  static final byte POSITIONAL_VERSION = 3;
+  public static final byte VERSION = 7;
 
   // A replica that ignored a field of a newer release would diverge from the others.
   private static final Codec<Command> COMMAND = Codec.createStrict(Command.class);
@@ -67,7 +58,8 @@ public final class LedgerFormat {
   }
 
   public static Command decodeCommand(byte[] entry) {
-    return decodeBlock(entry, 1, requireVersion(entry[0]), COMMAND, "Command");
+    requireVersion(entry[0]);
+    return COMMAND.decode(entry, 1, entry.length);
   }
 
   static ReplicatedLog.Snapshot captureSnapshot(Head head, Collection<RunRecord> records) {
@@ -91,23 +83,22 @@ public final class LedgerFormat {
       throws IOException {
     DataInputStream input = new DataInputStream(stream);
 
-    byte version = requireVersion(input.readByte());
-    Head head = readBlock(input, version, HEAD, "LedgerFormatHead");
+    requireVersion(input.readByte());
+    Head head = readBlock(input, HEAD);
     Registry registry = new Registry(head.registry());
     List<RunRecord> runs = new ArrayList<>();
     for (int remaining = input.readInt(); remaining > 0; remaining--) {
-      RunRecord.Snapshot run = readBlock(input, version, RUN, "RunRecordSnapshot");
+      RunRecord.Snapshot run = readBlock(input, RUN);
       BackupTable backups = new BackupTable(bufferFactory);
 
-      backups.readBlocks(input, version);
+      backups.readBlocks(input);
       runs.add(new RunRecord(run, backups, registry));
     }
     return new Loaded(head, registry, runs);
   }
 
-  /** Reads a length and a block, whose message in version 3 is {@code frozenName}. */
-  static <T> T readBlock(DataInputStream input, byte version, Codec<T> codec, String frozenName)
-      throws IOException {
+  /** Reads a length and a block. */
+  static <T> T readBlock(DataInputStream input, Codec<T> codec) throws IOException {
     int length = input.readInt();
     byte[] block = input.readNBytes(length);
     // A message that is truncated between two fields would decode without an error.
@@ -115,14 +106,7 @@ public final class LedgerFormat {
       throw new MalformedDataException(
           "snapshot block has " + block.length + " bytes, expected " + length);
     }
-    return decodeBlock(block, 0, version, codec, frozenName);
-  }
-
-  private static <T> T decodeBlock(
-      byte[] bytes, int start, byte version, Codec<T> codec, String frozenName) {
-    return version == POSITIONAL_VERSION
-        ? codec.decode(PositionalTranscoder.transcodeMessage(frozenName, bytes, start))
-        : codec.decode(bytes, start, bytes.length);
+    return codec.decode(block);
   }
 
   private static void writeBlock(DataOutputStream output, byte[] block) throws IOException {
@@ -130,16 +114,10 @@ public final class LedgerFormat {
     output.write(block);
   }
 
-  private static byte requireVersion(byte version) {
-    if (version < POSITIONAL_VERSION || version > VERSION) {
+  private static void requireVersion(byte version) {
+    if (version != VERSION) {
       throw new MalformedDataException(
-          "ledger format version is "
-              + version
-              + "; this release reads versions "
-              + POSITIONAL_VERSION
-              + " to "
-              + VERSION);
+          "ledger format version is " + version + ", expected " + VERSION);
     }
-    return version;
   }
 }

@@ -4,7 +4,6 @@ import static org.treeplan.protocol.runtime.RefusedException.Reason.CONFLICT;
 
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -17,7 +16,6 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.treeplan.protocol.admission.ReleasedOffers;
 import org.treeplan.protocol.attendance.AttendanceTable;
 import org.treeplan.protocol.attendance.RunAttendance;
 import org.treeplan.protocol.grid.GridDefinition;
@@ -84,7 +82,7 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
     Command decoded = LedgerFormat.decodeCommand(command);
     Reply reply;
     try {
-      reply = applyCommand(decoded, command[0], leaderTimeMillis);
+      reply = applyCommand(decoded, leaderTimeMillis);
     } catch (RefusedException e) {
       reply = new Reply.Refused(e.getReason(), e.getMessage());
     }
@@ -104,7 +102,8 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
             runs.isRestored(),
             grid,
             writeOutcomes.createSnapshot(),
-            clocks),
+            clocks,
+            runs.listHistories()),
         runs.getAll());
   }
 
@@ -122,6 +121,7 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
     writeOutcomes = new WriteOutcomes(snapshot.head().writeOutcomes());
     grid = snapshot.head().grid();
     snapshot.runs().forEach(runs::add);
+    snapshot.head().histories().forEach(stored -> runs.putHistory(stored.key(), stored.history()));
   }
 
   /** Returns the newest run of each id, oldest first. */
@@ -184,16 +184,6 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
     return runs.computeRevision(runs.getById(id));
   }
 
-  /** Returns {@link RunRecord#sumLatestShifts} of run {@code id}. */
-  public synchronized List<long[]> sumLatestShifts(String id) {
-    return runs.getById(id).sumLatestShifts();
-  }
-
-  /** Returns whether every plan that run {@code id} counts is known to go on past midnight. */
-  public synchronized boolean hasOnlyLongPlans(String id) {
-    return runs.getById(id).getPlanLengths().hasOnlyLongPlans();
-  }
-
   public synchronized RunAttendance getAttendance(String id) {
     return runs.getById(id).getAttendance();
   }
@@ -215,11 +205,15 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
 
   /** Throws the {@link RefusedException}, if any, that opening {@code request} would get now. */
   public synchronized void validateRun(RunRequest request, long nowMillis) {
-    createLifecycle(LedgerFormat.VERSION, nowMillis).validateRequest(request);
+    createAdmission(nowMillis).validateRequest(request);
   }
 
-  private RunLifecycle createLifecycle(int version, long nowMillis) {
-    return new RunLifecycle(runs, registry, firstEnrolledHost, grid, version, nowMillis);
+  private RunAdmission createAdmission(long nowMillis) {
+    return new RunAdmission(runs, registry, firstEnrolledHost, grid, nowMillis);
+  }
+
+  synchronized DateOrder getDateOrder() {
+    return new DateOrder(runs, firstEnrolledHost);
   }
 
   public synchronized GridDefinition getGrid() {
@@ -228,8 +222,7 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
 
   /** Returns the planner of the stored grid for the current roster. */
   public synchronized GridPlanner createGridPlanner(TreeSettings tree) {
-    return createLifecycle(LedgerFormat.VERSION, 0)
-        .createGridPlanner(registry.createRoster(), tree);
+    return createAdmission(0).createGridPlanner(registry.createRoster(), tree);
   }
 
   public RosterIndex createRosterIndex(Roster roster) {
@@ -259,27 +252,28 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
         run.findLatestRound().map(Round::number).orElse(-1), run.getTokens());
   }
 
-  public synchronized ReleasedOffers getReleasedOffers(long run) {
-    return runs.getByKey(run).getAnchors().released();
+  /** Returns the head of an unfinished run, or throws {@link RefusedException}. */
+  public synchronized RunHead getHead(long run) {
+    return runs.getByKey(run).getHead(getSeenHistory(run));
+  }
+
+  public synchronized SeenHistory getSeenHistory(long run) {
+    return runs.getHistory(runs.getByKey(run));
   }
 
   /**
-   * Counts the waiting homes that run {@code id} leaves out to hide a sum that a restore has lost.
+   * Returns whether {@link Command.FreezePreviousDate} of {@code key} is applied, and every run
+   * that it has ended is final.
    */
-  public synchronized int countLeftOutHomes(String id) {
-    RunRecord run = runs.getById(id);
-    return run.getAttendance()
-        .countWaitingAgents(run.getAnchors().released().streamLeftOutAgents());
-  }
-
-  /** Returns the head of an unfinished run, or throws {@link RefusedException}. */
-  public synchronized RunHead getHead(long run) {
-    return runs.getByKey(run).getHead(KnownParts.computeHashes(runs, runs.getByKey(run)));
+  public synchronized boolean isPreviousDateFrozen(long key) {
+    RunRecord run = runs.getByKey(key);
+    return run.hasFrozenPreviousDate() && getDateOrder().listUnfrozenRuns(run).isEmpty();
   }
 
   /** Returns the summed standard profiles of the agents at the roster {@code indexes} of a run. */
   public synchronized long[] sumStandardProfiles(long key, IntStream indexes) {
-    return runs.getByKey(key).sumProfiles(indexes);
+    RunRecord run = runs.getByKey(key);
+    return run.getProfiles().sumProfiles(run.getSpec(), indexes);
   }
 
   public synchronized <T> T readRegistry(Function<Registry, T> reader) {
@@ -355,19 +349,13 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
             .orElse(run.getAttendanceTable().getHealth()));
   }
 
-  private synchronized Reply applyCommand(Command command, int version, long nowMillis) {
-    RunLifecycle lifecycle = createLifecycle(version, nowMillis);
+  private synchronized Reply applyCommand(Command command, long nowMillis) {
     if (command instanceof Command.Fenced fenced) {
-      applyFenced(fenced, lifecycle);
-      if (version < LedgerFormat.ANCHOR_VERSION) {
-        runs.getByKey(fenced.run()).discardAnchorTotals();
-      }
+      applyFenced(fenced, nowMillis);
     } else if (command instanceof Command.OpenRun open) {
-      return openRun(open.request(), lifecycle);
-    } else if (command instanceof Command.Format3Open open) {
-      return openRun(open.request(), lifecycle);
+      return openRun(open.request(), nowMillis);
     } else if (command instanceof Command.Write write) {
-      applyWrite(write, version, nowMillis);
+      applyWrite(write, nowMillis);
     } else if (command instanceof Command.Administer administer) {
       // An invitation deletes the expired ones.
       boolean deletesByTime = administer.command() instanceof RegistryCommand.Invite;
@@ -377,11 +365,9 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
     } else if (command instanceof Command.PutSetting setting) {
       putSetting(setting);
     } else if (command instanceof Command.Reconfigure change) {
-      applyReconfigure(change, lifecycle);
+      applyReconfigure(change, nowMillis);
     } else if (command instanceof Command.FinalizeIfDue due) {
-      finalizeIfDue(runs.getByKey(due.run()), lifecycle);
-    } else if (command instanceof Command.Format3 legacy) {
-      Format3Replay.apply(runs.getByKey(legacy.run()), legacy, nowMillis);
+      finalizeIfDue(runs.getByKey(due.run()), nowMillis);
     } else if (command instanceof Command.ClaimEpoch claim) {
       runs.getByKey(claim.run()).claimEpoch(claim);
     } else if (command instanceof Command.RecordAttendance report) {
@@ -389,13 +375,10 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
     } else if (command instanceof Command.ReportClock report) {
       clocks = clocks.addReport(report);
     } else if (command instanceof Command.EraseRemovedAgents) {
-      applyRetention(lifecycle);
-      BitSet listedAgents = runs.findListedAgents();
+      applyRetention(nowMillis);
       grid =
           grid.withoutAgents(
-              lifecycle.usesFormat6()
-                  ? registry.eraseRemovedHomes(listedAgents, getConfirmedMillis(nowMillis))
-                  : registry.eraseRemovedAgents(listedAgents));
+              registry.eraseRemovedHomes(runs.findListedAgents(), getConfirmedMillis(nowMillis)));
     } else if (command instanceof Command.MarkRestored) {
       writeOutcomes = new WriteOutcomes();
       runs.markRestored();
@@ -408,11 +391,11 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
     return new Reply.Done();
   }
 
-  private void applyWrite(Command.Write write, int version, long nowMillis) {
+  private void applyWrite(Command.Write write, long nowMillis) {
     if (writeOutcomes.findOutcome(write.id()).isEmpty()) {
       RefusedException.Reason.FORBIDDEN.require(
           registry.getCredentials().isValid(write.tokenHash()), "the bearer token is revoked");
-      write.change().ifPresent(change -> applyCommand(change, version, nowMillis));
+      write.change().ifPresent(change -> applyCommand(change, nowMillis));
       writeOutcomes.recordOutcome(write.id(), write.change().isPresent());
     }
     CONFLICT.require(
@@ -421,16 +404,17 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
   }
 
   /** A repeated request returns the run that it opened before. */
-  private Reply openRun(RunRequest request, RunLifecycle lifecycle) {
+  private Reply openRun(RunRequest request, long nowMillis) {
     if (runs.findByNonce(request.nonce()).isEmpty()) {
-      lifecycle.validateRequest(request);
-      lifecycle.openRuns(List.of(request));
+      RunAdmission admission = createAdmission(nowMillis);
+      admission.validateRequest(request);
+      new RunLifecycle(admission).openRun(request);
     }
-    applyRetention(lifecycle);
+    applyRetention(nowMillis);
     return new Reply.Opened(runs.findByNonce(request.nonce()).orElseThrow().getSpec().id());
   }
 
-  private void applyReconfigure(Command.Reconfigure change, RunLifecycle lifecycle) {
+  private void applyReconfigure(Command.Reconfigure change, long nowMillis) {
     CONFLICT.require(
         isCurrent(change),
         "revision is %d and run revision is %d, expected %d and %d",
@@ -438,19 +422,17 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
         change.runRevision(),
         getRevision(),
         getRunRevision());
-    GridDefinition nextGrid = change.grid().orElse(grid);
-    change.requests().forEach(request -> RunLifecycle.requireGridSupport(request, nextGrid));
-    RunLifecycle next = lifecycle.withGrid(nextGrid);
-    change.requests().forEach((lifecycle.usesFormat6() ? next : lifecycle)::validateRequest);
-    grid = nextGrid;
-    next.openRuns(change.requests());
-    applyRetention(lifecycle);
+    RunAdmission admission = createAdmission(nowMillis).withGrid(change.grid().orElse(grid));
+    change.requests().forEach(admission::validateRequest);
+    grid = admission.grid();
+    change.requests().forEach(new RunLifecycle(admission)::openRun);
+    applyRetention(nowMillis);
     change.settings().forEach(this::putSetting);
     settings.put(REVISION_KEY, Long.toString(change.revision() + 1));
   }
 
-  private void applyRetention(RunLifecycle lifecycle) {
-    runs.applyRetention(getConfirmedMillis(lifecycle.nowMillis()), lifecycle.usesFormat6());
+  private void applyRetention(long nowMillis) {
+    runs.applyRetention(getConfirmedMillis(nowMillis));
   }
 
   private void putSetting(Command.PutSetting setting) {
@@ -458,50 +440,46 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
         setting.key(), (key, previous) -> setting.value().isEmpty() ? null : setting.value());
   }
 
-  private void finalizeIfDue(RunRecord run, RunLifecycle lifecycle) {
-    if (runs.isDue(run, lifecycle.nowMillis())) {
+  private void finalizeIfDue(RunRecord run, long nowMillis) {
+    if (run.isDue(nowMillis)) {
+      new RunLifecycle(createAdmission(nowMillis)).finalizeRun(run);
+    }
+  }
+
+  private void applyFenced(Command.Fenced command, long nowMillis) {
+    RunRecord run = runs.getByKey(command.run());
+    finalizeIfDue(run, nowMillis);
+    run.requireEpoch(command.epoch());
+    RunLifecycle lifecycle = new RunLifecycle(createAdmission(nowMillis));
+    if (command instanceof Command.RecordTokens tokens) {
+      recordTokens(run, tokens);
+    } else if (command instanceof Command.CommitRound commit) {
+      run.commitRound(commit, nowMillis);
+    } else if (command instanceof Command.FreezePreviousDate) {
+      lifecycle.freezePreviousDate(run);
+    } else if (command instanceof Command.SetHorizon horizon) {
+      run.setHorizon(horizon.lookaheadZones());
+    } else if (command instanceof Command.CommitJoins commit) {
+      run.commitJoins(commit, nowMillis);
+    } else if (command instanceof Command.CloseRun) {
+      run.closeRun(nowMillis);
+    } else if (command instanceof Command.FinalizeRun) {
+      run.require(endsBeforeCutoff(run), "it ends only at its cutoff");
       lifecycle.finalizeRun(run);
     }
   }
 
-  private void applyFenced(Command.Fenced command, RunLifecycle lifecycle) {
-    long nowMillis = lifecycle.nowMillis();
-    RunRecord run = runs.getByKey(command.run());
-    finalizeIfDue(run, lifecycle);
-    run.requireEpoch(command.epoch());
-    if (command instanceof Command.CommitRound commit) {
-      run.commitRound(commit, nowMillis);
-    } else if (command instanceof Command.SetHorizon horizon) {
-      lifecycle.setHorizon(run, horizon.includesLookahead());
-    } else if (command instanceof Command.ReleaseBatches release) {
-      run.releaseBatches(release.batches());
-      if (lifecycle.usesFormat6()) {
-        run.recordPlanLengths(release.batches());
-        runs.findContinuedResult(run).ifPresent(result -> result.releaseBatches(release.batches()));
-      }
-    } else if (command instanceof Command.RecordSketches sketches) {
-      run.recordSketches(sketches.sketches(), sketches.loads(), lifecycle.usesFormat6());
-      if (lifecycle.usesFormat6()) {
-        runs.findContinuedResult(run)
-            .ifPresent(
-                result ->
-                    result.recordSuccessorSketches(
-                        run.getSpec(), sketches.sketches(), sketches.loads()));
-      }
-    } else if (command instanceof Command.StoreBatches store) {
-      run.storeBatches(store.batches());
-      run.recordSubtractedLoads(store.loads());
-    } else if (command instanceof Command.AddStoredBatch add) {
-      run.addStoredBatch(add.batch());
-    } else if (command instanceof Command.OpenJoins) {
-      run.recordJoinOpening();
-    } else if (command instanceof Command.CommitJoins commit) {
-      run.commitJoins(commit.joins(), nowMillis);
-    } else if (command instanceof Command.CloseRun) {
-      run.closeRun(nowMillis);
-    } else if (command instanceof Command.FinalizeRun) {
-      run.require(run.getRequest().finalizeWhenConverged(), "it ends only at its cutoff");
-      lifecycle.finalizeRun(run);
+  private void recordTokens(RunRecord run, Command.RecordTokens command) {
+    if (run.recordTokens(command)) {
+      RosterIndex roster = run.getSpec().createRosterIndex();
+      runs.putHistory(
+          run.getHistoryKey(),
+          runs.getHistory(run).addTotal(command.updates(), roster::getAgentNumber));
     }
+  }
+
+  /** Returns whether {@code run} becomes final as soon as it is closed and backed up. */
+  synchronized boolean endsBeforeCutoff(RunRecord run) {
+    return run.getRequest().finalizeWhenConverged() || getDateOrder().isOvertaken(run);
   }
 }

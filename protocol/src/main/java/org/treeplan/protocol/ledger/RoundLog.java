@@ -1,45 +1,50 @@
 package org.treeplan.protocol.ledger;
 
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 import org.treeplan.core.optimize.Certificate;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.core.search.StopReport;
-import org.treeplan.protocol.run.JoinBatch;
 import org.treeplan.protocol.run.Round;
 import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.token.TokenTable;
-import org.treeplan.protocol.token.TokenUpdate;
 
-/** The committed rounds of one run, from which any round's tokens follow. Mutable. */
-record RoundLog(List<Entry> entries, List<JoinBatch> joinBatches) {
+/**
+ * The committed rounds of one run. An earlier round's tokens follow from the latest ones, so a run
+ * stores only what its rounds have changed. Mutable.
+ */
+record RoundLog(List<Entry> entries) {
+  /** The id of an entry whose replaced tokens are past retention. */
+  private static final long DISCARDED_ID = -1;
+
   /**
-   * A round with the tokens that changed in it.
+   * A round with the means to undo it.
    *
-   * @param admittedBatchCount how many {@code joinBatches} it includes. Only ledger format 3
-   *     recorded joins apart from the rounds
+   * @param changedAgents the roster indexes whose tokens differ from the previous round's
+   * @param replacedTokens their tokens in the previous round, without tags
    */
-  record Entry(Round round, long id, int admittedBatchCount, List<TokenUpdate> updates) {}
+  record Entry(Round round, long id, BitSet changedAgents, TokenTable replacedTokens) {
+    static Entry withoutTokens(Round round, long id) {
+      return new Entry(round, id, new BitSet(), TokenTable.create(0));
+    }
+  }
 
   /** A validated round, apart from its totals and tokens. */
   record Commit(
       long id,
-      int admittedBatchCount,
-      List<TokenUpdate> updates,
       int iterationCount,
       Optional<Certificate> certificate,
-      Optional<StopReport> stopReport) {}
-
-  /** Returns the commit of a round 0 that no search has produced. */
-  Commit createInitialCommit(List<TokenUpdate> updates) {
-    return new Commit(0, joinBatches.size(), updates, 0, Optional.empty(), Optional.empty());
+      Optional<StopReport> stopReport) {
+    /** Returns the commit of a round 0 that no search has produced. */
+    static Commit createInitial(long id) {
+      return new Commit(id, 0, Optional.empty(), Optional.empty());
+    }
   }
 
   RoundLog copy() {
-    return new RoundLog(new ArrayList<>(entries), new ArrayList<>(joinBatches));
+    return new RoundLog(new ArrayList<>(entries));
   }
 
   Optional<Entry> findLatest() {
@@ -51,17 +56,14 @@ record RoundLog(List<Entry> entries, List<JoinBatch> joinBatches) {
     return findLatest().map(Entry::id).orElse(0L);
   }
 
-  int getAdmittedBatchCount() {
-    return findLatest().map(Entry::admittedBatchCount).orElse(0);
-  }
-
   List<Round> listRounds() {
     return entries.stream().map(Entry::round).toList();
   }
 
   void appendRound(
-      RunSpec spec, Commit commit, List<long[]> totals, TokenTable tokens, long elapsedMillis) {
+      RunSpec spec, Commit commit, List<long[]> totals, TokenChange change, long elapsedMillis) {
     long previousMillis = findLatest().map(entry -> entry.round().elapsedMillis()).orElse(0L);
+    TokenTable tokens = change.after();
     Round round =
         new Round(
             spec.id(),
@@ -75,67 +77,62 @@ record RoundLog(List<Entry> entries, List<JoinBatch> joinBatches) {
             tokens.getSize() - tokens.countJoined(),
             spec.runGrid().packTotals(totals),
             commit.stopReport());
-    List<TokenUpdate> updates = commit.updates().stream().map(TokenUpdate::withoutTags).toList();
-    entries.add(new Entry(round, commit.id(), commit.admittedBatchCount(), updates));
+    entries.add(
+        entries.isEmpty()
+            ? Entry.withoutTokens(round, commit.id())
+            : new Entry(
+                round,
+                commit.id(),
+                change.agents(),
+                change.before().select(change.agents().stream().toArray()).withoutTags()));
   }
 
   void finalizeLatest() {
     Entry last = entries.remove(entries.size() - 1);
     entries.add(
-        new Entry(last.round().toFinal(), last.id(), last.admittedBatchCount(), last.updates()));
+        new Entry(last.round().toFinal(), last.id(), last.changedAgents(), last.replacedTokens()));
   }
 
-  /** Returns the tokens at the roster {@code indexes} as of round {@code roundNumber}. */
-  TokenTable replayTokens(int roundNumber, int[] indexes) {
-    int from = Arrays.stream(indexes).min().orElse(0);
-    int to = Arrays.stream(indexes).max().orElse(0) + 1;
-    TokenTable tokens = TokenTable.create(to - from);
-    int batchIndex = 0;
-    for (Entry entry : entries.subList(0, roundNumber + 1)) {
-      for (; batchIndex < entry.admittedBatchCount(); batchIndex++) {
-        tokens.apply(joinBatches.get(batchIndex).tokens(), from);
+  /** Returns the tokens at the ascending roster {@code indexes} as of round {@code roundNumber}. */
+  TokenTable selectTokens(TokenTable latest, int roundNumber, int[] indexes) {
+    TokenTable tokens = latest.select(indexes);
+    for (int index = entries.size() - 1;
+        entries.get(index).round().number() > roundNumber;
+        index--) {
+      Entry entry = entries.get(index);
+      int rank = 0;
+      int end = 0;
+      for (int row = 0; row < indexes.length; row++) {
+        if (entry.changedAgents().get(indexes[row])) {
+          rank += entry.changedAgents().get(end, indexes[row]).cardinality();
+          end = indexes[row];
+          tokens.set(row, entry.replacedTokens().get(rank));
+        }
       }
-      entry.updates().forEach(update -> tokens.apply(update, from));
     }
-    return tokens.select(Arrays.stream(indexes).map(index -> index - from).toArray());
+    return tokens.withoutTags();
   }
 
-  /**
-   * Returns whether the tokens of earlier rounds are retained. Without joins there are none to
-   * retain.
-   */
-  boolean canReplay() {
-    return !joinBatches.isEmpty()
-        || entries.stream().anyMatch(entry -> !entry.updates().isEmpty())
-        || entries.stream()
-            .map(Entry::round)
-            .allMatch(round -> round.standardProfileCount() == round.agentCount());
+  /** Returns whether the tokens of the rounds before the latest are retained. */
+  boolean hasEarlierTokens() {
+    return entries.stream().allMatch(entry -> entry.id() != DISCARDED_ID);
   }
 
   long estimateBytes() {
-    long roundBytes =
-        entries.stream()
-            .map(Entry::round)
-            .mapToLong(
-                round ->
-                    (long) Long.BYTES * (round.total().length + round.zoneTotals().words().length))
-            .sum();
-    return roundBytes
-        + Stream.concat(
-                joinBatches.stream().map(JoinBatch::tokens),
-                entries.stream().flatMap(entry -> entry.updates().stream()))
-            .mapToLong(
-                update ->
-                    update.agents().length() / Byte.SIZE
-                        + update.ciphertexts().length
-                        + (long) Long.BYTES * update.digests().length)
-            .sum();
+    return entries.stream()
+        .mapToLong(
+            entry ->
+                (long) Long.BYTES
+                        * (entry.round().total().length
+                            + entry.round().zoneTotals().words().length
+                            + 2L * entry.replacedTokens().getSize())
+                    + entry.changedAgents().length() / Byte.SIZE)
+        .sum();
   }
 
   /** Keeps only the public part of round 0 and of the final round. */
   void discardEarlierRounds() {
     entries.removeIf(entry -> entry.round().number() > 0 && !entry.round().isFinal());
-    entries.replaceAll(entry -> new Entry(entry.round(), entry.id(), 0, List.of()));
-    joinBatches.clear();
+    entries.replaceAll(entry -> Entry.withoutTokens(entry.round(), DISCARDED_ID));
   }
 }

@@ -1,40 +1,82 @@
 package org.treeplan.protocol.ledger;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
 import org.treeplan.core.cost.Cost;
+import org.treeplan.core.cost.Limits;
+import org.treeplan.core.cost.Objective;
 import org.treeplan.core.grid.Grid;
+import org.treeplan.core.optimize.Certificate;
 import org.treeplan.core.plan.Aggregate;
+import org.treeplan.core.plan.Freeze;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.runtime.RefusedException.Reason;
 import org.treeplan.protocol.token.LinearChecksum;
 import org.treeplan.protocol.token.TokenTable;
+import org.treeplan.protocol.token.TokenUpdate;
 
 /** The ledger's checks of a proposed round. Each failure is an {@code INVALID} refusal. */
 final class RoundValidator {
   private RoundValidator() {}
 
-  /** Returns the tokens after {@code content}, if that fits the run's slots and roster. */
-  static TokenTable applyUpdates(RunSpec spec, TokenTable base, Command.RoundContent content) {
+  /** Requires that {@code updates} give each of their agents one tagged token that names a plan. */
+  static void requireValidUpdates(RunSpec spec, List<TokenUpdate> updates) {
+    BitSet agents = new BitSet();
+    for (TokenUpdate update : updates) {
+      Reason.INVALID.require(
+          update.agents().length() <= spec.roster().getAgentCount()
+              && !update.agents().intersects(agents)
+              && update.nonce() != 0
+              && update.tags().length == update.ciphertexts().length,
+          "the tokens do not match the run's roster");
+      agents.or(update.agents());
+    }
+  }
+
+  static void requireShape(RunSpec spec, Command.RoundContent content) {
     Reason.INVALID.require(
-        content.total().length == Aggregate.getWidth(spec.request().getSlotCount())
-            && content.updates().stream()
-                .allMatch(
-                    update ->
-                        update.agents().length() <= base.getSize()
-                            && update.iteration() >= 0
-                            && update.tags().length == update.ciphertexts().length),
-        "the round does not match the run's slots and roster");
-    Reason.INVALID.require(
-        content.addedOffsets().words().length == 0
-            || content.addedOffsets().words().length
-                == spec.getGrid().getZoneCount() * content.total().length,
-        "the offsets do not match the run's slots and zones");
+        content.total().length == Aggregate.getWidth(spec.request().getSlotCount()),
+        "the round does not match the run's slots");
     requireZoneSums(spec.getGrid(), content);
-    TokenTable tokens = base.copy();
-    content.updates().forEach(tokens::apply);
-    return tokens;
+  }
+
+  /** Requires that {@code totals} keep the frozen slots, and all words if no token has changed. */
+  static void requirePermittedChange(
+      RunSpec spec, List<long[]> totals, List<long[]> baseTotals, TokenChange change) {
+    Freeze freeze = spec.request().getFreeze();
+    for (int zone = 0; zone < totals.size(); zone++) {
+      long[] total = totals.get(zone);
+      long[] base = baseTotals.get(zone);
+      Reason.INVALID.require(
+          !change.agents().isEmpty() || Arrays.equals(total, base),
+          "the total has changed, but no tokens are recorded for the round");
+      Reason.INVALID.require(
+          IntStream.range(0, Aggregate.getSlotCount(total))
+              .filter(freeze::isFrozen)
+              .allMatch(slot -> total[slot] == base[slot]),
+          "the round changes a frozen slot");
+    }
+  }
+
+  /** A bound holds only for totals that meet the limits, so another total may be below it. */
+  static void requireBoundWithinPeak(RunSpec spec, List<long[]> totals, Certificate certificate) {
+    Objective objective = spec.request().search().objective();
+    long[] unfrozen = objective.dropFrozenSlots(Aggregate.sum(totals));
+    Limits limits = objective.dropFrozenSlots().limits();
+    boolean violatesLimit =
+        (!limits.isEmpty() && limits.computeViolationWatts(unfrozen) > 0)
+            || (!spec.getGrid().isEmpty()
+                && spec.getGrid().computeViolationWatts(totals, objective.frozenSlotCount()) > 0);
+    long peakWatts = Aggregate.getPeakWatts(unfrozen);
+    Reason.INVALID.require(
+        violatesLimit || certificate.lowerBoundWatts() <= peakWatts,
+        "the lower bound of %d W is above the round's peak of %d W",
+        certificate.lowerBoundWatts(),
+        peakWatts);
   }
 
   private static void requireZoneSums(Grid grid, Command.RoundContent content) {
@@ -52,25 +94,30 @@ final class RoundValidator {
 
   /**
    * Requires that each zone's sum of the joined agents' plans matches their tokens, and that the
-   * sum of all zones is within their power limits.
+   * sum of all zones is within their power limits in the slots that the run can change.
    */
   static void requireConsistent(
       RunSpec spec,
       List<long[]> joinedTotals,
       Command.RoundContent content,
       TokenTable tokens,
-      long planLimitWatts) {
-    // An anchor plus a shift is a sum of three plans.
-    long limitWatts =
-        tokens.countTokens(token -> token.anchor() != 0) > 0 ? 3 * planLimitWatts : planLimitWatts;
+      long limitWatts) {
     Reason.INVALID.require(
         Arrays.equals(
             computeBlindings(spec, joinedTotals, tokens),
             spec.getGrid().isEmpty() ? new long[] {content.blinding()} : content.zoneBlindings()),
         "the total does not match the checksums in the tokens");
+    long[] total = Aggregate.sum(joinedTotals);
+    Freeze freeze = spec.request().getFreeze();
+    // After midnight, a short plan counts as an earlier plan plus the difference of two mornings.
+    IntToLongFunction getLimitWatts =
+        slot -> slot < spec.request().getDaySlotCount() ? limitWatts : 3 * limitWatts;
     Reason.INVALID.require(
-        Arrays.stream(Aggregate.getWatts(Aggregate.sum(joinedTotals)))
-            .allMatch(watts -> watts >= -limitWatts && watts <= limitWatts),
+        IntStream.range(freeze.firstSlot(), freeze.endSlot())
+            .allMatch(
+                slot ->
+                    total[slot] >= -getLimitWatts.applyAsLong(slot)
+                        && total[slot] <= getLimitWatts.applyAsLong(slot)),
         "the total exceeds the joined agents' power limits of " + limitWatts + " W");
   }
 

@@ -3,10 +3,9 @@ package org.treeplan.protocol.ledger;
 import static org.treeplan.protocol.runtime.RefusedException.Reason.NOT_FOUND;
 
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
-import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -20,13 +19,15 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.treeplan.protocol.attendance.AttendanceTable;
-import org.treeplan.protocol.registry.Registry;
+import org.treeplan.protocol.message.Poll;
 import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.runtime.RefusedException;
 
-/** All runs in the order of opening: lookup and retention. */
+/** All runs in the order of opening, and their seen histories: lookup and retention. */
 final class RunCatalog {
+  /** {@code key} is that of the run which began {@code history}. */
+  record StoredHistory(long key, SeenHistory history) {}
 
   static final int MAX_UNFINISHED_RUNS = 4;
   private static final long BACKUP_RETENTION_MILLIS = Duration.ofHours(1).toMillis();
@@ -35,6 +36,10 @@ final class RunCatalog {
   private static final long MAX_RETAINED_BYTES = 256L << 20;
 
   private final Map<Long, RunRecord> runsByKey = new LinkedHashMap<>();
+
+  /** A run without an entry has an incomplete history. */
+  private final Map<Long, SeenHistory> historiesByKey = new TreeMap<>();
+
   private final Supplier<AppendBuffer> bufferFactory;
 
   /** Whether no run has opened since a restore, which may have lost a run for the same date. */
@@ -51,6 +56,7 @@ final class RunCatalog {
 
   void markRestored() {
     isRestored = true;
+    historiesByKey.replaceAll((key, history) -> history.toIncomplete());
     listUnfinished().forEach(RunRecord::abandonRun);
   }
 
@@ -62,8 +68,24 @@ final class RunCatalog {
     runsByKey.put(run.getSpec().key(), run);
   }
 
-  RunRecord createRun(RunSpec spec, AttendanceTable attendance, Registry registry) {
-    return new RunRecord(spec, attendance, new BackupTable(bufferFactory), registry);
+  RunRecord createRun(
+      RunSpec spec, AttendanceTable attendance, StandardProfiles profiles, long historyKey) {
+    return new RunRecord(spec, attendance, new BackupTable(bufferFactory), profiles, historyKey);
+  }
+
+  SeenHistory getHistory(RunRecord run) {
+    return historiesByKey.getOrDefault(
+        run.getHistoryKey(), SeenHistory.createEmpty(Poll.INCOMPLETE_HISTORY));
+  }
+
+  void putHistory(long key, SeenHistory history) {
+    historiesByKey.put(key, history);
+  }
+
+  List<StoredHistory> listHistories() {
+    return historiesByKey.entrySet().stream()
+        .map(entry -> new StoredHistory(entry.getKey(), entry.getValue()))
+        .toList();
   }
 
   void addOpenedRun(RunRecord run) {
@@ -99,7 +121,7 @@ final class RunCatalog {
   }
 
   /**
-   * Returns the keys of the runs of {@code date} whose batches are all recorded. A reopened run
+   * Returns the keys of the runs of {@code date} whose seen totals are all recorded. A reopened run
    * passes its record on with its id.
    */
   long[] listRecordedKeys(String date) {
@@ -111,11 +133,6 @@ final class RunCatalog {
 
   List<RunRecord> listUnfinished() {
     return getAll().stream().filter(run -> run.getPhase().isActive()).toList();
-  }
-
-  /** Returns whether {@code run} must become final, for its own cutoff or for the next day. */
-  boolean isDue(RunRecord run, long nowMillis) {
-    return run.isDue(nowMillis) || NextDayGuard.isOvertaken(this, run, nowMillis);
   }
 
   RunRecord getByKey(long key) {
@@ -160,59 +177,50 @@ final class RunCatalog {
         && findResult(run.getRequest().date()).equals(Optional.of(run));
   }
 
-  /** Returns the result that the next run continues if {@code run} is cancelled or reopened. */
-  Optional<RunRecord> findContinuedResult(RunRecord run) {
-    return run.getRequest()
-        .findParent()
-        .filter(unused -> run.getPhase() == RunPhase.JOINING)
-        .map(parent -> getByKey(parent.run()));
-  }
-
   Optional<RunRecord> findByNonce(long nonce) {
     return findNewest(run -> run.getRequest().nonce() == nonce && !run.isLostOrReopened());
   }
 
   /** Discards old details of final runs. Every final round is kept. */
-  void applyRetention(long nowMillis, boolean usesFormat6) {
-    List<RunRecord> newestFirst = new ArrayList<>(getAll());
-    Collections.reverse(newestFirst);
+  void applyRetention(long nowMillis) {
+    Set<RunRecord> results = new HashSet<>(getResultsByDate().values());
+    Set<Long> amendedKeys = new HashSet<>();
+    Set<Long> retainedHistoryKeys = new HashSet<>();
+    for (RunRecord run : listUnfinished()) {
+      run.getRequest().findBase().ifPresent(amendedKeys::add);
+      retainedHistoryKeys.add(run.getHistoryKey());
+    }
+    // Results come first, so that the many amendments of one date displace no other date.
+    Comparator<RunRecord> priority =
+        Comparator.<RunRecord, Boolean>comparing(results::contains)
+            .thenComparingInt(run -> run.getSpec().number());
     long retainedBytes = 0;
-    Set<Long> retainedAncestors = new HashSet<>();
-    for (RunRecord run : newestFirst) {
-      if (run.getPhase() != RunPhase.FINAL) {
-        if (usesFormat6 && run.getPhase().isActive()) {
-          retainAncestors(run, retainedAncestors);
-        }
-        continue;
-      }
+    for (RunRecord run :
+        getAll().stream()
+            .filter(other -> !other.getPhase().isActive())
+            .sorted(priority.reversed())
+            .toList()) {
       long ageMillis = nowMillis - run.getExpiryMillis();
-      boolean inUse = acceptsBackups(run, nowMillis);
-      boolean overBudget = retainedBytes > MAX_RETAINED_BYTES;
+      boolean isInUse = ageMillis < BACKUP_RETENTION_MILLIS && results.contains(run);
+      boolean isOverBudget = retainedBytes > MAX_RETAINED_BYTES;
       retainedBytes += run.estimateBytes();
-      if (!inUse) {
+      if (!isInUse) {
         run.getBackupTable().clear();
       }
-      if (overBudget || ageMillis > ROUND_RETENTION_MILLIS) {
+      if (isOverBudget || ageMillis > ROUND_RETENTION_MILLIS) {
         run.getRoundLog().discardEarlierRounds();
       }
-      if (!retainedAncestors.contains(run.getSpec().key())
-          && ((overBudget && !inUse) || ageMillis > SELECTION_RETENTION_MILLIS)) {
-        if (usesFormat6) {
-          run.storeAttendanceCounts();
-        }
+      boolean isExpired = (isOverBudget && !isInUse) || ageMillis > SELECTION_RETENTION_MILLIS;
+      if (isExpired && run.hasSelections() && !amendedKeys.contains(run.getSpec().key())) {
+        run.storeAttendanceCounts();
         run.discardSelections();
-      } else {
-        retainAncestors(run, retainedAncestors);
       }
-      // A run that continues this one must know which totals have been revealed.
-      if (ageMillis > BACKUP_RETENTION_MILLIS && !(usesFormat6 && run.hasSelections())) {
-        run.discardCheckpoint();
+      boolean needsHistory = isInUse || (!isOverBudget && ageMillis <= ROUND_RETENTION_MILLIS);
+      if (needsHistory && retainedHistoryKeys.add(run.getHistoryKey())) {
+        retainedBytes += getHistory(run).estimateBytes();
       }
     }
-  }
-
-  private static void retainAncestors(RunRecord run, Set<Long> retainedKeys) {
-    run.getRequest().getAncestors().forEach(ancestor -> retainedKeys.add(ancestor.run()));
+    historiesByKey.keySet().retainAll(retainedHistoryKeys);
   }
 
   /** Returns the numbers of the agents in any retained roster. */

@@ -14,7 +14,8 @@ import org.treeplan.protocol.topology.RosterIndex;
 
 /**
  * Ends the runs at the ledger's leader. A run is closed first, and becomes final when it is due. A
- * run that ends at convergence becomes final as soon as the connected hosts have backed it up.
+ * run that ends at convergence, or that the next date waits for, becomes final as soon as the
+ * connected hosts have backed it up.
  */
 final class RunFinalizer {
   private final Ledger ledger;
@@ -37,14 +38,14 @@ final class RunFinalizer {
     pendingCommands.values().removeIf(CompletableFuture::isDone);
     if (!pendingCommands.containsKey(key)) {
       state
-          .readRuns(runs -> findDueCommand(runs, runs.getByKey(key), nowMillis))
+          .readRuns(runs -> findDueCommand(runs.getByKey(key), nowMillis))
           .ifPresent(command -> pendingCommands.put(key, ledger.execute(command)));
     }
   }
 
-  private Optional<Command> findDueCommand(RunCatalog runs, RunRecord run, long nowMillis) {
+  private Optional<Command> findDueCommand(RunRecord run, long nowMillis) {
     RunSpec spec = run.getSpec();
-    if (runs.isDue(run, nowMillis)) {
+    if (run.isDue(nowMillis)) {
       return Optional.of(new Command.FinalizeIfDue(spec.key()));
     }
     if (!run.isClosed() || run.getPhase() == RunPhase.FINAL) {
@@ -53,7 +54,7 @@ final class RunFinalizer {
           : Optional.empty();
     }
     long waitedMillis = nowMillis - closedAtMillis.computeIfAbsent(spec.key(), unused -> nowMillis);
-    return spec.request().finalizeWhenConverged()
+    return state.endsBeforeCutoff(run)
             && (waitedMillis >= spec.getBackupTimeoutMillis() || !awaitsBackups(run))
         ? Optional.of(new Command.FinalizeRun(spec.key(), run.getEpoch()))
         : Optional.empty();

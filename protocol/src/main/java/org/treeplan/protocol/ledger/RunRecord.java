@@ -1,6 +1,7 @@
 package org.treeplan.protocol.ledger;
 
 import static org.treeplan.protocol.runtime.RefusedException.Reason.CONFLICT;
+import static org.treeplan.protocol.runtime.RefusedException.Reason.INVALID;
 import static org.treeplan.protocol.runtime.RefusedException.Reason.NOT_FOUND;
 
 import java.util.ArrayList;
@@ -10,12 +11,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.treeplan.core.plan.Aggregate;
-import org.treeplan.core.plan.PlanSet;
-import org.treeplan.protocol.admission.OfferTable;
-import org.treeplan.protocol.admission.ReleasedOffers;
-import org.treeplan.protocol.admission.SubtractedBatch;
 import org.treeplan.protocol.attendance.AgentStatus;
 import org.treeplan.protocol.attendance.AttendanceTable;
 import org.treeplan.protocol.attendance.AttendanceUpdate;
@@ -23,14 +19,8 @@ import org.treeplan.protocol.attendance.RunAttendance;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.RoleTask;
 import org.treeplan.protocol.message.RoundProposal;
-import org.treeplan.protocol.privacy.LoadGuard;
-import org.treeplan.protocol.privacy.PublicationGuard;
-import org.treeplan.protocol.privacy.ZoneLoads;
 import org.treeplan.protocol.registry.Registry;
-import org.treeplan.protocol.root.RootCheckpoint;
-import org.treeplan.protocol.run.JoinBatch;
 import org.treeplan.protocol.run.Round;
-import org.treeplan.protocol.run.RunGrid;
 import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunSpec;
@@ -40,9 +30,8 @@ import org.treeplan.protocol.run.TreeHealth;
 import org.treeplan.protocol.run.ZoneTotals;
 import org.treeplan.protocol.runtime.LruCache;
 import org.treeplan.protocol.runtime.RefusedException;
+import org.treeplan.protocol.token.Token;
 import org.treeplan.protocol.token.TokenTable;
-import org.treeplan.protocol.token.TokenUpdate;
-import org.treeplan.protocol.topology.Roster;
 import org.treeplan.protocol.topology.RosterIndex;
 
 /**
@@ -52,268 +41,135 @@ final class RunRecord {
   /** The current root: its epoch, its agent number and the nonce of its claim. */
   record Claim(int epoch, int agent, long nonce) {}
 
-  /** The stored form. The backups follow it in blocks. */
+  /** The stored form, whose components are the fields of this class. Backups follow in blocks. */
   record Snapshot(
       RunSpec spec,
-      RoundLog history,
+      RunState state,
+      RoundLog rounds,
       TokenTable tokens,
       Claim claim,
       byte[] checkpoint,
-      PublicationGuard guard,
       long startedAtMillis,
       long finalizedAtMillis,
-      boolean isAbandoned,
       long homeSeedShare,
-      boolean hasOpenedJoins,
       long limitWatts,
       AttendanceTable attendance,
-      boolean isClosed,
-      Optional<Inheritance> inheritance,
-      Anchors anchors,
-      PlanLengths planLengths,
-      RevealedSketches revealedSketches,
-      List<SubtractedBatch> subtractedBatches,
-      Optional<LoadGuard> loadGuard,
+      ZoneTotals inheritedTotals,
+      List<StandardProfiles.AddedAgents> addedAgents,
+      long historyKey,
+      Optional<Command.RecordTokens> recorded,
+      boolean hasFrozenPreviousDate,
       boolean isCancelled,
-      boolean hasRevisedShifts,
-      long startDelayMillis) {
-    RunState getState() {
-      if (isAbandoned) {
-        return RunState.ABANDONED;
-      }
-      RunState unfinished = isClosed ? RunState.CLOSED : RunState.OPTIMIZING;
-      return history
-          .findLatest()
-          .map(entry -> entry.round().isFinal() ? RunState.FINAL : unfinished)
-          .orElse(inheritance.isPresent() ? RunState.INHERITING : RunState.JOINING);
-    }
-  }
-
-  private static final int MAX_STORED_BATCHES_PER_ZONE = 4;
+      boolean isConverted) {}
 
   private final BackupTable backups;
   private final StandardProfiles profiles;
+
+  /** Names the run's {@link SeenHistory} in the {@link RunCatalog}. */
+  private final long historyKey;
+
   private RunSpec spec;
   private RunState state = RunState.JOINING;
-  private RoundLog rounds = new RoundLog(new ArrayList<>(), new ArrayList<>());
+  private RoundLog rounds = new RoundLog(new ArrayList<>());
 
-  /** Replaced, never modified, so that replies and snapshots can share it. */
+  /** Replaced, never modified, so that replies, snapshots and amendments can share it. */
   private TokenTable tokens;
 
   private AttendanceTable attendance;
-  private Optional<Inheritance> inheritance = Optional.empty();
-  private Anchors anchors = Anchors.NONE;
+
+  /** While {@code INHERITING}, each zone's total of the amended result. */
+  private ZoneTotals inheritedTotals = ZoneTotals.NONE;
+
+  /** The tokens of the round that the root may reveal next. */
+  private Optional<Command.RecordTokens> recorded = Optional.empty();
+
   private Claim claim = new Claim(0, -1, 0);
-  private PublicationGuard guard = PublicationGuard.EMPTY;
-  private LoadGuard loadGuard = LoadGuard.EMPTY;
-  private RevealedSketches revealedSketches = RevealedSketches.NONE;
-  private PlanLengths planLengths = PlanLengths.UNKNOWN;
-  private List<SubtractedBatch> subtractedBatches = List.of();
   private byte[] checkpoint = {};
   private long startedAtMillis;
   private long finalizedAtMillis;
   private long homeSeedShare;
-  private boolean hasOpenedJoins;
+  private boolean hasFrozenPreviousDate;
   private boolean isCancelled;
 
-  /** Whether a round may have moved a home between plans that differ in a frozen slot. */
-  private boolean hasRevisedShifts;
+  /**
+   * Whether a release before ledger format 7 stored the run, whose tokens name no counted plans.
+   */
+  private boolean isConverted;
 
-  /** How long the start is postponed for a run of the previous date. */
-  private long startDelayMillis;
-
-  /** The sum of the joined agents' power limits; 0 if they have joined in ledger format 3. */
+  /** The sum of the joined agents' power limits. */
   private long limitWatts;
 
   /** By attendance revision, round count, phase and roster size, on which it depends. */
   private final LruCache<List<?>, RunAttendance> attendanceViews = new LruCache<>(1);
 
-  RunRecord(RunSpec spec, AttendanceTable attendance, BackupTable backups, Registry registry) {
+  /** Creates a run that counts every agent at its standard profile. */
+  RunRecord(
+      RunSpec spec,
+      AttendanceTable attendance,
+      BackupTable backups,
+      StandardProfiles profiles,
+      long historyKey) {
     this.spec = spec;
     this.attendance = attendance;
     this.backups = backups;
-    profiles = new StandardProfiles(registry::getAgent);
+    this.profiles = profiles;
+    this.historyKey = historyKey;
     tokens = TokenTable.create(spec.roster().getAgentCount());
   }
 
   RunRecord(Snapshot snapshot, BackupTable backups, Registry registry) {
-    this(snapshot.spec(), snapshot.attendance(), backups, registry);
-    rounds = snapshot.history().copy();
+    this(
+        snapshot.spec(),
+        snapshot.attendance(),
+        backups,
+        new StandardProfiles(registry::getAgent, snapshot.addedAgents()),
+        snapshot.historyKey());
+    state = snapshot.state();
+    rounds = snapshot.rounds().copy();
     tokens = snapshot.tokens();
-    inheritance = snapshot.inheritance();
-    anchors = snapshot.anchors();
     claim = snapshot.claim();
     checkpoint = snapshot.checkpoint();
-    guard = snapshot.guard();
-    loadGuard = snapshot.loadGuard().orElse(LoadGuard.EMPTY);
     startedAtMillis = snapshot.startedAtMillis();
     finalizedAtMillis = snapshot.finalizedAtMillis();
     homeSeedShare = snapshot.homeSeedShare();
-    hasOpenedJoins = snapshot.hasOpenedJoins();
     limitWatts = snapshot.limitWatts();
-    planLengths = snapshot.planLengths();
-    revealedSketches = snapshot.revealedSketches();
-    subtractedBatches = snapshot.subtractedBatches();
+    inheritedTotals = snapshot.inheritedTotals();
+    recorded = snapshot.recorded();
+    hasFrozenPreviousDate = snapshot.hasFrozenPreviousDate();
     isCancelled = snapshot.isCancelled();
-    startDelayMillis = snapshot.startDelayMillis();
-    hasRevisedShifts = snapshot.hasRevisedShifts();
-    state = snapshot.getState();
+    isConverted = snapshot.isConverted();
   }
 
-  /** Makes this newly opened run start from the result of {@code base}. */
-  void inheritResult(RunRecord base, boolean usesFormat6) {
-    int keptSlotCount = usesFormat6 ? getRequest().getFrozenSlotCount() : 0;
-    tokens = Inheritance.mapTokens(base, spec);
-    List<long[]> totals = mapTotals(base, base.getLatestTotals(), keptSlotCount);
-    ZoneTotals anchorTotals =
-        base.anchors.hasTotals()
-            ? ZoneTotals.of(
-                mapTotals(base, base.anchors.totals().splitTotal(totals.get(0)), keptSlotCount))
-            : ZoneTotals.NONE;
-    if (usesFormat6 && !base.countsPlans()) {
-      anchorTotals = ZoneTotals.of(totals);
-    }
-    if (getRequest().dropsShifts()) {
-      totals = anchorTotals.splitTotal(Aggregate.sum(totals));
-      tokens = tokens.withoutShifts();
-    }
+  Snapshot createSnapshot() {
+    return new Snapshot(
+        spec,
+        state,
+        rounds.copy(),
+        tokens,
+        claim,
+        checkpoint,
+        startedAtMillis,
+        finalizedAtMillis,
+        homeSeedShare,
+        limitWatts,
+        attendance,
+        inheritedTotals,
+        profiles.getAddedAgents(),
+        historyKey,
+        recorded,
+        hasFrozenPreviousDate,
+        isCancelled,
+        isConverted);
+  }
+
+  /** Makes this newly opened run start from a result. */
+  void inheritResult(Inheritance inheritance) {
     state = RunState.INHERITING;
-    inheritance =
-        Optional.of(
-            new Inheritance(Aggregate.sum(totals), tokens, spec.runGrid().packTotals(totals)));
-    anchors = new Anchors(base.anchors.released(), anchorTotals, Optional.empty());
-    claim = new Claim(base.claim.epoch(), -1, 0);
-    limitWatts = base.limitWatts;
-    checkpoint = base.checkpoint;
-    guard = base.guard;
-    planLengths = base.planLengths;
-    storeBatches(base.subtractedBatches);
-    if (usesFormat6) {
-      attendance = attendance.withInheritedAgents(spec.roster(), tokens, base.getAttendance());
-      inheritSketches(base);
-    }
-  }
-
-  private RevealedSketches.ZoneMapping mapZones(Roster nextRoster, RunGrid nextGrid) {
-    return new RevealedSketches.ZoneMapping(
-        Inheritance.mapZones(spec, nextRoster, nextGrid),
-        spec.getGrid().getZoneCount(),
-        nextGrid.grid().getZoneCount());
-  }
-
-  /**
-   * Returns {@link RevealedSketches.ZoneMapping#combineSketches} for a run that continues this one.
-   */
-  Optional<PublicationGuard> combineSketches(Roster nextRoster, RunGrid nextGrid) {
-    return mapZones(nextRoster, nextGrid).combineSketches(guard);
-  }
-
-  void replaceGuard(PublicationGuard next) {
-    guard = next;
-  }
-
-  private void inheritSketches(RunRecord base) {
-    RevealedSketches.ZoneMapping mapping = base.mapZones(spec.roster(), spec.runGrid());
-    guard = base.revealedSketches.mapGuard(base.guard, mapping);
-    revealedSketches = base.revealedSketches.mapZones(mapping);
-    loadGuard =
-        (getRequest().dropsShifts() ? base.loadGuard.dropShifts() : base.loadGuard)
-            .mapZones(mapping.zonesByBaseZone());
-    checkpoint =
-        getRequest().dropsShifts()
-            ? new byte[0]
-            : RootCheckpoint.mapSketches(base.checkpoint, mapping::mapSketches);
-  }
-
-  /**
-   * Converts {@code baseTotals} from the roster and the zones of {@code base} to this run's. The
-   * first {@code keptSlotCount} slots get no profile of a new agent.
-   */
-  private List<long[]> mapTotals(RunRecord base, List<long[]> baseTotals, int keptSlotCount) {
-    List<long[]> plans = base.profiles.subtractProfiles(base.spec, base.tokens, baseTotals);
-    List<long[]> totals = profiles.sumUnanchored(spec, tokens);
-    totals.forEach(total -> Arrays.fill(total, 0, keptSlotCount, 0));
-    for (int zone = 0; zone < plans.size(); zone++) {
-      System.arraycopy(baseTotals.get(zone), 0, plans.get(zone), 0, keptSlotCount);
-    }
-    Inheritance.mapZones(base.spec, spec.roster(), spec.runGrid())
-        .forEach((baseZone, zone) -> Aggregate.add(totals.get(zone), plans.get(baseZone)));
-    return totals;
-  }
-
-  /** Takes over the releases of an unfinished run that this one replaces. */
-  void inheritReleases(Anchors replaced) {
-    anchors = new Anchors(replaced.released(), anchors.totals(), anchors.firstTokens());
-  }
-
-  Anchors getAnchors() {
-    return anchors;
-  }
-
-  void releaseBatches(List<OfferTable> batches) {
-    anchors = anchors.addBatches(batches);
-  }
-
-  /** Keeps the newest batches that still apply. */
-  void storeBatches(List<SubtractedBatch> added) {
-    RosterIndex roster = spec.createRosterIndex();
-    Stream<SubtractedBatch> others =
-        subtractedBatches.stream()
-            .filter(
-                old ->
-                    added.stream()
-                        .noneMatch(batch -> Arrays.equals(batch.anchors(), old.anchors())));
-    subtractedBatches =
-        Stream.concat(added.stream(), others)
-            .filter(batch -> batch.appliesTo(roster, tokens))
-            .limit((long) MAX_STORED_BATCHES_PER_ZONE * spec.getGrid().getZoneCount())
-            .toList();
-  }
-
-  void recordSubtractedLoads(List<ZoneLoads> batches) {
-    loadGuard = loadGuard.addSubtractedBatches(batches);
-  }
-
-  private boolean canAddBatch(SubtractedBatch batch) {
-    return state == RunState.INHERITING
-        && batch.frozenSlotCount() <= getRequest().getFrozenSlotCount()
-        && batch.appliesTo(spec.createRosterIndex(), tokens);
-  }
-
-  void addStoredBatch(SubtractedBatch batch) {
-    if (!canAddBatch(batch)) {
-      return;
-    }
-    RosterIndex roster = spec.createRosterIndex();
-    List<long[]> offsets =
-        Stream.generate(() -> new long[batch.sum().length])
-            .limit(spec.getGrid().getZoneCount())
-            .toList();
-    int batchZone = spec.getZone(roster.findIndex(batch.offers().agents()[0]));
-    loadGuard = loadGuard.addBatch(batchZone, batch.loadSketch());
-    long[] sum = offsets.get(batchZone);
-    Aggregate.add(sum, batch.sum());
-    Arrays.fill(sum, 0, getRequest().getFrozenSlotCount(), 0);
-    List<long[]> before = getLatestTotals();
-    List<long[]> totals =
-        IntStream.range(0, before.size())
-            .mapToObj(zone -> Aggregate.sum(List.of(before.get(zone), offsets.get(zone))))
-            .toList();
-    TokenTable next = batch.replaceAnchors(roster, tokens);
-    anchors = anchors.addRound(ZoneTotals.of(offsets), roster, tokens, next);
-    inheritance =
-        Optional.of(
-            new Inheritance(
-                Aggregate.sum(totals), getInheritedTokens(), spec.runGrid().packTotals(totals)));
-    tokens = next;
-  }
-
-  void recordPlanLengths(List<OfferTable> batches) {
-    planLengths = planLengths.addBatches(batches, spec.createRosterIndex(), tokens);
-  }
-
-  PlanLengths getPlanLengths() {
-    return planLengths;
+    tokens = inheritance.mapTokens();
+    inheritedTotals = ZoneTotals.of(inheritance.addPlanTotals(profiles.sumUnjoined(spec, tokens)));
+    limitWatts = inheritance.base().limitWatts;
+    attendance =
+        attendance.withInheritedAgents(spec.roster(), tokens, inheritance.base().getAttendance());
   }
 
   /** Returns whether the latest round counts any agent by its plans. */
@@ -323,72 +179,20 @@ final class RunRecord {
         .isPresent();
   }
 
-  /**
-   * A round of ledger format 4 has not stated its offsets, and round 0 with frozen slots can
-   * include shifts.
-   */
-  void discardAnchorTotals() {
-    anchors = new Anchors(anchors.released(), ZoneTotals.NONE, Optional.empty());
+  StandardProfiles getProfiles() {
+    return profiles;
   }
 
-  void recordSketches(long[] sketches, ZoneLoads loads, boolean usesFormat6) {
-    loadGuard = loadGuard.revealTotal(loads);
-    guard = guard.addSketches(sketches);
-    if (usesFormat6) {
-      revealedSketches = revealedSketches.addTotal(sketches, spec.getGrid().getZoneCount());
-    }
+  long getHistoryKey() {
+    return historyKey;
   }
 
-  /** Records a total that {@code successor}, which continues this result, is about to reveal. */
-  void recordSuccessorSketches(RunSpec successor, long[] sketches, ZoneLoads loads) {
-    RevealedSketches.ZoneMapping mapping = mapZones(successor.roster(), successor.runGrid());
-    mapping
-        .mapToBaseZones(sketches)
-        .ifPresent(
-            baseSketches ->
-                recordSketches(
-                    baseSketches, loads.mapToBaseZones(mapping.zonesByBaseZone()), true));
+  boolean isConverted() {
+    return isConverted;
   }
 
-  void discardCheckpoint() {
-    claim = new Claim(claim.epoch(), -1, 0);
-    checkpoint = new byte[0];
-    guard = PublicationGuard.EMPTY;
-    loadGuard = LoadGuard.EMPTY;
-    revealedSketches = RevealedSketches.NONE;
-  }
-
-  /** Returns the tokens of the result that this unfinished run continues. */
-  TokenTable getInheritedTokens() {
-    return inheritance.map(Inheritance::tokens).orElse(tokens);
-  }
-
-  Snapshot createSnapshot() {
-    return new Snapshot(
-        spec,
-        rounds.copy(),
-        limitWatts == 0 ? tokens.withoutTags() : tokens.compactAnchors(),
-        claim,
-        checkpoint,
-        guard,
-        startedAtMillis,
-        finalizedAtMillis,
-        state == RunState.ABANDONED,
-        homeSeedShare,
-        hasOpenedJoins,
-        limitWatts,
-        attendance,
-        state == RunState.CLOSED,
-        inheritance,
-        anchors,
-        planLengths,
-        revealedSketches,
-        subtractedBatches,
-        Optional.of(loadGuard)
-            .filter(known -> !known.revealed().isEmpty() || !known.subtracted().isEmpty()),
-        isCancelled,
-        hasRevisedShifts,
-        startDelayMillis);
+  RunState getState() {
+    return state;
   }
 
   RoundLog getRoundLog() {
@@ -416,14 +220,12 @@ final class RunRecord {
   }
 
   void claimEpoch(Command.ClaimEpoch command) {
-    replaceClaim(new Claim(command.previousEpoch() + 1, command.agent(), command.nonce()));
-    homeSeedShare = homeSeedShare == 0 ? command.nonce() : homeSeedShare;
-  }
-
-  void replaceClaim(Claim next) {
+    Claim next = new Claim(command.previousEpoch() + 1, command.agent(), command.nonce());
     if (!next.equals(claim)) {
-      requireEpoch(next.epoch() - 1);
+      requireEpoch(command.previousEpoch());
       claim = next;
+      recorded = Optional.empty();
+      homeSeedShare = homeSeedShare == 0 ? command.nonce() : homeSeedShare;
     }
   }
 
@@ -451,106 +253,129 @@ final class RunRecord {
     require(epoch == claim.epoch(), "epoch " + epoch + " is fenced by epoch " + claim.epoch());
   }
 
+  /** Returns whether plans may have been polled. */
   boolean hasStarted(long nowMillis) {
-    return hasOpenedJoins
-        || hasReleasedBatches()
+    return hasFrozenPreviousDate
         || getPhase() != RunPhase.JOINING
         || nowMillis >= spec.getStartAtMillis();
   }
 
-  void setHorizon(boolean includesLookahead) {
-    require(getPhase() == RunPhase.JOINING, "round 0 has fixed its horizon");
-    spec = spec.withLookaheadIncluded(includesLookahead);
+  /** Returns whether plans may have been polled for the update at gate closure. */
+  boolean hasGateClosed(long nowMillis) {
+    return hasStarted(nowMillis)
+        && (getRequest().gateClosureMillis() <= getRequest().startAtMillis()
+            || nowMillis >= spec.getGateClosureMillis());
   }
 
-  void recordJoinOpening() {
-    hasOpenedJoins = true;
+  boolean hasFrozenPreviousDate() {
+    return hasFrozenPreviousDate;
+  }
+
+  void markPreviousDateFrozen() {
+    hasFrozenPreviousDate = true;
+  }
+
+  void setHorizon(BitSet lookaheadZones) {
+    require(state == RunState.JOINING, "round 0 has fixed its horizon");
+    INVALID.require(
+        lookaheadZones.length() <= spec.getGrid().getZoneCount(),
+        "lookaheadZones %s does not match the run's zones",
+        lookaheadZones);
+    spec = spec.withLookaheadZones(lookaheadZones);
+  }
+
+  /** Returns whether {@code command} announces a new total, and is no repetition. */
+  boolean recordTokens(Command.RecordTokens command) {
+    long newestId = recorded.map(Command.RecordTokens::id).orElse(rounds.getLatestId());
+    if (command.id() == newestId || !isNewRound(command.id(), command.baseId())) {
+      return false;
+    }
+    require(command.id() > newestId, "round id " + command.id() + " precedes " + newestId);
+    RoundValidator.requireValidUpdates(spec, command.updates());
+    recorded = Optional.of(command);
+    return true;
+  }
+
+  private TokenChange applyRecordedTokens(long id) {
+    return TokenChange.apply(
+        tokens,
+        recorded
+            .filter(command -> command.id() == id)
+            .map(Command.RecordTokens::updates)
+            .orElse(List.of()));
   }
 
   /** Commits round 0, and gives the missing agents' standard profiles the shape of the joins. */
-  void commitJoins(Command.RoundContent joins, long nowMillis) {
+  void commitJoins(Command.CommitJoins command, long nowMillis) {
     if (getPhase() != RunPhase.JOINING) {
       return;
     }
-    TokenTable next = RoundValidator.applyUpdates(spec, tokens, joins);
-    RoundValidator.requireConsistent(
-        spec, joins.listZoneTotals(), joins, next, joins.addedLimitWatts());
+    require(state == RunState.JOINING, "it continues a result");
+    Command.RoundContent joins = command.joins();
+    RoundValidator.requireShape(spec, joins);
+    TokenChange change = applyRecordedTokens(command.id());
+    List<long[]> totals = joins.listZoneTotals();
+    RoundValidator.requireConsistent(spec, totals, joins, change.after(), joins.addedLimitWatts());
     profiles
-        .fitShape(spec.createRosterIndex(), next, joins.total())
+        .fitShape(spec.createRosterIndex(), change.after(), joins.total())
         .ifPresent(shape -> spec = spec.withRequest(spec.request().withProfileShape(shape)));
     limitWatts = joins.addedLimitWatts();
-    rounds.joinBatches().clear();
-    List<long[]> totals = joins.listZoneTotals();
-    List<long[]> unanchored = profiles.sumUnanchored(spec, next);
+    List<long[]> unjoined = profiles.sumUnjoined(spec, change.after());
     IntStream.range(0, totals.size())
-        .forEach(zone -> Aggregate.add(totals.get(zone), unanchored.get(zone)));
-    anchors =
-        new Anchors(anchors.released(), ZoneTotals.of(totals), Optional.empty())
-            .addRound(ZoneTotals.NONE, spec.createRosterIndex(), tokens, next);
-    if (spec.wasOpenedInFormat6()
-        && getRequest().hasFrozenSlots()
-        && Aggregate.getMovedCount(joins.total()) > 0) {
-      discardAnchorTotals();
-    }
-    appendRound(rounds.createInitialCommit(joins.updates()), totals, next, nowMillis);
+        .forEach(zone -> Aggregate.add(totals.get(zone), unjoined.get(zone)));
+    appendRound(RoundLog.Commit.createInitial(command.id()), totals, change, nowMillis);
   }
 
-  /** Commits round 0, unless it exists: the initial total, and any joins of ledger format 3. */
+  /** Commits the standard profiles or the inherited result as round 0, unless that exists. */
   void startWithoutRoot(long nowMillis) {
-    if (getPhase() != RunPhase.JOINING) {
-      return;
+    if (getPhase() == RunPhase.JOINING) {
+      appendRound(
+          RoundLog.Commit.createInitial(0),
+          getLatestTotals(),
+          TokenChange.apply(tokens, List.of()),
+          nowMillis);
     }
-    List<long[]> totals = getLatestTotals();
-    TokenTable next = tokens.copy();
-    for (JoinBatch batch : rounds.joinBatches()) {
-      Aggregate.add(totals.get(0), batch.delta());
-      next.apply(batch.tokens());
-    }
-    appendRound(rounds.createInitialCommit(listUpdates(tokens)), totals, next, nowMillis);
   }
 
   void commitRound(Command.CommitRound command, long nowMillis) {
+    require(state != RunState.JOINING, describeState());
     if (!isNewRound(command.id(), command.baseId())) {
       return;
     }
     Command.RoundContent content = command.content();
-    TokenTable next = RoundValidator.applyUpdates(spec, tokens, content);
-    long nextLimitWatts =
-        content.addedLimitWatts()
-            + (limitWatts > 0 ? limitWatts : (long) PlanSet.MAX_WATTS * tokens.countJoined());
+    RoundValidator.requireShape(spec, content);
+    TokenChange change = applyRecordedTokens(command.id());
     List<long[]> totals = content.listZoneTotals();
+    List<long[]> baseTotals = getLatestTotals();
+    long nextLimitWatts = limitWatts + content.addedLimitWatts();
     RoundValidator.requireConsistent(
-        spec, profiles.subtractProfiles(spec, next, totals), content, next, nextLimitWatts);
-    // The operator has asked for new plans. If they raise the cost, this round becomes round 0.
-    if (state != RunState.INHERITING
-        || !(command.hasRevisedShifts() || inheritance.orElseThrow().hasNewPlansIn(next))
-        || !RoundValidator.isWorse(spec, totals, getLatestTotals())) {
-      RoundValidator.requireNoWorse(spec, totals, getLatestTotals());
+        spec,
+        profiles.subtractProfiles(spec, change.after(), totals),
+        content,
+        change.after(),
+        nextLimitWatts);
+    RoundValidator.requirePermittedChange(spec, totals, baseTotals, change);
+    command
+        .certificate()
+        .ifPresent(bound -> RoundValidator.requireBoundWithinPeak(spec, totals, bound));
+    // The operator has asked for the new plans. If they raise the cost, this round becomes round 0.
+    boolean mayRaiseCost =
+        state == RunState.INHERITING && command.updatedAgents().intersects(change.agents());
+    if (!mayRaiseCost || !RoundValidator.isWorse(spec, totals, baseTotals)) {
+      RoundValidator.requireNoWorse(spec, totals, baseTotals);
       startWithoutRoot(nowMillis);
     }
     limitWatts = nextLimitWatts;
-    if (getRequest().getFrozenSlotCount() > 0 && inheritance.isEmpty()) {
-      anchors = anchors.withFirstTokens(tokens);
-    }
-    anchors = anchors.addRound(content.addedOffsets(), spec.createRosterIndex(), tokens, next);
     checkpoint = command.checkpoint();
-    loadGuard = loadGuard.commitLatest();
-    hasRevisedShifts |= command.hasRevisedShifts() && !content.updates().isEmpty();
-    attendance = attendance.clearRevisions(command.countedRevisions());
+    attendance = attendance.clearRevisions(command.updatedAgents());
     var commit =
         new RoundLog.Commit(
-            command.id(),
-            rounds.getAdmittedBatchCount(),
-            state == RunState.INHERITING ? listUpdates(next) : content.updates(),
-            command.iterationCount(),
-            command.certificate(),
-            command.stopReport());
-    appendRound(commit, totals, next, nowMillis);
+            command.id(), command.iterationCount(), command.certificate(), command.stopReport());
+    appendRound(commit, totals, change, nowMillis);
   }
 
   /** Returns false if round {@code id} is the latest, and refuses it unless it can follow that. */
-  boolean isNewRound(long id, long baseId) {
-    require(state != RunState.JOINING, describeState());
+  private boolean isNewRound(long id, long baseId) {
     long latestId = rounds.getLatestId();
     if (id != latestId) {
       requireTransitionTo(RunState.OPTIMIZING);
@@ -559,11 +384,14 @@ final class RunRecord {
     return id != latestId;
   }
 
-  void appendRound(RoundLog.Commit commit, List<long[]> totals, TokenTable next, long nowMillis) {
+  private void appendRound(
+      RoundLog.Commit commit, List<long[]> totals, TokenChange change, long nowMillis) {
     transitionTo(RunState.OPTIMIZING);
-    tokens = next;
+    tokens = change.after();
+    recorded = Optional.empty();
+    inheritedTotals = ZoneTotals.NONE;
     startedAtMillis = rounds.entries().isEmpty() ? nowMillis : startedAtMillis;
-    rounds.appendRound(spec, commit, totals, next, nowMillis - startedAtMillis);
+    rounds.appendRound(spec, commit, totals, change, nowMillis - startedAtMillis);
   }
 
   void closeRun(long nowMillis) {
@@ -571,6 +399,7 @@ final class RunRecord {
       startWithoutRoot(nowMillis);
     }
     transitionTo(RunState.CLOSED);
+    recorded = Optional.empty();
   }
 
   /** Returns whether the latest round is the last one. */
@@ -589,7 +418,7 @@ final class RunRecord {
     closeRun(nowMillis);
     transitionTo(RunState.FINAL);
     rounds.finalizeLatest();
-    inheritance = Optional.empty();
+    checkpoint = new byte[0];
     tokens = tokens.withoutTags();
     finalizedAtMillis = nowMillis;
   }
@@ -601,30 +430,18 @@ final class RunRecord {
   void abandonRun() {
     transitionTo(RunState.ABANDONED);
     backups.clear();
-    inheritance = Optional.empty();
+    inheritedTotals = ZoneTotals.NONE;
+    recorded = Optional.empty();
     rounds.entries().clear();
-    rounds.joinBatches().clear();
     checkpoint = new byte[0];
     discardSelections();
   }
 
   /** Abandons a run without a round. No home has followed it, so it hides no result. */
   void cancelRun() {
-    require(state == RunState.INHERITING, describeState());
+    require(getPhase() == RunPhase.JOINING, describeState());
     abandonRun();
     isCancelled = true;
-  }
-
-  boolean hasRevisedShifts() {
-    return hasRevisedShifts;
-  }
-
-  long getStartDelayMillis() {
-    return startDelayMillis;
-  }
-
-  void setStartDelayMillis(long millis) {
-    startDelayMillis = millis;
   }
 
   boolean isCancelled() {
@@ -640,44 +457,6 @@ final class RunRecord {
     if (getPhase().isActive()) {
       attendance = attendance.applyUpdate(update, tokens.getSize(), nowMillis);
     }
-  }
-
-  /**
-   * Returns the numbers of the agents that may have changed the lookahead in this unfinished run.
-   */
-  IntStream streamLookaheadMovers() {
-    if (rounds.entries().isEmpty()) {
-      return IntStream.empty();
-    }
-    long[] start =
-        inheritance.map(Inheritance::total).orElse(rounds.entries().get(0).round().total());
-    long[] latest = findLatestRound().orElseThrow().total();
-    int firstSlot = getRequest().getDaySlotCount();
-    int endSlot = getRequest().getSlotCount() - getRequest().getFrozenLookaheadCount();
-    boolean dropsShifts = getRequest().dropsShifts() && firstSlot < endSlot;
-    if (!dropsShifts && Arrays.equals(start, firstSlot, endSlot, latest, firstSlot, endSlot)) {
-      return IntStream.empty();
-    }
-    TokenTable before =
-        inheritance.map(Inheritance::tokens).orElseGet(() -> TokenTable.create(tokens.getSize()));
-    return IntStream.range(0, tokens.getSize())
-        .filter(
-            index ->
-                dropsShifts
-                    || tokens.get(index).iteration() != before.get(index).iteration()
-                    || tokens.get(index).hasOtherPlansThan(before.get(index)))
-        .map(spec.createRosterIndex()::getAgentNumber);
-  }
-
-  /** Lists the joined ones of the agents with {@code numbers} as estimates. */
-  void recordRevisions(IntStream numbers) {
-    attendance =
-        attendance.addRevisions(
-            numbers
-                .map(spec.createRosterIndex()::findIndex)
-                .filter(index -> index >= 0 && tokens.isJoined(index))
-                .collect(BitSet::new, BitSet::set, BitSet::or),
-            tokens.getSize());
   }
 
   AttendanceTable getAttendanceTable() {
@@ -700,10 +479,9 @@ final class RunRecord {
         latest
             .map(round -> round.agentCount() - round.standardProfileCount())
             .orElseGet(
-                () -> Math.min(tokens.getSize(), tokens.countJoined() + health.offsetCount()));
+                () -> Math.min(tokens.getSize(), tokens.countJoined() + health.waitingCount()));
     int agentCount = latest.map(Round::agentCount).orElse(tokens.getSize());
-    int maxWaitingCount = health.countsOffsets() ? agentCount : agentCount - joinedCount;
-    int waitingCount = latest.isEmpty() ? 0 : Math.min(maxWaitingCount, health.offsetCount());
+    int waitingCount = latest.isEmpty() ? 0 : Math.min(agentCount, health.waitingCount());
     return new RunStatus(
         spec.number(),
         spec.id(),
@@ -717,31 +495,11 @@ final class RunRecord {
         latest,
         startedAtMillis,
         finalizedAtMillis,
-        spec.runGrid());
+        spec.runGrid(),
+        isConverted);
   }
 
-  RunHead getHead() {
-    return getHead(new long[0]);
-  }
-
-  /** Returns each zone's sum of shifts in the latest total, if the sum of its anchors is known. */
-  List<long[]> sumLatestShifts() {
-    if (!anchors.hasTotals()) {
-      return List.of();
-    }
-    List<long[]> totals = getLatestTotals();
-    List<long[]> anchorTotals = anchors.totals().splitTotal(totals.get(0));
-    return IntStream.range(0, totals.size())
-        .mapToObj(
-            zone ->
-                IntStream.range(0, totals.get(zone).length)
-                    .mapToLong(word -> totals.get(zone)[word] - anchorTotals.get(zone)[word])
-                    .toArray())
-        .toList();
-  }
-
-  /** {@code knownPartHashes} are those of {@link KnownParts}. */
-  RunHead getHead(long[] knownPartHashes) {
+  RunHead getHead(SeenHistory seenHistory) {
     requireUnfinished();
     Optional<Round> latest = findLatestRound();
     List<long[]> totals = getLatestTotals();
@@ -759,34 +517,13 @@ final class RunRecord {
                 checkpoint,
                 spec.runGrid().packTotals(totals),
                 spec.getGrid().isEmpty() ? new long[0] : blindings,
-                latest.flatMap(Round::stopReport)),
-            guard,
-            knownPartHashes,
-            loadGuard),
+                latest.flatMap(Round::stopReport))),
         rounds.getLatestId(),
         tokens,
         homeSeedShare,
-        spec.request().includesLookahead(),
-        hasUnrecordedRelease() && state == RunState.JOINING && !hasReleasedBatches(),
+        spec.lookaheadZones(),
         limitWatts,
-        subtractedBatches.stream().filter(this::canAddBatch).toList());
-  }
-
-  /** Returns whether default plans of this date may have been opened without a record of whose. */
-  boolean hasUnrecordedRelease() {
-    return isRepeatWhenReopened() || !rounds.joinBatches().isEmpty();
-  }
-
-  boolean isRepeatWhenReopened() {
-    return hasOpenedJoins || spec.repeat();
-  }
-
-  boolean hasReleasedBatches() {
-    return !anchors.released().groups().isEmpty();
-  }
-
-  long[] sumProfiles(IntStream rosterIndexes) {
-    return profiles.sumProfiles(spec, rosterIndexes);
+        seenHistory);
   }
 
   boolean hasSelections() {
@@ -811,15 +548,26 @@ final class RunRecord {
             : rounds.listRounds().stream()
                 .filter(round -> round.number() == number.get())
                 .findAny();
-    requireSelections(found.isEmpty() || found.get().isFinal() || rounds.canReplay());
+    requireSelections(found.isEmpty() || found.get().isFinal() || rounds.hasEarlierTokens());
     NOT_FOUND.require(found.isPresent(), "run %s has no round %d", spec.id(), number.orElse(0));
     return found.orElseThrow();
   }
 
+  /**
+   * Returns the tokens of {@code agentNumbers}, without tags. Others than the roster's have none.
+   */
+  TokenTable selectLatestTokens(int[] agentNumbers) {
+    RosterIndex roster = spec.createRosterIndex();
+    TokenTable selected = TokenTable.create(agentNumbers.length);
+    for (int row = 0; row < agentNumbers.length; row++) {
+      int index = roster.findIndex(agentNumbers[row]);
+      selected.set(row, index < 0 ? Token.STANDARD_PROFILE : tokens.get(index));
+    }
+    return selected.withoutTags();
+  }
+
   TokenTable getTokens(Round round, int[] rosterIndexes) {
-    return round.number() == findLatestRound().orElseThrow().number()
-        ? tokens.select(rosterIndexes)
-        : rounds.replayTokens(round.number(), rosterIndexes);
+    return rounds.selectTokens(tokens, round.number(), rosterIndexes);
   }
 
   /**
@@ -837,9 +585,7 @@ final class RunRecord {
   }
 
   long estimateBytes() {
-    return rounds.estimateBytes()
-        + (2L * Long.BYTES + 1) * tokens.getSize()
-        + attendance.estimateBytes();
+    return rounds.estimateBytes() + 2L * Long.BYTES * tokens.getSize() + attendance.estimateBytes();
   }
 
   /**
@@ -854,15 +600,6 @@ final class RunRecord {
 
   void discardSelections() {
     tokens = TokenTable.create(0);
-    // The baseline of the next day needs the totals.
-    anchors =
-        new Anchors(
-            ReleasedOffers.NONE,
-            state == RunState.FINAL && getRequest().includesLookahead()
-                ? anchors.totals()
-                : ZoneTotals.NONE,
-            Optional.empty());
-    subtractedBatches = List.of();
     attendance = attendance.withoutAgents();
     spec = spec.withoutAgents();
   }
@@ -875,13 +612,12 @@ final class RunRecord {
   List<long[]> getLatestTotals() {
     return findLatestRound()
         .map(Round::listZoneTotals)
-        .or(() -> inheritance.map(result -> result.zoneTotals().splitTotal(result.total())))
-        .orElseGet(() -> profiles.sumUnanchored(spec, tokens));
-  }
-
-  /** Returns the updates that lead from the standard profiles to {@code table}. */
-  private static List<TokenUpdate> listUpdates(TokenTable table) {
-    return table.computeUpdates(TokenTable.create(table.getSize()));
+        .orElseGet(
+            () ->
+                state == RunState.INHERITING
+                    ? inheritedTotals.splitTotal(
+                        new long[Aggregate.getWidth(getRequest().getSlotCount())])
+                    : profiles.sumUnjoined(spec, tokens));
   }
 
   void require(boolean condition, String cause) {

@@ -22,13 +22,31 @@ import org.treeplan.protocol.topology.RosterIndex;
  * totals has one {@link Aggregate} per zone.
  */
 final class StandardProfiles {
+  /** The agents that an amendment has added. The total lacks them in its frozen first slots. */
+  record AddedAgents(int firstSlot, BitSet numbers) {}
+
   private final IntFunction<AgentRecord> agentsByNumber;
+  private final List<AddedAgents> addedAgents;
 
-  /** By the shape and the unanchored agents, which most rounds leave unchanged. */
-  private final LruCache<List<?>, List<long[]>> unanchoredTotals = new LruCache<>(1);
+  /** By the shape and the agents at their profiles, which most rounds leave unchanged. */
+  private final LruCache<List<?>, List<long[]>> unjoinedTotals = new LruCache<>(1);
 
-  StandardProfiles(IntFunction<AgentRecord> agentsByNumber) {
+  StandardProfiles(IntFunction<AgentRecord> agentsByNumber, List<AddedAgents> addedAgents) {
     this.agentsByNumber = agentsByNumber;
+    this.addedAgents = addedAgents;
+  }
+
+  List<AddedAgents> getAddedAgents() {
+    return addedAgents;
+  }
+
+  int getFirstCountedSlot(int agentNumber) {
+    for (AddedAgents added : addedAgents) {
+      if (added.numbers().get(agentNumber)) {
+        return added.firstSlot();
+      }
+    }
+    return 0;
   }
 
   /** Returns the {@link Aggregate} of the agents at the roster {@code indexes}. */
@@ -36,25 +54,25 @@ final class StandardProfiles {
     return sumProfiles(spec.request(), streamAgents(spec.createRosterIndex(), indexes));
   }
 
-  private static long[] sumProfiles(RunRequest request, Stream<AgentRecord> agents) {
+  private long[] sumProfiles(RunRequest request, Stream<AgentRecord> agents) {
     long[] total = new long[Aggregate.getWidth(request.getSlotCount())];
     agents.forEach(
         agent -> {
           int[] watts = request.computeProfile(agent.dailyWattHours(), agent.fallbackWatts());
-          for (int slot = 0; slot < watts.length; slot++) {
+          for (int slot = getFirstCountedSlot(agent.number()); slot < watts.length; slot++) {
             total[slot] += watts[slot];
           }
         });
     return total;
   }
 
-  /** Returns a copy of the totals of the agents whose anchor is their standard profile. */
-  List<long[]> sumUnanchored(RunSpec spec, TokenTable tokens) {
+  /** Returns a copy of the totals of the agents that are counted at their standard profile. */
+  List<long[]> sumUnjoined(RunSpec spec, TokenTable tokens) {
     BitSet indexes = new BitSet();
     IntStream.range(0, tokens.getSize())
-        .filter(index -> !tokens.get(index).isAnchored())
+        .filter(index -> !tokens.isJoined(index))
         .forEach(indexes::set);
-    return unanchoredTotals
+    return unjoinedTotals
         .computeIfAbsent(
             List.of(IntBuffer.wrap(spec.request().profileShape()), indexes),
             unused -> sumByZone(spec, indexes))
@@ -75,7 +93,7 @@ final class StandardProfiles {
 
   /** Returns the {@code totals} of a round with {@code tokens}, without its standard profiles. */
   List<long[]> subtractProfiles(RunSpec spec, TokenTable tokens, List<long[]> totals) {
-    List<long[]> differences = sumUnanchored(spec, tokens);
+    List<long[]> differences = sumUnjoined(spec, tokens);
     for (int zone = 0; zone < totals.size(); zone++) {
       long[] total = totals.get(zone);
       long[] words = differences.get(zone);

@@ -140,15 +140,8 @@ public final class Registry {
 
   /**
    * Erases the id and the energy of each removed agent whose number is not in {@code listedAgents}.
-   * Returns the erased ids that are neither enrolled nor invited again.
-   */
-  public Set<String> eraseRemovedAgents(BitSet listedAgents) {
-    return eraseInvitations(eraseUnlistedAgents(listedAgents));
-  }
-
-  /**
-   * Like {@link #eraseRemovedAgents}, and completes the erasure of a home that was invited again,
-   * once that invitation is cancelled or has expired at {@code nowMillis}.
+   * The erasure of a home that was invited again is completed once that invitation is cancelled or
+   * has expired at {@code nowMillis}. Returns the erased ids that are neither enrolled nor invited.
    */
   public Set<String> eraseRemovedHomes(BitSet listedAgents, long nowMillis) {
     invitations.removeExpired(nowMillis);

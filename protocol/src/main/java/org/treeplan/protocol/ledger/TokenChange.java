@@ -1,0 +1,20 @@
+package org.treeplan.protocol.ledger;
+
+import java.util.BitSet;
+import java.util.List;
+import org.treeplan.protocol.token.TokenTable;
+import org.treeplan.protocol.token.TokenUpdate;
+
+/** The tokens before and after a round, and the roster indexes of those that it replaces. */
+record TokenChange(TokenTable before, TokenTable after, BitSet agents) {
+  /** Leaves {@code before} unmodified. */
+  static TokenChange apply(TokenTable before, List<TokenUpdate> updates) {
+    TokenTable after = updates.isEmpty() ? before : before.copy();
+    BitSet agents = new BitSet();
+    for (TokenUpdate update : updates) {
+      after.apply(update);
+      agents.or(update.agents());
+    }
+    return new TokenChange(before, after, agents);
+  }
+}
