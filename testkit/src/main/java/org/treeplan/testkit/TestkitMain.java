@@ -6,6 +6,7 @@ import org.treeplan.testkit.benchmark.FleetBenchmarkCommand;
 import org.treeplan.testkit.deployment.ManifestCommand;
 import org.treeplan.testkit.deployment.RosterCommand;
 import org.treeplan.testkit.fault.FaultsCommand;
+import org.treeplan.testkit.fault.FleetFaultsCommand;
 import org.treeplan.testkit.field.FieldCommand;
 import org.treeplan.testkit.field.FleetFieldCommand;
 import org.treeplan.testkit.history.CheckCommand;
@@ -21,7 +22,7 @@ public final class TestkitMain {
   @Command(
       name = "fleet",
       description = "Run thousands of enrolled homes in few processes.",
-      subcommands = {FleetBenchmarkCommand.class, FleetFieldCommand.class})
+      subcommands = {FleetBenchmarkCommand.class, FleetFieldCommand.class, FleetFaultsCommand.class})
   static final class FleetCommand {}
 
   private TestkitMain() {}

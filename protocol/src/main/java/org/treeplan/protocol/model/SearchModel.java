@@ -282,9 +282,9 @@ public final class SearchModel {
       }
       for (List<Integer> pool : formPools(batches)) {
         Batch sum = sumBatches(pool.stream().map(batches::get).toList());
-        int memberCount = pool.stream().mapToInt(cohort -> cohortMembers.get(cohort).size()).sum();
-        SumSize size = new SumSize(memberCount, sum.movers().size(), 0, 0, 0);
-        if (settings.toOpeningPolicy().canOpenMoves(size) && !isDropped()) {
+        SumSize size =
+            pool.stream().map(cohort -> countSum(cohort, batches)).reduce(SumSize.EMPTY, SumSize::add);
+        if (settings.toOpeningPolicy().canOpenDelta(size) && !isDropped()) {
           offered.get(awaits ? pool.get(0) : tree.getOpeningNode(pool.get(0))).add(sum);
         }
       }
@@ -307,6 +307,13 @@ public final class SearchModel {
     return loop.approveProposals(proposals).stream().mapToObj(atRoot::get).toList();
   }
 
+  /** The model publishes no totals, so every move is novel. */
+  private SumSize countSum(int cohort, Map<Integer, Batch> batches) {
+    int memberCount = cohortMembers.get(cohort).size();
+    int count = Objects.requireNonNull(batches.get(cohort)).movers().size();
+    return new SumSize(memberCount, 0, memberCount, count, count, 0, 0, 0);
+  }
+
   /** An iteration that awaits every agent loses none. */
   private boolean isDropped() {
     return dropRate > 0 && !loop.needsAllReplies() && random.nextDouble() < dropRate;
@@ -320,7 +327,7 @@ public final class SearchModel {
                     .toOpeningPolicy()
                     .formPools(
                         zone,
-                        cohort -> Objects.requireNonNull(batches.get(cohort)).movers().size(),
+                        cohort -> countSum(cohort, batches),
                         loop.getZoneSignals().get(cohorts.getZone(zone.get(0))).poolMoverCount())
                     .stream())
         .toList();

@@ -81,6 +81,10 @@ public final class StandardFaults implements FaultSchedule {
     return offlineIds.contains(agentId) || pauseEndById.containsKey(agentId);
   }
 
+  public boolean hasPendingFaults() {
+    return !pendingEventMillis.isEmpty();
+  }
+
   @Override
   public void injectInitialFaults() {
     sendRequests(this::createRequest);
@@ -114,7 +118,7 @@ public final class StandardFaults implements FaultSchedule {
 
   @Override
   public void clearFaults() {
-    if (!pendingEventMillis.isEmpty()) {
+    if (hasPendingFaults()) {
       throw new IllegalStateException(
           "the run was final before the faults " + pendingEventMillis.keySet() + " were injected");
     }

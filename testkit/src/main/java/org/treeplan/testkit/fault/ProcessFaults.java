@@ -9,16 +9,16 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import org.treeplan.cli.local.ClusterManifest.ProcessEntry;
-import org.treeplan.cli.local.LocalCluster;
+import org.treeplan.cli.local.ClusterClient;
 import org.treeplan.cli.local.ProcessGroup;
 
 /** Kills, pauses and restarts the processes of a manifest. */
 public final class ProcessFaults implements Closeable {
-  private final LocalCluster cluster;
+  private final ClusterClient cluster;
   private final ProcessGroup restartedProcesses = new ProcessGroup();
   private final Map<String, ProcessHandle> handles = new ConcurrentHashMap<>();
 
-  public ProcessFaults(LocalCluster cluster) {
+  public ProcessFaults(ClusterClient cluster) {
     this.cluster = cluster;
     cluster
         .getManifest()

@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.cli.local.ConcurrentCalls;
@@ -171,10 +172,23 @@ final class FleetApi implements HttpApi {
         new RefusedException(RefusedException.Reason.UNAVAILABLE, reason));
   }
 
-  /** Each home queries the ledger and resolves its token with its own secret and plans. */
+  /** Without a {@code round} parameter, a random home names the latest round. */
   private CompletableFuture<HostSelections> fetchSelections(Context context) {
     String runId = context.pathParam("id");
-    int round = Requests.parseNonNegativeInt("round", String.valueOf(context.queryParam("round")));
+    String round = context.queryParam("round");
+    if (round != null) {
+      return fetchSelections(runId, Requests.parseNonNegativeInt("round", round));
+    }
+    List<HostRuntime> homes = fleet.listRunningHomes();
+    return homes
+        .get(ThreadLocalRandom.current().nextInt(homes.size()))
+        .getQueries()
+        .getSelections(runId, OptionalInt.empty())
+        .thenComposeAsync(latest -> fetchSelections(runId, latest.round()), startupExecutor);
+  }
+
+  /** Each home queries the ledger and resolves its token with its own secret and plans. */
+  private CompletableFuture<HostSelections> fetchSelections(String runId, int round) {
     List<HostRuntime> homes = fleet.listRunningHomes();
     Map<Integer, String> idsByNumber =
         homes.stream()

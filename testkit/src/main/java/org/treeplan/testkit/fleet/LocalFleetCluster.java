@@ -80,6 +80,10 @@ public final class LocalFleetCluster extends FleetCluster {
     return cluster;
   }
 
+  public LocalCluster getReplicas() {
+    return replicas;
+  }
+
   /** Sends SIGKILL and waits for the exit. */
   @Override
   public void killProcess(ProcessEntry process) {
