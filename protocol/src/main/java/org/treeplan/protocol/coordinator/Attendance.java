@@ -2,7 +2,6 @@ package org.treeplan.protocol.coordinator;
 
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -11,8 +10,6 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.treeplan.protocol.admission.Offer;
-import org.treeplan.protocol.admission.OfferTable;
 import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.message.MemberCounts;
 import org.treeplan.protocol.message.MemberStatus;
@@ -55,8 +52,7 @@ final class Attendance {
   /** The members that the root has been told of as active, and not as absent since. */
   private final BitSet coveredAgents = new BitSet();
 
-  /** The members of the planned batch. A faulty one is polled for that, and stays excluded. */
-  private BitSet batchMembers = new BitSet();
+  
 
   private final Map<Integer, Integer> faultCounts = new TreeMap<>();
 
@@ -88,9 +84,7 @@ final class Attendance {
 
   /** Returns whether an iteration of {@code kind} polls {@code agent}, and records it if so. */
   boolean beginPoll(int agent, int gateway, IterationKind kind, long nowNanos) {
-    if (kind == IterationKind.JOIN && isFaulty(agent) && batchMembers.get(agent)) {
-      return true;
-    }
+    
     boolean isSettled = settledAgents.get(agent) && pollingGateways[agent] == gateway;
     if (isSettled && (kind == IterationKind.ROLL_CALL || isFaulty(agent))) {
       return false;
@@ -105,41 +99,47 @@ final class Attendance {
     return !isFaulty(agent) || readmit(agent);
   }
 
-  void recordReply(int gateway, Message.RelayReply reply, TokenTable tokens) {
+  void recordReply(int gateway, Message.RelayReply reply) {
     replyNanosByGateway.put(gateway, run.scheduler.getNanoTime());
     if (reply.isFirst()) {
       unsettleAgents(agent -> pollingGateways[agent] == gateway);
     }
     for (Message.Announcement announcement : reply.announcements()) {
-      if (announcements[announcement.agent()] != null) {
-        changedAgents.set(announcement.agent());
+      int agent = announcement.agent();
+      int keyId = Party.computeKeyId(announcement.publicKey());
+      if (announcements[agent] != null) {
+        changedAgents.set(agent);
+        run.waitingMembers.recordRevision(agent, /* isRestart= */ keyId != keyIds[agent]);
       }
-      announcements[announcement.agent()] = announcement;
-      announcementIds[announcement.agent()] = announcement.computeId();
-      keyIds[announcement.agent()] = Party.computeKeyId(announcement.publicKey());
+      announcements[agent] = announcement;
+      announcementIds[agent] = announcement.computeId();
+      keyIds[agent] = keyId;
     }
-    BitSet reportedAgents = new BitSet();
     for (Message.AnswerGroup group : reply.answers()) {
       for (int agent : group.agents()) {
-        recordAnswer(agent, group);
-        if (group.status() != MemberStatus.UNKNOWN) {
-          reportedAgents.set(agent);
-          run.offsets.recordAnswer(
-              agent, tokens.get(agent), group.status() == MemberStatus.REVISED);
-        }
+        recordAnswer(agent, group.report().status(), group.isPrompt());
       }
     }
-    run.offsets.recordOffers(reportedAgents, reply.offers());
     Arrays.stream(reply.lateAgents()).forEach(settledAgents::clear);
     Arrays.stream(reply.requestingAgents()).forEach(settledAgents::clear);
   }
 
-  void setBatchMembers(BitSet agents) {
-    batchMembers = agents;
+  /** Sets the status that follows from a change of the working token, until the next answer. */
+  void assumeStatus(int agent, MemberStatus status) {
+    if (!isFaulty(agent)) {
+      statuses[agent] = status;
+      settledAgents.clear(agent);
+      absentAgents.clear(agent);
+    }
   }
 
-  int getPollingGateway(int agent) {
-    return pollingGateways[agent];
+  boolean isSettled(int agent) {
+    return settledAgents.get(agent);
+  }
+
+  /** Makes the next roll call poll {@code agents}. */
+  void unsettleAgents(BitSet agents) {
+    agents.stream().filter(agent -> !isFaulty(agent)).forEach(settledAgents::clear);
   }
 
   /** Makes the next roll call poll everyone, since other tokens may have changed any status. */
@@ -244,46 +244,40 @@ final class Attendance {
 
   /** Counts the members after an iteration of {@code kind} that started from {@code tokens}. */
   MemberCounts countMembers(
-      IterationKind kind, TokenTable tokens, int lateReplyCount, List<OfferTable> batches) {
+      IterationKind kind, TokenTable tokens, int lateReplyCount, int updateCount) {
     long nowNanos = run.scheduler.getNanoTime();
     int presentCount = 0;
     int joinedCount = 0;
     int activeCount = 0;
     int waitingCount = 0;
+    int optOutCount = 0;
     int returnedCount = 0;
-    int revisedCount = 0;
-    int revisedDefaultCount = 0;
     for (int agent = 0; agent < statuses.length; agent++) {
       MemberStatus status = statuses[agent];
       boolean isReachable = isReachable(agent, nowNanos);
       boolean isJoined = tokens.isJoined(agent);
-      boolean isActive =
-          isReachable && (status.canMove() || (isJoined && status == MemberStatus.UNKNOWN));
+      boolean hasLostPlan = status == MemberStatus.UNRESOLVED || status == MemberStatus.REFUSING;
       presentCount += isReachable && keyIds[agent] != 0 ? 1 : 0;
-      joinedCount += isJoined || isActive ? 1 : 0;
-      waitingCount += isActive && run.offsets.hasOffer(agent) ? 1 : 0;
-      if (isActive) {
+      joinedCount += isJoined ? 1 : 0;
+      waitingCount += isReachable && (status.canUpdate() || (isJoined && hasLostPlan)) ? 1 : 0;
+      if (isReachable && isJoined && (status.canMove() || status == MemberStatus.UNKNOWN)) {
         activeCount++;
-        revisedCount += run.offsets.isRevised(agent) ? 1 : 0;
-        revisedDefaultCount +=
-            run.offsets.hasOffer(agent) && tokens.get(agent).isAnchored() ? 1 : 0;
-        if (absentAgents.get(agent) && settledAgents.get(agent)) {
+        optOutCount += status == MemberStatus.OPTED_OUT ? 1 : 0;
+        boolean hasReturned = absentAgents.get(agent) && settledAgents.get(agent);
+        returnedCount += hasReturned || changedAgents.get(agent) ? 1 : 0;
+        if (hasReturned) {
           absentAgents.clear(agent);
-          returnedCount++;
         }
         if (!coveredAgents.get(agent) && !absentAgents.get(agent)) {
           coveredAgents.set(agent);
           revision++;
         }
-      } else if ((isJoined || run.offsets.hasOffer(agent))
-          && kind == IterationKind.MOVE
-          && !isFaulty(agent)) {
+      } else if (isJoined && kind == IterationKind.MOVE && !isFaulty(agent)) {
         absentAgents.set(agent);
         coveredAgents.clear(agent);
         settledAgents.set(agent, isReachable && settledAgents.get(agent));
       }
     }
-    int arrivalCount = run.offsets.takeArrivalCount();
     int changedCount = changedAgents.cardinality();
     changedAgents.clear();
     revision += changedCount > 0 ? 1 : 0;
@@ -291,35 +285,15 @@ final class Attendance {
         presentCount,
         joinedCount,
         activeCount,
+        optOutCount,
         waitingCount,
-        returnedCount + Math.max(arrivalCount, changedCount),
-        arrivalCount,
-        lateReplyCount,
-        batches.stream().mapToInt(OfferTable::getSize).sum(),
-        batches.stream()
-            .filter(batch -> batch.countTrait(Offer.IS_EXPOSED) == batch.getSize())
-            .mapToInt(OfferTable::getSize)
-            .sum(),
+        updateCount,
+        returnedCount,
         changedCount,
-        revisedCount,
-        revisedDefaultCount,
-        (int) streamUncounted(tokens).count());
+        lateReplyCount);
   }
 
-  /** Returns the connected members that have lost their counted plans, or withhold newer ones. */
-  IntStream streamUncounted(TokenTable tokens) {
-    long nowNanos = run.scheduler.getNanoTime();
-    return IntStream.range(0, statuses.length)
-        .filter(
-            agent ->
-                statuses[agent] == MemberStatus.UNRESOLVED
-                    || statuses[agent] == MemberStatus.REFUSING)
-        .filter(
-            agent ->
-                tokens.isJoined(agent)
-                    && announcements[agent] != null
-                    && isReachable(agent, nowNanos));
-  }
+  
 
   int getRevision() {
     return revision;
@@ -342,16 +316,16 @@ final class Attendance {
                         && isReachable(agent, nowNanos));
   }
 
-  private void recordAnswer(int agent, Message.AnswerGroup group) {
+  private void recordAnswer(int agent, MemberStatus status, boolean isPrompt) {
     silentAgents.clear(agent);
-    promptAgents.set(agent, group.isPrompt());
-    if (group.status() == MemberStatus.FAULTY) {
+    promptAgents.set(agent, isPrompt);
+    if (status == MemberStatus.FAULTY) {
       excludeFaulty(agent, "its secret is not the enrolled one, or its answer is damaged");
-    } else if (group.status() != MemberStatus.UNKNOWN && !isFaulty(agent)) {
-      if (statuses[agent].canMove() && !group.status().canMove()) {
+    } else if (status != MemberStatus.UNKNOWN && !isFaulty(agent)) {
+      if (statuses[agent].canMove() && !status.canMove()) {
         changedAgents.set(agent);
       }
-      statuses[agent] = group.status();
+      statuses[agent] = status;
       settledAgents.set(agent);
     }
   }

@@ -37,7 +37,7 @@ final class AttendanceRecorder {
 
   private final CoordinatedRun run;
   private final Supplier<TreeHealth> health;
-  private final Supplier<TokenTable> workingTokens;
+  
 
   /**
    * When this recorder first saw a round in the ledger. From then on, hosts probe their gateway
@@ -49,8 +49,7 @@ final class AttendanceRecorder {
   private CompletableFuture<?> lastCommit = CompletableFuture.completedFuture(null);
 
   AttendanceRecorder(
-      CoordinatedRun run, Supplier<TreeHealth> health, Supplier<TokenTable> workingTokens) {
-    this.workingTokens = workingTokens;
+      CoordinatedRun run, Supplier<TreeHealth> health) {
     this.run = run;
     this.health = health;
   }
@@ -157,11 +156,10 @@ final class AttendanceRecorder {
         switch (status) {
           case UNKNOWN -> previous;
           case NO_PLANS -> AgentCondition.NO_PLANS;
-          case REVISED, ACTIVE ->
+          case WAITING, OPTED_OUT, ACTIVE ->
               committed.isJoined(agent)
-                      && run.offsets.isEstimated(
-                          agent, committedTokens.get(agent), workingTokens.get().get(agent))
-                  ? AgentCondition.HAS_REVISION
+                      && run.waitingMembers.isWaitingIn(committedTokens, agent)
+ ? AgentCondition.HAS_REVISION
                   : AgentCondition.HAS_PLANS;
           case UNRESOLVED -> AgentCondition.LOST_PLANS;
           case REFUSING ->

@@ -7,7 +7,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.treeplan.protocol.authority.DropReason;
 import org.treeplan.protocol.message.CohortSum;
-import org.treeplan.protocol.message.IterationKind;
+import org.treeplan.protocol.message.LookaheadMode;
 import org.treeplan.protocol.message.Party;
 import org.treeplan.protocol.message.ReplyLayout;
 import org.treeplan.protocol.message.RoleResult;
@@ -22,7 +22,7 @@ final class CheckStep {
 
   private final IterationContext context;
   private final Attendance attendance;
-  private final List<Batch> batches = new ArrayList<>();
+  private final List<CheckedSum> checkedSums = new ArrayList<>();
 
   private CheckStep(IterationContext context) {
     this.context = context;
@@ -30,7 +30,7 @@ final class CheckStep {
   }
 
   static void start(
-      IterationContext context, List<PollStep.Result> cohorts, Consumer<List<Batch>> onFinished) {
+      IterationContext context, List<PollStep.Result> cohorts, Consumer<List<CheckedSum>> onFinished) {
     CheckStep step = new CheckStep(context);
     context.callHolderSets(
         CoordinatedRun.Step.CHECK,
@@ -38,22 +38,22 @@ final class CheckStep {
         step::assignList,
         RoleResult.ListChecked.class,
         step::verifyReplies,
-        () -> onFinished.accept(step.batches));
+        () -> onFinished.accept(step.checkedSums));
   }
 
   private RoleCalls.Assignment assignList(PollStep.Result cohort, int side) {
     CohortSum sum = cohort.sum();
     Layout layout = context.layout();
     int[] deliveredKeyIds = layout.getSeat(sum.cohort(), side).getDeliveredKeyIds();
-    int[] offsets = new int[sum.agents().length];
-    long[] nonceAges = new long[offsets.length];
+    int[] positions = new int[sum.agents().length];
+    long[] nonceAges = new long[positions.length];
     List<Party> newKeys = new ArrayList<>();
-    for (int row = 0; row < offsets.length; row++) {
+    for (int row = 0; row < positions.length; row++) {
       int agent = sum.agents()[row];
-      offsets[row] = layout.getOffset(agent);
-      nonceAges[row] = context.poll().iteration() - sum.tokens().iterations()[row];
-      if (deliveredKeyIds[offsets[row]] != attendance.getKeyId(agent)) {
-        deliveredKeyIds[offsets[row]] = 0;
+      positions[row] = layout.getPosition(agent);
+      nonceAges[row] = context.getReplyAge(sum, row);
+      if (deliveredKeyIds[positions[row]] != attendance.getKeyId(agent)) {
+        deliveredKeyIds[positions[row]] = 0;
         newKeys.add(attendance.getParty(agent));
       }
     }
@@ -61,15 +61,15 @@ final class CheckStep {
         cohort.holders().get(side),
         new RoleTask.CheckList(
             context.createScope(sum.cohort()),
-            offsets,
+            positions,
             nonceAges,
-            context.poll().kind() == IterationKind.JOIN,
+            
             newKeys,
             side),
         () ->
             newKeys.forEach(
                 key ->
-                    deliveredKeyIds[layout.getOffset(key.agent())] =
+                    deliveredKeyIds[layout.getPosition(key.agent())] =
                         Party.computeKeyId(key.publicKey())));
   }
 
@@ -97,15 +97,15 @@ final class CheckStep {
             Arrays.stream(sum.agents())
                 .filter(context.run().rosterPolicy::countsTowardMinMovers)
                 .count();
-    ReplyLayout.openMoverCounts(ReplyLayout.getCountWord(sum.words()), countMasks, memberCount)
+    ReplyLayout.openCounts(ReplyLayout.getCountWord(sum.words()), countMasks, memberCount)
         .ifPresentOrElse(
             movers ->
-                batches.add(
-                    new Batch(
+                checkedSums.add(
+                    new CheckedSum(
                         sum,
                         cohort.holders(),
                         countMasks,
-                        new SumSize(hidingCount, 0, 0, 0, countLateReplies(sum)).add(movers),
+                        SumSize.ofMembers(hidingCount, countLateReplies(sum)).add(movers),
                         countLongPlans(sum))),
             () -> suspectHolders(cohort));
   }
@@ -168,21 +168,21 @@ final class CheckStep {
   private int countLateReplies(CohortSum sum) {
     return (int)
         IntStream.range(0, sum.agents().length)
-            .filter(row -> sum.tokens().iterations()[row] < context.poll().iteration())
+            .filter(row -> context.getReplyAge(sum, row) > 0)
             .filter(row -> context.run().rosterPolicy.countsTowardMinMovers(sum.agents()[row]))
             .count();
   }
 
   /** A late reply may answer a poll that permitted a change of the lookahead. */
   private int countLongPlans(CohortSum sum) {
-    if (!context.poll().grant().grant().includesLookahead()) {
+    LookaheadMode mode = context.getLookaheadMode(sum.cohort());
+    if (mode == LookaheadMode.DAY_ONLY) {
       return 0;
     }
-    boolean isForbidden = context.forbidsLookaheadMoves(sum.cohort());
     return (int)
         IntStream.range(0, sum.agents().length)
             .filter(
-                row -> !isForbidden || sum.tokens().iterations()[row] < context.poll().iteration())
+                row -> mode == LookaheadMode.FREE || context.getReplyAge(sum, row) > 0)
             .filter(row -> context.run().lookaheadPolicy.hasLongPlans(sum.agents()[row]))
             .count();
   }

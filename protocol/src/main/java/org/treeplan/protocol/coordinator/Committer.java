@@ -1,29 +1,29 @@
 package org.treeplan.protocol.coordinator;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.BitSet;
-import java.util.List;
+import java.util.ArrayDeque;
+import java.util.Optional;
+import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
-import org.treeplan.protocol.admission.OfferTable;
-import org.treeplan.protocol.admission.SubtractedBatch;
+import org.treeplan.protocol.ledger.LedgerState;
 import org.treeplan.protocol.ledger.RunHead;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.RoundNotice;
 import org.treeplan.protocol.message.RoundProposal;
-import org.treeplan.protocol.privacy.ZoneLoads;
 import org.treeplan.protocol.run.RunState;
 import org.treeplan.protocol.runtime.RefusedException;
 import org.treeplan.protocol.runtime.Scheduler;
 import org.treeplan.protocol.token.TokenTable;
 
-/** Adds the tokens to the root's rounds and commits them, one at a time, while iterations go on. */
+/**
+ * Executes the ledger commands of one epoch, one at a time, while iterations go on.
+ *
+ * <pre>
+ * record the tokens -> ask the root for their total -> commit the round
+ * </pre>
+ */
 final class Committer {
-  private record Queued(
-      long id, RoundNotice notice, WorkingTokens tokens, int attendanceRevision) {}
-
   /** Asks the root for the round of a notice. */
   interface RoundSource {
     void requestRound(RoundNotice notice, Consumer<RoundProposal> onRound);
@@ -36,24 +36,15 @@ final class Committer {
   private final RoundSource root;
   private final Consumer<RefusedException> onRefused;
 
-  /** The tokens and the id of the last round that was sent, which is the base of the next. */
-  private WorkingTokens base;
+  /** The first is running, and ends by calling {@link #finishStep}. */
+  private final Queue<Runnable> steps = new ArrayDeque<>();
+
+  /** The tokens and the id of the last committed round, which is the base of the next. */
+  private TokenTable baseTokens = TokenTable.create(0);
 
   private long baseId;
-  private boolean hasRounds;
   private long baseLimitWatts;
-
-  /** Of the last round that was sent or queued. */
-  private WorkingTokens lastTokens;
-
-  private WorkingTokens deferredTokens;
-  private final List<SubtractedBatch> unstoredBatches = new ArrayList<>();
-  private final List<ZoneLoads> unstoredLoads = new ArrayList<>();
-  private long[] recordedSketches = {};
-  private ZoneLoads recordedLoads = ZoneLoads.ROUND_ZERO;
-  private @Nullable Queued queued;
-  private @Nullable Runnable onIdle;
-  private boolean isInFlight;
+  private boolean hasRounds;
 
   Committer(
       CoordinatedRun run,
@@ -68,163 +59,99 @@ final class Committer {
     this.recorder = recorder;
     this.root = root;
     this.onRefused = onRefused;
-    base = new WorkingTokens(run, TokenTable.create(0));
-    lastTokens = base;
-    deferredTokens = base;
   }
 
   void setBase(RunHead head) {
-    base = new WorkingTokens(run, head.tokens());
-    lastTokens = base;
-    deferredTokens = base;
+    baseTokens = head.tokens();
     baseId = head.roundId();
-    recordedLoads = head.baseline().loadGuard().getLatest();
     baseLimitWatts = head.limitWatts();
     hasRounds = head.baseline().state() != RunState.JOINING;
   }
 
-  void setHorizon(boolean includesLookahead, Runnable onRecorded) {
-    execute(new Command.SetHorizon(run.spec.key(), epoch, includesLookahead));
-    whenIdle(onRecorded);
+  /** Queues a round. No poll may precede {@code onRecorded}, as it would lack this seen total. */
+  void commitRound(long id, RoundNotice notice, WorkingTokens.Version round, Runnable onRecorded) {
+    int attendanceRevision = run.attendance.getRevision();
+    if (notice.source() == RoundNotice.Source.LAST_ROUND) {
+      onRecorded.run();
+    } else {
+      addStep(() -> recordTokens(id, round.tokens(), onRecorded));
+    }
+    addStep(
+        () ->
+            root.requestRound(
+                notice, proposal -> sendRound(id, round, proposal, attendanceRevision)));
   }
 
-  void recordRelease(List<OfferTable> batches, Runnable onRecorded) {
-    executeWhenIdle(new Command.ReleaseBatches(run.spec.key(), epoch, batches), onRecorded);
+  void executeInOrder(Command command, Runnable onExecuted) {
+    addStep(() -> execute(command, this::finishStep));
+    runWhenIdle(onExecuted);
   }
 
-  /**
-   * Stores the small {@code batches} and the {@code loads} of all subtracted ones before the next
-   * action of {@link #whenIdle}, which may close the run.
-   */
-  void storeBatches(List<SubtractedBatch> batches, List<ZoneLoads> loads) {
-    unstoredBatches.addAll(batches);
-    unstoredLoads.addAll(loads);
-    sendQueued();
-  }
-
-  void addStoredBatch(SubtractedBatch batch, Runnable onAdded) {
-    executeWhenIdle(new Command.AddStoredBatch(run.spec.key(), epoch, batch), onAdded);
-  }
-
-  private void executeWhenIdle(Command command, Runnable onExecuted) {
-    whenIdle(
-        () -> {
-          execute(command);
-          whenIdle(onExecuted);
-        });
-  }
-
-  /** Queues a round, which replaces one that is still queued. */
-  void commitRound(long id, RoundNotice notice, WorkingTokens working) {
-    WorkingTokens shifts =
-        switch (notice.shifts()) {
-          case WORKING -> working;
-          case DEFERRED -> deferredTokens;
-          case LAST_ROUND -> lastTokens;
-        };
-    lastTokens = shifts.withBatchesOf(working, notice.batchCount());
-    queued = new Queued(id, notice, lastTokens, run.attendance.getRevision());
-    sendQueued();
-  }
-
-  /** Keeps the shifts of {@code working} for a later round. */
-  void deferRound(WorkingTokens working) {
-    deferredTokens = working.copy();
+  /** Reads the ledger after the queued commands. */
+  <T> void readInOrder(Function<LedgerState, T> reader, Consumer<T> onResult) {
+    runWhenIdle(() -> run.callLedger(scheduler, ledger -> ledger.read(reader), onResult, onRefused));
   }
 
   void closeRun() {
-    // The attendance follows the local state, which has the last round only after a read.
-    whenIdle(
-        () ->
-            run.callLedger(
-                scheduler,
-                ledger -> ledger.read(state -> state.getRunId(run.spec.key())),
-                unused -> recordAndClose(),
-                onRefused));
+    Runnable close = () -> executeInOrder(new Command.CloseRun(run.spec.key(), epoch), () -> {});
+    recorder.createCommand().ifPresentOrElse(command -> executeInOrder(command, close), close);
   }
 
-  private void recordAndClose() {
-    recorder.createCommand().ifPresent(this::execute);
-    whenIdle(() -> execute(new Command.CloseRun(run.spec.key(), epoch)));
+  private void runWhenIdle(Runnable action) {
+    addStep(
+        () -> {
+          action.run();
+          finishStep();
+        });
   }
 
-  void whenIdle(Runnable action) {
-    onIdle = action;
-    sendQueued();
+  private void recordTokens(long id, TokenTable tokens, Runnable onRecorded) {
+    long key = run.spec.key();
+    Command command =
+        new Command.RecordTokens(key, epoch, id, baseId, tokens.computeUpdates(baseTokens));
+    run.callLedger(
+        scheduler,
+        ledger ->
+            ledger
+                .execute(command)
+                .thenCompose(reply -> ledger.read(state -> state.getSeenHistory(key))),
+        history -> {
+          run.seenTotals.setHistory(history);
+          run.replyValidity.voidReplies();
+          onRecorded.run();
+          finishStep();
+        },
+        onRefused);
   }
 
-  private void sendQueued() {
-    Queued next = queued;
-    Runnable action = onIdle;
-    if (!isInFlight && next != null) {
-      queued = null;
-      recordSketches(
-          next.notice(), () -> root.requestRound(next.notice(), round -> sendRound(next, round)));
-    } else if (!isInFlight && !unstoredLoads.isEmpty()) {
-      List<SubtractedBatch> batches = List.copyOf(unstoredBatches);
-      List<ZoneLoads> loads = List.copyOf(unstoredLoads);
-      unstoredBatches.clear();
-      unstoredLoads.clear();
-      execute(new Command.StoreBatches(run.spec.key(), epoch, batches, loads));
-    } else if (!isInFlight && action != null) {
-      onIdle = null;
-      action.run();
-    }
-  }
-
-  private void recordSketches(RoundNotice notice, Runnable onRecorded) {
-    long[] sketches = notice.sketches();
-    isInFlight = true;
-    // The guard always has the sketches of 0.
-    if (Arrays.equals(sketches, Arrays.copyOf(recordedSketches, sketches.length))
-        && notice.loads().hasSketchesOf(recordedLoads)) {
-      onRecorded.run();
-    } else {
-      recordedSketches = sketches;
-      recordedLoads = notice.loads();
-      execute(
-          new Command.RecordSketches(run.spec.key(), epoch, sketches, notice.loads()), onRecorded);
-    }
-  }
-
-  private void sendRound(Queued next, RoundProposal round) {
-    Command.RoundContent content = createContent(round, next.tokens());
+  private void sendRound(
+      long id, WorkingTokens.Version round, RoundProposal proposal, int attendanceRevision) {
+    Command.RoundContent content = createContent(proposal, round.tokens());
     execute(
         hasRounds
             ? new Command.CommitRound(
                 run.spec.key(),
                 epoch,
-                next.id(),
+                id,
                 baseId,
                 content,
-                round.iterationCount(),
-                round.certificate(),
-                round.checkpoint(),
-                round.stopReport(),
-                run.offsets.hasRecordedRevisedShift(),
-                findCountedRevisions(next.tokens().getTable()))
-            : new Command.CommitJoins(run.spec.key(), epoch, content),
+                proposal.iterationCount(),
+                proposal.certificate(),
+                proposal.checkpoint(),
+                proposal.stopReport(),
+                round.updatedAgents())
+            : new Command.CommitJoins(run.spec.key(), epoch, id, content),
         () -> {
-          run.attendance.recordCommit(next.attendanceRevision());
-          finishCommand();
+          baseId = id;
+          baseLimitWatts += content.addedLimitWatts();
+          baseTokens = round.tokens();
+          run.attendance.recordCommit(attendanceRevision);
+          run.waitingMembers.recordCommit();
+          finishStep();
         });
-    baseId = next.id();
-    baseLimitWatts += content.addedLimitWatts();
-    base = next.tokens();
   }
 
-  private BitSet findCountedRevisions(TokenTable next) {
-    return IntStream.range(0, next.getSize())
-        .filter(
-            agent ->
-                run.offsets.isEstimated(agent, base.getTable().get(agent), next.get(agent))
-                    && !run.offsets.isEstimated(agent, next.get(agent), next.get(agent)))
-        .collect(BitSet::new, BitSet::set, BitSet::or);
-  }
-
-  private Command.RoundContent createContent(RoundProposal round, WorkingTokens next) {
-    TokenTable tokens = next.getTable();
-    TokenTable baseTokens = base.getTable();
+  private Command.RoundContent createContent(RoundProposal round, TokenTable tokens) {
     long addedLimitWatts =
         IntStream.range(0, tokens.getSize())
             .filter(agent -> !baseTokens.isJoined(agent) && tokens.isJoined(agent))
@@ -233,22 +160,22 @@ final class Committer {
     return new Command.RoundContent(
         round.total(),
         round.blinding(),
-        tokens.computeUpdates(baseTokens),
         // A home may have raised its limit since it joined.
         Math.max(addedLimitWatts, run.attendance.estimateLimitWatts(tokens) - baseLimitWatts),
         round.zoneTotals(),
-        round.zoneBlindings(),
-        next.sumBatchesSince(base));
+        round.zoneBlindings());
   }
 
-  private void execute(Command command) {
-    isInFlight = true;
-    execute(command, this::finishCommand);
+  private void addStep(Runnable step) {
+    steps.add(step);
+    if (steps.size() == 1) {
+      step.run();
+    }
   }
 
-  private void finishCommand() {
-    isInFlight = false;
-    sendQueued();
+  private void finishStep() {
+    steps.remove();
+    Optional.ofNullable(steps.peek()).ifPresent(Runnable::run);
   }
 
   private void execute(Command command, Runnable onExecuted) {

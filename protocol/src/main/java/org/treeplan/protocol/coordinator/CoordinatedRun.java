@@ -1,5 +1,6 @@
 package org.treeplan.protocol.coordinator;
 
+import java.util.BitSet;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -9,8 +10,7 @@ import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import org.treeplan.protocol.admission.OffsetState;
+import org.treeplan.core.plan.Freeze;
 import org.treeplan.protocol.ledger.Ledger;
 import org.treeplan.protocol.ledger.LedgerState;
 import org.treeplan.protocol.ledger.ReplicaEnvironment;
@@ -43,20 +43,24 @@ final class CoordinatedRun {
   final Routes routes;
 
   final RosterPolicy rosterPolicy;
-  final OpeningPolicy openingPolicy;
+  
   final Attendance attendance;
   final ZoneIndex zones;
 
-  final OffsetState offsets;
+  final WaitingMembers waitingMembers;
+  final SeenTotals seenTotals;
 
   /** Per zone. */
   final List<LookaheadGate> lookaheadGates;
 
   final LookaheadPolicy lookaheadPolicy;
 
-  final PublicSlack publicSlack = new PublicSlack(this);
+  
   final RootLease lease = new RootLease();
   final ReplyValidity replyValidity = new ReplyValidity();
+
+  /** The roots that have opened an update. A second term could show one the same change again. */
+  final BitSet updatingRoots = new BitSet();
 
   /** Has the horizon of the current epoch. */
   RunSpec spec;
@@ -75,17 +79,18 @@ final class CoordinatedRun {
     scheduler = new CancellableScheduler(environment.scheduler());
     RosterIndex roster = getState().createRosterIndex(spec.roster());
     rosterPolicy = new RosterPolicy(roster, spec.request().tree());
-    openingPolicy = spec.request().tree().toOpeningPolicy();
+    
     hosts = IntStream.range(0, roster.getSize()).map(roster::getHost).toArray();
     zones = spec.createZoneIndex();
 
     attendance = new Attendance(this, hosts.length);
-    offsets = new OffsetState(hosts.length);
+    waitingMembers = new WaitingMembers(this, hosts.length);
+    seenTotals = new SeenTotals(this, hosts.length);
     lookaheadGates =
-        Stream.generate(() -> new LookaheadGate(openingPolicy))
-            .limit(zones.getZoneCount())
+        IntStream.range(0, zones.getZoneCount())
+            .mapToObj(zone -> new LookaheadGate(spec.getMinMovers(zone)))
             .toList();
-    lookaheadPolicy = new LookaheadPolicy(spec.request(), rosterPolicy, zones);
+    lookaheadPolicy = new LookaheadPolicy(this);
     for (Step step : Step.values()) {
       detectors.put(step, new FailureDetector(scheduler::getNanoTime));
     }
@@ -95,6 +100,10 @@ final class CoordinatedRun {
 
   LedgerState getState() {
     return environment.ledger().getLocalState();
+  }
+
+  OpeningPolicy getOpeningPolicy(int zone) {
+    return new OpeningPolicy(spec.getMinMovers(zone));
   }
 
   int getHost(int agent) {
@@ -111,6 +120,16 @@ final class CoordinatedRun {
 
   int getAgentNumber(int agent) {
     return rosterPolicy.roster().getAgentNumber(agent);
+  }
+
+  /** Returns the standard profiles of {@code agents}, in the frozen slots or in the others. */
+  long[] sumProfiles(IntStream agents, boolean isFrozen) {
+    long[] total = getState().sumStandardProfiles(spec.key(), agents);
+    Freeze freeze = spec.request().getFreeze();
+    IntStream.range(0, spec.request().getSlotCount())
+        .filter(slot -> freeze.isFrozen(slot) != isFrozen)
+        .forEach(slot -> total[slot] = 0);
+    return total;
   }
 
   FailureDetector getDetector(Step step) {

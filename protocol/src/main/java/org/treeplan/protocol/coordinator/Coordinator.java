@@ -39,11 +39,7 @@ final class Coordinator {
     recorder =
         new AttendanceRecorder(
             run,
-            () -> epoch == null ? TreeHealth.UNKNOWN : health.createHealth(epoch.getLayout()),
-            () ->
-                epoch == null
-                    ? run.getState().getCommittedTokens(spec.key()).tokens()
-                    : epoch.getTokens());
+            () -> epoch == null ? TreeHealth.UNKNOWN : health.createHealth(epoch.getLayout()));
     election =
         new RootElection(
             run,

@@ -1,13 +1,15 @@
 package org.treeplan.protocol.coordinator;
 
+import java.util.Arrays;
 import org.treeplan.core.grid.Grid;
 import org.treeplan.core.optimize.Signal;
 import org.treeplan.core.plan.Aggregate;
+import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.message.Order;
 import org.treeplan.protocol.message.RoleResult;
 import org.treeplan.protocol.message.RoleTask;
+import org.treeplan.protocol.message.RoundNotice;
 import org.treeplan.protocol.message.RoundProposal;
-import org.treeplan.protocol.privacy.SelectionSketch;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.timing.Timeouts;
@@ -25,12 +27,8 @@ final class DecisionChecker {
   /** {@code task} is what the root has answered, and {@code hasRounds} whether round 0 exists. */
   static boolean isValid(
       RunSpec spec, RoleTask.Decide task, boolean hasRounds, RoleResult.Decision decision) {
-    if (decision
-        .round()
-        .filter(
-            round ->
-                round.sketches().length > spec.getGrid().getZoneCount() * SelectionSketch.WIDTH)
-        .isPresent()) {
+    if (Arrays.stream(decision.revertedZones())
+        .anyMatch(zone -> zone < 0 || zone >= spec.getGrid().getZoneCount())) {
       return false;
     }
     // Before round 0, the only sum is that of the joins, and it is committed at once.
@@ -39,7 +37,8 @@ final class DecisionChecker {
       case RELOAD ->
           task.baseline().isEmpty()
               && (hasRounds
-                  || (decision.round().isPresent() && decision.approvedPools().length > 0));
+                  || (decision.round().filter(round -> round.source() == RoundNotice.Source.WORKING).isPresent()
+ && decision.revertedZones().length == 0 && decision.approvedPools().length > 0));
       case FINALIZE ->
           hasRounds
               && spec.request().finalizeWhenConverged()
@@ -60,7 +59,7 @@ final class DecisionChecker {
         switch (order.kind()) {
           case ROLL_CALL -> true;
           case DRY_RUN -> !hasRounds;
-          case JOIN ->
+          case UPDATE ->
               hasRounds
                   || spec.canStart(task.millisUntilStart(), task.memberCounts().waitingCount());
           case MOVE -> hasRounds;
@@ -68,6 +67,7 @@ final class DecisionChecker {
     RunRequest request = spec.request();
     return isDue
         && hasValidZoneSignals(spec, order)
+ && (order.kind() == IterationKind.MOVE || order.skippedCohorts().isEmpty())
         && isInRange(order.waitNanos(), Timeouts.MAX_LATENCY_NANOS)
         && isInRange(order.delayNanos(), Timeouts.IDLE_INTERVAL_NANOS)
         && !(order.redraws() && request.tree().toOpeningPolicy().isPrivate())

@@ -5,14 +5,15 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.treeplan.core.plan.Aggregate;
-import org.treeplan.protocol.admission.SubtractedBatch;
+import org.treeplan.core.optimize.Signal;
+import org.treeplan.core.plan.Freeze;
 import org.treeplan.protocol.authority.DropReason;
 import org.treeplan.protocol.authority.SignedGrant;
 import org.treeplan.protocol.ledger.RunHead;
@@ -23,15 +24,15 @@ import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.Order;
 import org.treeplan.protocol.message.Party;
 import org.treeplan.protocol.message.Poll;
-import org.treeplan.protocol.message.ReplyLayout;
 import org.treeplan.protocol.message.RoleResult;
 import org.treeplan.protocol.message.RoleTask;
 import org.treeplan.protocol.message.RoundNotice;
 import org.treeplan.protocol.message.RoundProposal;
-import org.treeplan.protocol.message.SealedContent;
 import org.treeplan.protocol.run.RunState;
 import org.treeplan.protocol.runtime.CancellableScheduler;
 import org.treeplan.protocol.runtime.RefusedException;
+import org.treeplan.protocol.timing.Timeouts;
+import org.treeplan.protocol.token.LinearChecksum;
 import org.treeplan.protocol.token.TokenTable;
 
 /**
@@ -47,16 +48,17 @@ final class Epoch {
   private final Party root;
   private final RoleCalls calls;
   private final Committer committer;
-  private final BatchGate batchGate;
+  private final UpdatePlanner updates;
+  private final RoundZeroPreparation preparation;
   private final HealthReporter health;
   private final Runnable onEnded;
   private Layout layout;
   private WorkingTokens tokens;
 
-  /** Empty once the root has proposed a round. */
-  private List<SubtractedBatch> storedBatches = List.of();
+  
 
   private boolean hasRounds;
+  private Optional<Signal> lastSignal = Optional.empty();
   private long lastId;
   private long uncommittedNanos;
   private long lastIterationNanos;
@@ -85,25 +87,25 @@ final class Epoch {
             recorder,
             this::requestRound,
             this::handleRefusal);
-    batchGate =
-        new BatchGate(run, committer, this::changeHorizon, elected.head().hasUnrecordedRelease());
-    tokens = new WorkingTokens(run, TokenTable.create(0));
+    updates = new UpdatePlanner(run);
+    preparation =
+        new RoundZeroPreparation(run, scheduler, grant.grant().epoch(), committer, this::end);
+    tokens = new WorkingTokens(run.zones, TokenTable.create(0));
+    run.waitingMembers.recordNewRoot();
     lastId = (long) grant.grant().epoch() << Integer.SIZE;
   }
 
   /** Continues from the committed state {@code head}. */
   void load(RunHead head) {
-    tokens = new WorkingTokens(run, head.tokens());
+    tokens = new WorkingTokens(run.zones, head.tokens());
     hasRounds = head.baseline().state() != RunState.JOINING;
-    storedBatches = head.storedBatches();
+    run.seenTotals.setHistory(head.seenHistory());
+    run.lookaheadPolicy.setZones(head.lookaheadZones());
     committer.setBase(head);
     iteration = null;
+    run.waitingMembers.recordReset(head.tokens());
     run.attendance.unsettleAll();
-    askRoot(
-        Optional.of(head.baseline()),
-        run.attendance.countMembers(IterationKind.ROLL_CALL, getTokens(), 0, List.of()),
-        Optional.empty(),
-        0);
+    askRoot(Optional.of(head.baseline()), countMembers(IterationKind.ROLL_CALL, 0), Optional.empty());
   }
 
   /** A deposed leader can still get an epoch granted, after which the relays ignore this one. */
@@ -114,9 +116,7 @@ final class Epoch {
     }
   }
 
-  TokenTable getTokens() {
-    return tokens.getTable();
-  }
+  
 
   Layout getLayout() {
     return layout;
@@ -137,8 +137,7 @@ final class Epoch {
   private void askRoot(
       Optional<RoleTask.Baseline> baseline,
       MemberCounts memberCounts,
-      Optional<RoleTask.Collect> sums,
-      long publicSlack) {
+      Optional<RoleTask.Collect> sums) {
     long nowMillis = run.environment.wallClockMillis().getAsLong();
     RoleTask.Decide task =
         new RoleTask.Decide(
@@ -146,8 +145,8 @@ final class Epoch {
             memberCounts,
             sums,
             run.spec.getStartAtMillis() - nowMillis,
-            run.getMillisUntilClose(),
-            publicSlack);
+            run.spec.getGateClosureMillis() - nowMillis,
+ run.getMillisUntilClose());
     new DecisionCall(run, scheduler, calls, root, this::end)
         .start(task, hasRounds, uncommittedNanos, result -> handleResult(task, result));
   }
@@ -167,84 +166,89 @@ final class Epoch {
             .toList();
     if (approved.size() < decision.approvedPools().length
         || !DecisionChecker.isValid(run.spec, task, hasRounds, decision)
-        || !hasValidBatches(decision, approved)) {
+        ) {
       excludeRoot();
       return;
     }
-    if (isBatch(approved)) {
-      tokens.addBatch(
-          approved,
-          decision.addedOffsets().stream()
-              .collect(
-                  Collectors.toMap(
-                      sum -> layout.getZoneCohorts().getZone(sum.pools()[0]),
-                      SealedContent.Proposal::words,
-                      (first, second) -> Aggregate.sum(List.of(first, second)))));
-    } else {
-      approved.forEach(tokens::addMoves);
-      Optional.ofNullable(iteration).ifPresent(last -> last.recordApproval(approved));
+    if (iteration != null && approved.size() < iteration.countMandatoryPools()) {
+      end("it has rejected an update, which it must not open a second time");
+      return;
     }
-    decision.round().ifPresent(this::commitRound);
-    committer.storeBatches(
-        tokens.listSmallBatchesAfter(decision.batchCount()),
-        tokens.listLoadsAfter(decision.batchCount()));
-    // The root's batch count omits round 0.
-    BitSet subtractedAgents =
-        hasRounds ? tokens.subtractBatchesAfter(decision.batchCount()) : new BitSet();
-    if (!subtractedAgents.isEmpty()) {
-      batchGate.recordSubtraction(subtractedAgents);
+    applyApproval(approved);
+    Arrays.stream(decision.revertedZones()).forEach(tokens::revertZone);
+    RoundNotice notice = decision.round().orElse(null);
+    WorkingTokens.Version round = notice == null ? null : tokens.createRound(notice.source());
+    if (decision.keepsTokens()) {
+      tokens.keepWorkingTokens();
     }
-    if (decision.defersRound()) {
-      committer.deferRound(tokens);
+    if (decision.revertedZones().length > 0
+        || (notice != null && notice.source() == RoundNotice.Source.KEPT)) {
+      run.waitingMembers.recordReset(tokens.getTable());
     }
     health.recordDecision(task.memberCounts(), decision.status());
+    if (notice == null || round == null) {
+      takeAction(decision);
+      return;
+    }
+    uncommittedNanos = 0;
+    lastIterationNanos = 0;
+    run.waitingMembers.recordNotice(round.updatedAgents());
+    committer.commitRound(
+        ++lastId, notice, round, () -> scheduler.execute(() -> takeAction(decision)));
+  }
+
+  private void applyApproval(List<Pool> approved) {
+    if (iteration == null) {
+      return;
+    }
+    iteration.recordApproval(approved);
+    for (Pool pool : approved) {
+      for (CheckedSum checked : pool.cohorts()) {
+        if (iteration.getKind() == IterationKind.UPDATE) {
+          tokens.addUpdate(checked.sum(), this::computeFrozenProfileChecksum);
+          Arrays.stream(checked.sum().agents()).forEach(run.waitingMembers::recordUpdate);
+        } else {
+          tokens.addMoves(checked.sum());
+        }
+      }
+    }
+  }
+
+  /** Round 0 has whole plans, which leave no profile in any slot. */
+  private long computeFrozenProfileChecksum(int agent) {
+    Freeze freeze = run.spec.request().getFreeze();
+    return hasRounds
+            && (freeze.firstSlot() > 0 || freeze.endSlot() < run.spec.request().getSlotCount())
+        ? LinearChecksum.compute(run.sumProfiles(IntStream.of(agent), /* isFrozen= */ true))
+        : 0;
+  }
+
+  private void takeAction(RoleResult.Decision decision) {
     switch (decision.action()) {
       case ITERATE -> {
         Order order = decision.order().orElseThrow();
-        scheduler.schedule(order.delayNanos(), () -> startIteration(order));
+        scheduler.schedule(order.delayNanos(), () -> executeOrder(order));
       }
-      case RELOAD -> committer.whenIdle(this::reload);
-      case FINALIZE -> committer.closeRun();
+      case RELOAD -> committer.readInOrder(state -> state.getHead(run.spec.key()), this::load);
+      // The roll call needs the last round in the local state, which has it only after a read.
+      case FINALIZE ->
+          committer.readInOrder(state -> state.getRunId(run.spec.key()), unused -> closeRun());
     }
   }
 
-  private boolean isBatch(List<Pool> approved) {
-    return !approved.isEmpty() && Objects.requireNonNull(iteration).getKind() == IterationKind.JOIN;
-  }
-
-  /** The ledger stores the offsets for a fresh run, so they must match their pools' tokens. */
-  private boolean hasValidBatches(RoleResult.Decision decision, List<Pool> approved) {
-    int width = ReplyLayout.getDeltaWidth(run.spec.request().getSlotCount());
-    boolean addsOffsets = hasRounds && isBatch(approved);
-    return Arrays.equals(
-            decision.addedOffsets().stream()
-                .flatMapToInt(sum -> Arrays.stream(sum.pools()))
-                .toArray(),
-            addsOffsets ? decision.approvedPools() : new int[0])
-        && decision.addedOffsets().stream()
-            .allMatch(
-                sum ->
-                    sum.pools().length > 0
-                        && sum.words().length == width
-                        && ReplyLayout.computeChecksum(sum.words())
-                            == Arrays.stream(sum.pools())
-                                .mapToLong(
-                                    pool ->
-                                        Objects.requireNonNull(iteration)
-                                            .findChecksum(pool)
-                                            .orElse(0L))
-                                .sum())
-        && IntStream.of(
-                decision.batchCount(), decision.round().map(RoundNotice::batchCount).orElse(0))
-            .allMatch(
-                count -> count >= 0 && count <= tokens.getBatchCount() + (addsOffsets ? 1 : 0));
-  }
-
-  private void commitRound(RoundNotice notice) {
-    storedBatches = List.of();
-    uncommittedNanos = 0;
-    lastIterationNanos = 0;
-    committer.commitRound(++lastId, notice, tokens);
+  /** Asks the members whose status the last round may have changed, for the final attendance. */
+  private void closeRun() {
+    long waitNanos = TimeUnit.MILLISECONDS.toNanos(Math.max(1, run.getMillisUntilClose())) / 4;
+    startIteration(
+        new Order(
+            IterationKind.ROLL_CALL,
+            lastSignal,
+            Math.min(Timeouts.MAX_LATENCY_NANOS, waitNanos),
+            0,
+            false,
+            List.of(),
+            new BitSet()),
+        durationNanos -> committer.closeRun());
   }
 
   private void requestRound(RoundNotice notice, Consumer<RoundProposal> onRound) {
@@ -269,40 +273,18 @@ final class Epoch {
     end("it is faulty");
   }
 
-  private void reload() {
-    run.callLedger(
-        scheduler,
-        ledger -> ledger.read(state -> state.getHead(run.spec.key())),
-        this::load,
-        this::handleRefusal);
+  private void executeOrder(Order order) {
+    lastSignal = order.signal();
+    Runnable start = () -> startIteration(order, this::finishIteration);
+    if (hasRounds) {
+      start.run();
+    } else {
+      preparation.prepareIteration(order.kind(), start);
+    }
   }
 
-  /** An epoch has one horizon, so this ends it. */
-  private void changeHorizon(boolean includesLookahead) {
-    committer.setHorizon(
-        includesLookahead,
-        () ->
-            end(
-                "the horizon now "
-                    + (includesLookahead ? "includes" : "excludes")
-                    + " the lookahead"));
-  }
-
-  private void startIteration(Order order) {
-    if (!hasRounds
-        && order.kind() != IterationKind.ROLL_CALL
-        && !run.spec.request().includesLookahead()
-        && !batchGate.checkHorizon()) {
-      return;
-    }
-    Optional<SubtractedBatch> blocked =
-        order.kind() == IterationKind.ROLL_CALL
-            ? Optional.empty()
-            : batchGate.findBlockedBatch(storedBatches);
-    if (blocked.isPresent()) {
-      committer.addStoredBatch(blocked.get(), () -> end("the total now includes a stored batch"));
-      return;
-    }
+  /** Passes the iteration's duration to {@code onFinished}. */
+  private void startIteration(Order order, LongConsumer onFinished) {
     if (order.redraws() || layout.needsRedraw()) {
       layout =
           new Layout(
@@ -318,52 +300,46 @@ final class Epoch {
             layout.getNumber(),
             hasRounds,
             order.signal(),
-            hasRounds ? findFixedLookaheadZones() : batchGate.findDayOnlyZones());
+            run.seenTotals.getHistoryId(),
+ run.seenTotals.getCount());
     IterationContext context =
         new IterationContext(
             run,
             scheduler,
             calls,
             layout,
-            getTokens(),
-            poll,
-            order.zoneSignals(),
+            tokens.getTable(),
+ poll,
+ order.zoneSignals(),
+ run.lookaheadPolicy.listModes(order.kind()),
+ order.skippedCohorts(),
             run.replyValidity.createRules(run.spec.request(), poll, order.waitNanos()),
             scheduler.getNanoTime(),
-            order.kind() == IterationKind.JOIN && !run.spec.request().search().isClassic()
-                ? batchGate.planBatch(hasRounds)
+            order.kind() == IterationKind.UPDATE ? updates.planUpdate(poll.iteration(), hasRounds)
                 : agent -> true);
     iteration =
         new Iteration(
             context,
             new ReportTree(context, order.signal(), root),
-            batchGate,
-            () -> finishIteration(scheduler.getNanoTime() - context.startNanos()));
+            updates,
+ () -> onFinished.accept(scheduler.getNanoTime() - context.startNanos()));
     iteration.start();
   }
 
-  private BitSet findFixedLookaheadZones() {
-    BitSet zones = new BitSet();
-    if (run.spec.request().includesLookahead()) {
-      int[] counts = run.lookaheadPolicy.countLongPlans();
-      IntStream.range(0, counts.length)
-          .filter(zone -> run.lookaheadGates.get(zone).forbidsMoves(counts[zone]))
-          .forEach(zones::set);
-    }
-    return zones;
+  private MemberCounts countMembers(IterationKind kind, int lateReplyCount) {
+    return run.attendance.countMembers(
+        kind, tokens.getTable(), lateReplyCount, hasRounds ? updates.countMembers(lastId + 1) : 0);
   }
 
   private void finishIteration(long durationNanos) {
     Iteration finished = Objects.requireNonNull(iteration);
     if (finished.hasOpenedDelta()) {
       layout.recordOpening();
+      if (finished.getKind() == IterationKind.UPDATE) {
+        run.updatingRoots.set(root.agent());
+      }
     }
-    MemberCounts memberCounts =
-        run.attendance.countMembers(
-            finished.getKind(),
-            getTokens(),
-            finished.getLateReplyCount(),
-            hasRounds ? batchGate.selectBatches() : List.of());
+    MemberCounts memberCounts = countMembers(finished.getKind(), finished.getLateReplyCount());
     health.recordIteration(finished, durationNanos);
     uncommittedNanos += lastIterationNanos;
     lastIterationNanos = durationNanos;
@@ -376,7 +352,7 @@ final class Epoch {
         durationNanos / 1000,
         finished.countReleasedCohorts(),
         memberCounts);
-    askRoot(Optional.empty(), memberCounts, finished.findRootTask(), finished.computePublicSlack());
+    askRoot(Optional.empty(), memberCounts, finished.findRootTask());
   }
 
   private void handleRefusal(RefusedException refusal) {

@@ -28,7 +28,7 @@ final class HealthReporter {
 
   void recordIteration(Iteration iteration, long durationNanos) {
     if (iteration.getKind() == IterationKind.MOVE || iteration.getKind() == IterationKind.DRY_RUN) {
-      releasedCohortCount = iteration.countReleasedCohorts();
+      releasedCohortCount = iteration.countReleasedCohorts() + iteration.countSkippedCohorts();
       iterationNanos = durationNanos;
     }
   }

@@ -1,16 +1,15 @@
 package org.treeplan.protocol.coordinator;
 
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.protocol.message.IterationKind;
+import org.treeplan.protocol.message.LookaheadMode;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.RoleTask;
 import org.treeplan.protocol.topology.CohortTree;
@@ -30,7 +29,7 @@ final class Iteration {
   private final CoordinatedRun run;
   private final CohortTree tree;
   private final ReportTree reports;
-  private final BatchGate batchGate;
+  private final UpdatePlanner updates;
   private final boolean awaitsSubtrees;
   private final Runnable onFinished;
   private final Map<Integer, Pool> releasedPools = new HashMap<>();
@@ -38,17 +37,17 @@ final class Iteration {
   private int lateReplyCount;
 
   Iteration(
-      IterationContext context, ReportTree reports, BatchGate batchGate, Runnable onFinished) {
+      IterationContext context, ReportTree reports, UpdatePlanner updates, Runnable onFinished) {
     this.context = context;
     this.reports = reports;
-    this.batchGate = batchGate;
+    this.updates = updates;
     this.onFinished = onFinished;
     run = context.run();
     tree = context.layout().getTree();
     IterationKind kind = context.poll().kind();
     awaitsSubtrees =
         run.spec.request().search().isClassic()
-            && (kind == IterationKind.MOVE || kind == IterationKind.JOIN);
+            && (kind == IterationKind.MOVE || kind == IterationKind.UPDATE);
   }
 
   void start() {
@@ -74,9 +73,14 @@ final class Iteration {
     return Optional.ofNullable(releasedPools.get(number)).filter(Pool::opensDelta);
   }
 
+  /** Returns the pools that the root has had to approve: those of an update that it opens itself. */
+  int countMandatoryPools() {
+    return isWholeUpdate() ? releasedPools.size() : 0;
+  }
+
   /** Records the zones in which the root has approved no opened change of the lookahead. */
   void recordApproval(List<Pool> approved) {
-    if (getKind() != IterationKind.MOVE || !run.openingPolicy.isPrivate()) {
+    if (getKind() != IterationKind.MOVE ) {
       return;
     }
     groupByZone(
@@ -86,7 +90,7 @@ final class Iteration {
             Pool::getNumber)
         .forEach(
             (zone, pools) -> {
-              if (pools.stream().noneMatch(approved::contains)) {
+              if (run.getOpeningPolicy(zone).isPrivate() && pools.stream().noneMatch(approved::contains)) {
                 run.lookaheadGates.get(zone).recordRejection();
               }
             });
@@ -96,23 +100,22 @@ final class Iteration {
     return releasedPools.values().stream().anyMatch(Pool::opensDelta);
   }
 
-  int countReleasedCohorts() {
-    return releasedPools.values().stream().mapToInt(pool -> pool.batches().size()).sum();
+  int countSkippedCohorts() {
+    return context.skippedCohorts().cardinality();
   }
 
-  Optional<Long> findChecksum(int pool) {
-    return reports.findChecksum(pool);
+  int countReleasedCohorts() {
+    return releasedPools.values().stream().mapToInt(pool -> pool.cohorts().size()).sum();
   }
+
+  
 
   int getLateReplyCount() {
     return lateReplyCount;
   }
 
-  /** Returns the {@link PublicSlack} of a move's released pools, and otherwise 0. */
-  long computePublicSlack() {
-    return getKind() == IterationKind.MOVE
-        ? run.publicSlack.computeSlack(context, releasedPools.values())
-        : 0;
+  private boolean isWholeUpdate() {
+    return getKind() == IterationKind.UPDATE && !awaitsSubtrees;
   }
 
   private void startWave(int height) {
@@ -136,73 +139,62 @@ final class Iteration {
         new PollStep(
             context,
             height,
-            cohorts -> CheckStep.start(context, cohorts, batches -> planPools(height, batches)));
+            sums -> CheckStep.start(context, sums, cohorts -> planPools(height, cohorts)));
     pollStep.start(
         IntStream.range(0, tree.getCohortCount())
             .filter(cohort -> !awaitsSubtrees || tree.getHeight(cohort) == height)
-            .toArray(),
+ .filter(cohort -> !context.skippedCohorts().get(cohort))
+ .toArray(),
         feedback);
   }
 
-  private void planPools(int height, List<Batch> batches) {
-    boolean isBatch = getKind() == IterationKind.JOIN && !awaitsSubtrees;
-    if (isBatch && !context.poll().hasRounds()) {
-      if (batchGate.postponesFirstBatch(context, batches)) {
-        finishWave(height);
-        return;
-      }
-      if (!batchGate.checkHorizon()) {
-        return;
-      }
-    }
-    if (getKind() == IterationKind.JOIN) {
-      run.replyValidity.recordJoinRelease(context.poll().iteration());
-    }
+  private void planPools(int height, List<CheckedSum> cohorts) {
+    boolean isWhole = isWholeUpdate();
     List<Pool> planned =
-        groupByZone(batches, batch -> batch.sum().cohort()).entrySet().stream()
+        groupByZone(cohorts, checked -> checked.sum().cohort()).entrySet().stream()
             .flatMap(
                 zone ->
-                    isBatch
+                    isWhole
                         ? Stream.of(zone.getValue())
                         : formPools(zone.getKey(), zone.getValue()).stream())
             .flatMap(
-                pool -> planPool(pool, isBatch ? 0 : findNode(pool.get(0).sum().cohort())).stream())
+                pool -> planPool(pool, isWhole ? 0 : findNode(pool.get(0).sum().cohort())).stream())
             .toList();
     ReleaseStep step = new ReleaseStep(context);
-    Consumer<List<Pool>> release =
-        pools -> step.releaseMasks(pools, released -> addPools(height, released));
     step.forwardMasks(
-        planned, isBatch ? pools -> batchGate.requestRelease(pools, release) : release);
+        planned,
+        pools ->
+            step.releaseMasks(
+                isWhole ? updates.selectPools(context, pools) : pools,
+                released -> addPools(height, released)));
   }
 
   private <T> Map<Integer, List<T>> groupByZone(List<T> items, ToIntFunction<T> getCohort) {
     return context.layout().getZoneCohorts().groupByZone(items, getCohort);
   }
 
-  private List<List<Batch>> formPools(int zone, List<Batch> batches) {
+  private List<List<CheckedSum>> formPools(int zone, List<CheckedSum> cohorts) {
     return run.lookaheadGates
         .get(zone)
         .mergePools(
-            run.openingPolicy.formPools(
-                batches,
-                batch -> batch.size().moverCount(),
-                context.getZoneSignal(batches.get(0).sum().cohort()).poolMoverCount()),
-            context.poll().fixedLookaheadZones().get(zone));
+            run.getOpeningPolicy(zone).formPools(cohorts, CheckedSum::size,
+                context.getZoneSignal(cohorts.get(0).sum().cohort()).poolMoverCount()),
+            context.lookaheadModes().get(zone) != LookaheadMode.FREE);
   }
 
   private int findNode(int cohort) {
     return awaitsSubtrees ? cohort : tree.getOpeningNode(cohort);
   }
 
-  private Optional<Pool> planPool(List<Batch> batches, int node) {
+  private Optional<Pool> planPool(List<CheckedSum> cohorts, int node) {
     return reports
         .findCollector(node)
         .map(
-            collector -> new Pool(batches, node, collector, /* opensDelta= */ false, List.of(), 0));
+            collector -> new Pool(cohorts, node, collector, /* opensDelta= */ false, List.of(), 0));
   }
 
   private void addPools(int height, List<Pool> pools) {
-    pools.forEach(this::addPool);
+    pools.stream().filter(pool -> pool.opensDelta() || !isWholeUpdate()).forEach(this::addPool);
     if (getKind() == IterationKind.MOVE) {
       Map<Integer, List<Pool>> poolsByZone = groupByZone(pools, Pool::getNumber);
       for (int zone = 0; zone < run.lookaheadGates.size(); zone++) {
@@ -210,7 +202,7 @@ final class Iteration {
             .get(zone)
             .recordPools(
                 poolsByZone.getOrDefault(zone, List.of()),
-                context.poll().fixedLookaheadZones().get(zone));
+                context.lookaheadModes().get(zone) != LookaheadMode.FREE);
       }
     }
     finishWave(height);
@@ -218,20 +210,18 @@ final class Iteration {
 
   private void addPool(Pool pool) {
     releasedPools.put(pool.getNumber(), pool);
-    for (Batch batch : pool.batches()) {
-      for (long iteration : batch.sum().tokens().iterations()) {
-        lateReplyCount += iteration == context.poll().iteration() ? 0 : 1;
+    for (CheckedSum checked : pool.cohorts()) {
+      for (int row = 0; row < checked.sum().agents().length; row++) {
+        lateReplyCount += context.getReplyAge(checked.sum(), row) > 0 ? 1 : 0;
       }
     }
-    long[] replacedProfiles = {};
-    if (getKind() == IterationKind.JOIN && context.poll().hasRounds()) {
-      replacedProfiles =
-          run.getState()
-              .sumStandardProfiles(
-                  run.spec.key(),
-                  pool.streamAgents().filter(agent -> !context.tokens().get(agent).isAnchored()));
-      Arrays.fill(replacedProfiles, 0, run.spec.request().getFrozenSlotCount(), 0);
-    }
-    reports.addPool(pool, replacedProfiles);
+    boolean replacesProfiles = getKind() == IterationKind.UPDATE && context.poll().hasRounds();
+    reports.addPool(
+        pool,
+        replacesProfiles
+            ? run.sumProfiles(
+                pool.streamAgents().filter(agent -> !context.tokens().isJoined(agent)),
+                /* isFrozen= */ false)
+            : new long[0]);
   }
 }

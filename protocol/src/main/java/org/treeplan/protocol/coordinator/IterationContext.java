@@ -1,5 +1,6 @@
 package org.treeplan.protocol.coordinator;
 
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
@@ -8,13 +9,16 @@ import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.treeplan.core.optimize.ZoneSignal;
+import org.treeplan.protocol.message.CohortSum;
 import org.treeplan.protocol.message.IterationKind;
+import org.treeplan.protocol.message.LookaheadMode;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.Poll;
 import org.treeplan.protocol.message.RoleResult;
 import org.treeplan.protocol.message.Scope;
 import org.treeplan.protocol.runtime.Scheduler;
 import org.treeplan.protocol.timing.StepWait;
+import org.treeplan.protocol.token.Token;
 import org.treeplan.protocol.token.TokenTable;
 
 /**
@@ -22,6 +26,7 @@ import org.treeplan.protocol.token.TokenTable;
  *
  * @param scheduler is cancelled when the epoch ends
  * @param tokens the working tokens, which do not change during the iteration
+ * @param lookaheadModes per zone
  * @param isPolled whether the iteration is for a member
  */
 record IterationContext(
@@ -32,6 +37,8 @@ record IterationContext(
     TokenTable tokens,
     Poll poll,
     List<ZoneSignal> zoneSignals,
+    List<LookaheadMode> lookaheadModes,
+    BitSet skippedCohorts,
     Message.RelayRules rules,
     long startNanos,
     IntPredicate isPolled) {
@@ -46,16 +53,25 @@ record IterationContext(
   ZoneSignal getZoneSignal(int cohort) {
     return zoneSignals.isEmpty()
         ? ZoneSignal.NONE
-        : zoneSignals.get(layout.getZoneCohorts().getZone(cohort));
+        : zoneSignals.get(getZone(cohort));
   }
 
-  boolean forbidsLookaheadMoves(int cohort) {
-    return poll.fixedLookaheadZones().get(layout.getZoneCohorts().getZone(cohort));
+  int getZone(int cohort) {
+    return layout.getZoneCohorts().getZone(cohort);
+  }
+
+  LookaheadMode getLookaheadMode(int cohort) {
+    return lookaheadModes.get(getZone(cohort));
+  }
+
+  /** Returns this iteration minus the one that the reply in {@code row} answers. */
+  long getReplyAge(CohortSum sum, int row) {
+    return Token.computeNonce(poll.getRun(), poll.iteration()) - sum.tokens().nonces()[row];
   }
 
   private StepWait.Completeness getCompleteness() {
     if (rules.waitNanos() == 0) {
-      return poll.kind() == IterationKind.JOIN
+      return poll.kind() == IterationKind.UPDATE
           ? StepWait.Completeness.MOST
           : StepWait.Completeness.ANY;
     }

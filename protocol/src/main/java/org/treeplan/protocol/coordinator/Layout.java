@@ -30,7 +30,7 @@ final class Layout {
     private int keyId;
     private boolean isDisputed;
 
-    /** By member offset, the key that the holder is known to have. */
+    /** By member position, the key that the holder is known to have. */
     private int[] deliveredKeyIds = {};
 
     /** Gives the seat to any other candidate before the next poll. */
@@ -47,11 +47,11 @@ final class Layout {
   private final int number;
   private final Topology topology;
   private final int[][] members;
-  private final int[] offsets;
+  private final int[] positions;
   private final List<List<Seat>> seats;
   private final int[] seatCountsByAgent;
   private final int[] replacementCounts;
-  private final int minCohortSize;
+  
   private int openingCount;
 
   Layout(CoordinatedRun run, RoleDraw placement, Message.LayoutState state) {
@@ -63,17 +63,12 @@ final class Layout {
         IntStream.range(0, getTree().getCohortCount())
             .mapToObj(topology::getMembers)
             .toArray(int[][]::new);
-    ZoneCohorts cohorts = topology.getZoneCohorts();
-    minCohortSize =
-        IntStream.range(0, run.zones.getZoneCount())
-            .map(zone -> members[cohorts.getCohort(zone, 0)].length)
-            .min()
-            .orElseThrow();
-    offsets = new int[placement.roster().getSize()];
+    
+    positions = new int[placement.roster().getSize()];
     for (int[] agents : members) {
-      IntStream.range(0, agents.length).forEach(offset -> offsets[agents[offset]] = offset);
+      IntStream.range(0, agents.length).forEach(position -> positions[agents[position]] = position);
     }
-    seatCountsByAgent = new int[offsets.length];
+    seatCountsByAgent = new int[positions.length];
     replacementCounts = new int[members.length];
     int holderCount = run.rosterPolicy.getHolderCount();
     seats =
@@ -108,8 +103,8 @@ final class Layout {
     return members[cohort];
   }
 
-  int getOffset(int agent) {
-    return offsets[agent];
+  int getPosition(int agent) {
+    return positions[agent];
   }
 
   Seat getSeat(int cohort, int side) {
@@ -121,7 +116,12 @@ final class Layout {
   }
 
   boolean needsRedraw() {
-    return run.openingPolicy.needsRedraw(openingCount, minCohortSize);
+    return IntStream.range(0, run.zones.getZoneCount())
+        .anyMatch(
+            zone ->
+                run.getOpeningPolicy(zone)
+                    .needsRedraw(
+                        openingCount, members[getZoneCohorts().getCohort(zone, 0)].length));
   }
 
   /**

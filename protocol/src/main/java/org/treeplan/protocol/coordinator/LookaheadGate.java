@@ -6,7 +6,7 @@ import org.treeplan.protocol.privacy.OpeningPolicy;
 import org.treeplan.protocol.privacy.SumSize;
 
 /**
- * Forms one zone's pools so that holders will open them under {@link OpeningPolicy#hidesLookahead}.
+ * Forms one zone's pools so that holders will open them under {@link OpeningPolicy#canOpenDelta}.
  * It learns the lookahead movers only of whole pools with {@code min_movers} long plans. If too few
  * members change the lookahead, the next move forbids such changes. See
  * journal/0230-lookahead-movers.md.
@@ -22,8 +22,8 @@ final class LookaheadGate {
 
   private boolean wasMoveWithheld;
 
-  LookaheadGate(OpeningPolicy policy) {
-    minMovers = policy.minMovers();
+  LookaheadGate(int minMovers) {
+    this.minMovers = minMovers;
   }
 
   boolean forbidsMoves(int longPlanCount) {
@@ -33,7 +33,7 @@ final class LookaheadGate {
   /** Records the released {@code pools} of a move. */
   void recordPools(List<Pool> pools, boolean wasForbidden) {
     int moverCount =
-        pools.stream().mapToInt(pool -> Batch.sumSizes(pool.batches()).moverCount()).sum();
+        pools.stream().mapToInt(pool -> CheckedSum.sumSizes(pool.cohorts()).moverCount()).sum();
     int lookaheadCount = pools.stream().mapToInt(Pool::lookaheadMoverCount).sum();
     if (!wasForbidden && moverCount > 0) {
       lookaheadShare = (double) lookaheadCount / moverCount;
@@ -50,16 +50,16 @@ final class LookaheadGate {
   }
 
   /** Returns whether the count of lookahead movers in {@code pool} says nothing about one home. */
-  boolean canCountMovers(List<Batch> pool) {
+  boolean canCountMovers(List<CheckedSum> pool) {
     return countLongPlans(pool) == 0 || countLongPlans(pool) >= minMovers;
   }
 
   /** Merges the pools that are likely to have too few lookahead movers. */
-  List<List<Batch>> mergePools(List<List<Batch>> pools, boolean isForbidden) {
-    List<List<Batch>> merged = new ArrayList<>();
-    List<Batch> remainder = new ArrayList<>();
-    List<Batch> lastLongPool = null;
-    for (List<Batch> pool : pools) {
+  List<List<CheckedSum>> mergePools(List<List<CheckedSum>> pools, boolean isForbidden) {
+    List<List<CheckedSum>> merged = new ArrayList<>();
+    List<CheckedSum> remainder = new ArrayList<>();
+    List<CheckedSum> lastLongPool = null;
+    for (List<CheckedSum> pool : pools) {
       if (countLongPlans(pool) == 0) {
         merged.add(pool);
         continue;
@@ -80,15 +80,15 @@ final class LookaheadGate {
     return merged;
   }
 
-  private double estimateMovers(List<Batch> pool) {
-    SumSize size = Batch.sumSizes(pool);
+  private double estimateMovers(List<CheckedSum> pool) {
+    SumSize size = CheckedSum.sumSizes(pool);
     return size.moverCount()
         * (Double.isNaN(lookaheadShare)
             ? (double) countLongPlans(pool) / size.memberCount()
             : lookaheadShare);
   }
 
-  private static int countLongPlans(List<Batch> pool) {
-    return pool.stream().mapToInt(Batch::longPlanCount).sum();
+  private static int countLongPlans(List<CheckedSum> pool) {
+    return pool.stream().mapToInt(CheckedSum::longPlanCount).sum();
   }
 }

@@ -2,54 +2,103 @@ package org.treeplan.protocol.coordinator;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.treeplan.protocol.message.IterationKind;
+import org.treeplan.protocol.message.LookaheadMode;
+import org.treeplan.protocol.message.MemberReport;
 import org.treeplan.protocol.message.Message;
-import org.treeplan.protocol.privacy.RosterPolicy;
-import org.treeplan.protocol.run.RunRequest;
-import org.treeplan.protocol.topology.ZoneIndex;
+import org.treeplan.protocol.privacy.Part;
 
 /**
- * Knows whose plans go past midnight. A run includes its lookahead if {@code min_movers} of them
- * are in one zone: all other plans repeat their morning, so the total's lookahead minus its morning
- * is a sum over the longer plans only.
+ * Knows whose plans go past midnight, and decides which zones have a lookahead. A zone needs {@code
+ * min_movers} such plans: all others repeat their morning, so the total's lookahead minus its
+ * morning is a sum over the longer plans only.
  */
 final class LookaheadPolicy {
-  private final boolean isOffered;
-  private final RosterPolicy rosterPolicy;
-  private final ZoneIndex zones;
+  private final CoordinatedRun run;
   private final BitSet longPlanAgents = new BitSet();
 
-  LookaheadPolicy(RunRequest request, RosterPolicy rosterPolicy, ZoneIndex zones) {
-    this.zones = zones;
-    isOffered = request.lookahead().filter(lookahead -> lookahead.slotCount() > 0).isPresent();
-    this.rosterPolicy = rosterPolicy;
+  /** The members whose long default plan only repeats its morning, and so hides no other one. */
+  private final BitSet repeatingAgents = new BitSet();
+
+  private BitSet lookaheadZones = new BitSet();
+
+  LookaheadPolicy(CoordinatedRun run) {
+    this.run = run;
   }
 
-  void recordReply(Message.RelayReply reply) {
-    if (!longPlanAgents.isEmpty()) {
-      reply
-          .answers()
-          .forEach(group -> Arrays.stream(group.agents()).forEach(longPlanAgents::clear));
+  /** Returns the zones that the ledger has recorded. */
+  BitSet getZones() {
+    return lookaheadZones;
+  }
+
+  void setZones(BitSet zones) {
+    lookaheadZones = zones;
+  }
+
+  void recordReports(Message.AnswerGroup group) {
+    MemberReport report = group.report();
+    if (report.hasLongPlans() || !longPlanAgents.isEmpty()) {
+      for (int agent : group.agents()) {
+        longPlanAgents.set(agent, report.hasLongPlans());
+        if (report.status().canUpdate() && lookaheadZones.get(run.zones.getZone(agent))) {
+          repeatingAgents.set(agent, !report.update().changes(Part.LOOKAHEAD));
+        }
+      }
     }
-    longPlanAgents.or(reply.longPlanAgents());
   }
 
-  /** Returns whether round 0 must include the lookahead; otherwise it must not. */
-  boolean isExpected() {
-    return isOffered
-        && Arrays.stream(countLongPlans())
-            .anyMatch(count -> count >= rosterPolicy.settings().minMovers());
+  /** Returns the zones in which round 0 can include the lookahead without leaving a home out. */
+  BitSet selectZones() {
+    BitSet zones = new BitSet();
+    if (run.spec.request().lookahead().filter(offered -> offered.slotCount() > 0).isPresent()) {
+      int[] agents =
+          run.waitingMembers
+              .streamCandidates()
+              .filter(agent -> hasLongPlans(agent) && !isExposed(agent))
+              .toArray();
+      int[] longCounts = countByZone(Arrays.stream(agents));
+      int[] moverCounts =
+          countByZone(Arrays.stream(agents).filter(agent -> !repeatingAgents.get(agent)));
+      for (int zone = 0; zone < longCounts.length; zone++) {
+        int hidingCount = moverCounts[zone] == 0 ? longCounts[zone] : moverCounts[zone];
+        zones.set(zone, hidingCount >= run.spec.getMinMovers(zone));
+      }
+    }
+    return zones;
+  }
+
+  /** Returns the mode of each zone in an iteration of {@code kind}. */
+  List<LookaheadMode> listModes(IterationKind kind) {
+    boolean isMove = kind == IterationKind.MOVE && !lookaheadZones.isEmpty();
+    int[] longCounts =
+        countByZone(isMove ? longPlanAgents.stream().filter(this::hasLongPlans) : IntStream.empty());
+    return IntStream.range(0, longCounts.length)
+        .mapToObj(
+            zone -> {
+              if (!lookaheadZones.get(zone)) {
+                return LookaheadMode.DAY_ONLY;
+              }
+              return isMove && run.lookaheadGates.get(zone).forbidsMoves(longCounts[zone])
+                  ? LookaheadMode.FIXED
+                  : LookaheadMode.FREE;
+            })
+        .toList();
   }
 
   boolean hasLongPlans(int agent) {
-    return longPlanAgents.get(agent) && rosterPolicy.countsTowardMinMovers(agent);
+    return longPlanAgents.get(agent) && run.rosterPolicy.countsTowardMinMovers(agent);
   }
 
-  /** Returns one count per zone. */
-  int[] countLongPlans() {
-    int[] counts = new int[zones.getZoneCount()];
-    longPlanAgents.stream()
-        .filter(rosterPolicy::countsTowardMinMovers)
-        .forEach(agent -> counts[zones.getZone(agent)]++);
+  private boolean isExposed(int agent) {
+    return run.waitingMembers.getChange(agent).isExposed()
+        && run.getOpeningPolicy(run.zones.getZone(agent)).isPrivate();
+  }
+
+  private int[] countByZone(IntStream agents) {
+    int[] counts = new int[run.zones.getZoneCount()];
+    agents.forEach(agent -> counts[run.zones.getZone(agent)]++);
     return counts;
   }
 }

@@ -21,6 +21,7 @@ import org.treeplan.protocol.message.CohortPoll;
 import org.treeplan.protocol.message.CohortSum;
 import org.treeplan.protocol.message.CommittedTokens;
 import org.treeplan.protocol.message.IterationKind;
+import org.treeplan.protocol.message.MemberStatus;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.Party;
 import org.treeplan.protocol.timing.Timeouts;
@@ -42,7 +43,7 @@ final class PollStep {
   private final int wave;
   private final Consumer<List<Result>> onFinished;
   private final long startNanos;
-  private final Optional<CommittedTokens> committed;
+  private final CommittedTokens committed;
   private final Map<Integer, List<Party>> holdersByCohort = new HashMap<>();
   private final Map<Integer, Message.RelayPoll> pendingByGateway = new TreeMap<>();
   private final Map<Integer, List<CohortSum>> partsByCohort = new TreeMap<>();
@@ -54,9 +55,7 @@ final class PollStep {
     this.wave = wave;
     this.onFinished = onFinished;
     run = context.run();
-    committed =
-        Optional.of(run.getState().getCommittedTokens(run.spec.key()))
-            .filter(tokens -> tokens.round() >= 0);
+    committed = run.getState().getCommittedTokens(run.spec.key());
     startNanos = context.scheduler().getNanoTime();
   }
 
@@ -98,8 +97,8 @@ final class PollStep {
                 && reply.wave() == wave
                 && pendingByGateway.remove(gateway) != null,
             DropReason.OUT_OF_TURN)) {
-      run.attendance.recordReply(gateway, reply, context.tokens());
-      run.lookaheadPolicy.recordReply(reply);
+      run.attendance.recordReply(gateway, reply);
+      reply.answers().forEach(this::recordReports);
       reply
           .sums()
           .forEach(
@@ -108,6 +107,15 @@ final class PollStep {
                       .computeIfAbsent(sum.cohort(), unused -> new ArrayList<>())
                       .add(sum));
       finishIfComplete();
+    }
+  }
+
+  private void recordReports(Message.AnswerGroup group) {
+    MemberStatus status = group.report().status();
+    if (status != MemberStatus.UNKNOWN && status != MemberStatus.FAULTY) {
+      run.seenTotals.recordReports(group);
+      run.waitingMembers.recordReports(group, context.tokens(), committed.tokens());
+      run.lookaheadPolicy.recordReports(group);
     }
   }
 
@@ -132,7 +140,7 @@ final class PollStep {
     short[] gatewayIndexes = new short[members.length()];
 
     for (int agent = 0; agent < gatewayIndexes.length; agent++) {
-      int gateway = selectGateway(agent, gateways);
+      int gateway = run.getGateway(agent);
       boolean isPolled =
           members.get(agent)
               && gateway != Routes.NONE
@@ -141,18 +149,6 @@ final class PollStep {
       gatewayIndexes[agent] = (short) (isPolled ? Arrays.binarySearch(gateways, gateway) : -1);
     }
     return gatewayIndexes;
-  }
-
-  /** The last gateway of a disconnected member may still hold its offset. */
-  private int selectGateway(int agent, int[] gateways) {
-    int gateway = run.getGateway(agent);
-    if (gateway != Routes.NONE
-        || context.poll().kind() != IterationKind.JOIN
-        || !run.offsets.isAvailable(agent)) {
-      return gateway;
-    }
-    int last = run.attendance.getPollingGateway(agent);
-    return Arrays.binarySearch(gateways, last) >= 0 ? last : Routes.NONE;
   }
 
   private void addPolls(
@@ -178,7 +174,9 @@ final class PollStep {
                     agents,
                     context.tokens().select(agents),
                     context.getZoneSignal(cohort),
-                    committed.map(all -> all.select(agents))));
+                    committed.round() < 0 ? Optional.empty() : Optional.of(committed.select(agents)),
+                    context.getLookaheadMode(cohort),
+                    run.seenTotals.selectTokens(agents)));
       }
     }
   }
@@ -228,7 +226,7 @@ final class PollStep {
             TokenTable.concatenate(parts.stream().map(CohortSum::tokens).toList()),
             residuals.array(),
             Aggregate.sum(parts.stream().map(CohortSum::words).toList()),
-            Aggregate.sum(parts.stream().map(CohortSum::lookaheadCounts).toList()));
+            Aggregate.sum(parts.stream().map(CohortSum::hiddenCounts).toList()));
     return new Result(merged, Objects.requireNonNull(holdersByCohort.get(merged.cohort())));
   }
 }

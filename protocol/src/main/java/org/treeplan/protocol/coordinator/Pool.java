@@ -7,7 +7,7 @@ import org.treeplan.protocol.message.Party;
 import org.treeplan.protocol.message.Sealed;
 
 /**
- * Batches that are opened as one sum. The holders of the first add up the masks of all.
+ * Cohorts that are opened as one sum. The holders of the first add up the masks of all.
  *
  * @param node the cohort whose collector opens it
  * @param opensDelta whether its holders have released the masks of the delta
@@ -15,17 +15,17 @@ import org.treeplan.protocol.message.Sealed;
  * @param lookaheadMoverCount as its holders have counted it at the release
  */
 record Pool(
-    List<Batch> batches,
+    List<CheckedSum> cohorts,
     int node,
     Party collector,
     boolean opensDelta,
     List<Sealed> masks,
     int lookaheadMoverCount) {
   IntStream streamAgents() {
-    return batches.stream().flatMapToInt(batch -> Arrays.stream(batch.sum().agents()));
+    return cohorts.stream().flatMapToInt(checked -> Arrays.stream(checked.sum().agents()));
   }
 
   int getNumber() {
-    return batches.get(0).sum().cohort();
+    return cohorts.get(0).sum().cohort();
   }
 }

@@ -11,7 +11,6 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.treeplan.protocol.authority.DropReason;
-import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.message.Party;
 import org.treeplan.protocol.message.ReplyLayout;
 import org.treeplan.protocol.message.RoleResult;
@@ -22,29 +21,30 @@ import org.treeplan.protocol.privacy.SumSize;
 
 /** Gets the masks of some pools from their holders, sealed to the pools' collectors. */
 final class ReleaseStep {
-  private record Follower(Pool pool, Batch batch) {}
+  private record Follower(Pool pool, CheckedSum checked) {}
+
+  /** What a holder concludes from the hidden counts of a pool. */
+  private record Verdict(boolean opensDelta, int lookaheadMoverCount) {}
 
   private final IterationContext context;
-  private final OpeningPolicy policy;
-  private final boolean hasOffsets;
+  
 
   /** By pool number and follower, what each side has sealed to the pool's leading holder. */
   private final Map<Integer, List<List<Sealed>>> partsByPool = new HashMap<>();
 
   ReleaseStep(IterationContext context) {
     this.context = context;
-    policy = context.run().openingPolicy;
-    hasOffsets = context.poll().kind() == IterationKind.JOIN;
+    
   }
 
-  /** Passes on each pool with the batches whose masks have reached its leading holders. */
+  /** Passes on each pool with the cohorts whose masks have reached its leading holders. */
   void forwardMasks(List<Pool> plannedPools, Consumer<List<Pool>> onFinished) {
     List<Pool> pools = new ArrayList<>();
     List<Follower> followers = new ArrayList<>();
     for (Pool planned : plannedPools) {
       Pool pool =
           new Pool(
-              new ArrayList<>(planned.batches().subList(0, 1)),
+              new ArrayList<>(planned.cohorts().subList(0, 1)),
               planned.node(),
               planned.collector(),
               false,
@@ -52,7 +52,7 @@ final class ReleaseStep {
               0);
       pools.add(pool);
       partsByPool.put(pool.getNumber(), new ArrayList<>());
-      planned.batches().stream().skip(1).forEach(batch -> followers.add(new Follower(pool, batch)));
+      planned.cohorts().stream().skip(1).forEach(checked -> followers.add(new Follower(pool, checked)));
     }
     context.callHolderSets(
         CoordinatedRun.Step.RELEASE,
@@ -69,59 +69,58 @@ final class ReleaseStep {
         CoordinatedRun.Step.RELEASE,
         pools.stream()
             .filter(
-                pool ->
-                    hasOffsets
-                        ? asksForDelta(pool)
-                        : policy.canOpenStatistics(Batch.sumSizes(pool.batches())))
+                pool -> getPolicy(pool).canOpenStatistics(CheckedSum.sumSizes(pool.cohorts())))
             .toList(),
         this::assignRelease,
         RoleResult.SealedOutput.class,
         (pool, outputs) ->
-            findLookaheadCount(pool, outputs)
-                .ifPresent(count -> released.add(addMasks(pool, outputs, count))),
+            findVerdict(pool, outputs)
+ .ifPresent(verdict -> released.add(addMasks(pool, outputs, verdict))),
         () -> onFinished.accept(released));
   }
 
   private void addFollower(Follower follower, List<RoleResult.SealedOutput> outputs) {
     Pool pool = follower.pool();
-    pool.batches().add(follower.batch());
+    pool.cohorts().add(follower.checked());
     getParts(pool)
-        .add(labelOutputs(follower.batch(), outputs, RoleResult.SealedOutput::ciphertext));
-    labelOutputs(follower.batch(), outputs, RoleResult.SealedOutput::padCiphertext).stream()
+        .add(labelOutputs(follower.checked(), outputs, RoleResult.SealedOutput::ciphertext));
+    labelOutputs(follower.checked(), outputs, RoleResult.SealedOutput::padCiphertext).stream()
         .filter(pad -> pad.ciphertext().length > 0)
         .forEach(pool.masks()::add);
   }
 
-  private Pool addMasks(Pool pool, List<RoleResult.SealedOutput> outputs, int lookaheadCount) {
+  private Pool addMasks(Pool pool, List<RoleResult.SealedOutput> outputs, Verdict verdict) {
     pool.masks()
-        .addAll(labelOutputs(pool.batches().get(0), outputs, RoleResult.SealedOutput::ciphertext));
+        .addAll(labelOutputs(pool.cohorts().get(0), outputs, RoleResult.SealedOutput::ciphertext));
     return new Pool(
-        pool.batches(),
+        pool.cohorts(),
         pool.node(),
         pool.collector(),
-        asksForDelta(pool) && policy.hidesLookahead(lookaheadCount),
-        pool.masks(),
-        lookaheadCount);
+        verdict.opensDelta(),
+ pool.masks(),
+ verdict.lookaheadMoverCount());
   }
 
   /**
-   * Returns the count on which all sides agree, and excludes a holder that two others contradict.
+   * Returns the verdict on which all sides agree, and excludes a holder that two others contradict.
    */
-  private Optional<Integer> findLookaheadCount(Pool pool, List<RoleResult.SealedOutput> outputs) {
-    List<Integer> counts =
-        outputs.stream().map(RoleResult.SealedOutput::lookaheadMoverCount).toList();
-    if (counts.stream().distinct().count() == 1) {
-      return Optional.of(counts.get(0));
+  private Optional<Verdict> findVerdict(Pool pool, List<RoleResult.SealedOutput> outputs) {
+    List<Verdict> verdicts =
+        outputs.stream()
+            .map(output -> new Verdict(output.opensDelta(), output.lookaheadMoverCount()))
+            .toList();
+    if (verdicts.stream().distinct().count() == 1) {
+      return Optional.of(verdicts.get(0));
     }
     context.run().environment.drops().recordDrop(DropReason.CHECKSUM);
-    for (int side = 0; side < counts.size(); side++) {
-      int holder = pool.batches().get(0).holders().get(side).agent();
-      if (counts.size() == 2) {
+    for (int side = 0; side < verdicts.size(); side++) {
+      int holder = pool.cohorts().get(0).holders().get(side).agent();
+      if (verdicts.size() == 2) {
         context
             .run()
             .getDetector(CoordinatedRun.Step.RELEASE)
             .recordMiss(holder, context.scheduler().getNanoTime());
-      } else if (Collections.frequency(counts, counts.get(side)) == 1) {
+      } else if (Collections.frequency(verdicts, verdicts.get(side)) == 1) {
         context.run().attendance.excludeFaulty(holder, "its count of lookahead movers is damaged");
       }
     }
@@ -129,10 +128,10 @@ final class ReleaseStep {
   }
 
   private RoleCalls.Assignment assignForwarding(Follower follower, int side) {
-    Batch leader = follower.pool().batches().get(0);
+    CheckedSum leader = follower.pool().cohorts().get(0);
     return assignTask(
         follower.pool(),
-        follower.batch(),
+        follower.checked(),
         side,
         RoleTask.Release.FORWARD,
         List.of(),
@@ -143,7 +142,7 @@ final class ReleaseStep {
   private RoleCalls.Assignment assignRelease(Pool pool, int side) {
     return assignTask(
         pool,
-        pool.batches().get(0),
+        pool.cohorts().get(0),
         side,
         asksForDelta(pool) ? RoleTask.Release.DELTA : RoleTask.Release.STATISTICS,
         getParts(pool).stream().map(sides -> sides.get(side)).toList(),
@@ -153,20 +152,20 @@ final class ReleaseStep {
 
   private RoleCalls.Assignment assignTask(
       Pool pool,
-      Batch batch,
+      CheckedSum checked,
       int side,
       RoleTask.Release release,
       List<Sealed> parts,
       int recipientCohort,
       Party recipient) {
     return new RoleCalls.Assignment(
-        batch.holders().get(side),
+        checked.holders().get(side),
         new RoleTask.ReleaseMasks(
-            context.createScope(batch.sum().cohort()),
+            context.createScope(checked.sum().cohort()),
             release,
-            ReplyLayout.getCountWord(batch.sum().words()),
-            batch.countMasks(),
-            batch.sum().lookaheadCounts()[side],
+            ReplyLayout.getCountWord(checked.sum().words()),
+            checked.countMasks(),
+            checked.sum().hiddenCounts()[side],
             parts,
             recipientCohort,
             recipient,
@@ -175,15 +174,14 @@ final class ReleaseStep {
   }
 
   private boolean asksForDelta(Pool pool) {
-    SumSize size = Batch.sumSizes(pool.batches());
-    return hasOffsets
-        ? policy.canOpenOffsets(size)
-        : policy.canOpenMoves(size)
-            && context
-                .run()
-                .lookaheadGates
-                .get(context.layout().getZoneCohorts().getZone(pool.getNumber()))
-                .canCountMovers(pool.batches());
+    SumSize size = CheckedSum.sumSizes(pool.cohorts());
+    LookaheadGate gate = context.run().lookaheadGates.get(context.getZone(pool.getNumber()));
+    return getPolicy(pool).canOpenDelta(size)
+        && (size.isUpdate() || gate.canCountMovers(pool.cohorts()));
+  }
+
+  private OpeningPolicy getPolicy(Pool pool) {
+    return context.run().getOpeningPolicy(context.getZone(pool.getNumber()));
   }
 
   private List<List<Sealed>> getParts(Pool pool) {
@@ -191,15 +189,15 @@ final class ReleaseStep {
   }
 
   private static List<Sealed> labelOutputs(
-      Batch batch,
+      CheckedSum checked,
       List<RoleResult.SealedOutput> outputs,
       Function<RoleResult.SealedOutput, byte[]> getCiphertext) {
     return IntStream.range(0, outputs.size())
         .mapToObj(
             side ->
                 new Sealed(
-                    batch.holders().get(side).agent(),
-                    batch.sum().cohort(),
+                    checked.holders().get(side).agent(),
+                    checked.sum().cohort(),
                     getCiphertext.apply(outputs.get(side))))
         .toList();
   }

@@ -10,10 +10,10 @@ import org.treeplan.protocol.run.RunRequest;
 final class ReplyValidity {
   private @Nullable Poll previous;
   private long firstValidIteration;
-  private long releasedJoinIteration;
-
-  void recordJoinRelease(long iteration) {
-    releasedJoinIteration = iteration;
+  
+  /** Voids all held replies, which were chosen without knowledge of a new seen total. */
+  void voidReplies() {
+    previous = null;
   }
 
   /** Returns the rules of the next iteration. */
@@ -24,10 +24,7 @@ final class ReplyValidity {
     boolean needsFreshReplies =
         poll.kind() == IterationKind.MOVE
             ? waitNanos > 0 || followsIdle
-            : poll.kind() == IterationKind.JOIN && followsIdle;
-    if (previous == null || isAfterOtherCoordinator(previous, poll)) {
-      releasedJoinIteration = poll.iteration() - 1;
-    }
+            : poll.kind() == IterationKind.UPDATE;
     if (previous == null || needsFreshReplies || !haveEquivalentReplies(previous, poll)) {
       firstValidIteration = poll.iteration();
     }
@@ -35,7 +32,7 @@ final class ReplyValidity {
     return new Message.RelayRules(
         request.getSlotCount(),
         firstValidIteration,
-        releasedJoinIteration,
+        
         request.tree().closeFraction(),
         waitNanos);
   }
@@ -46,7 +43,7 @@ final class ReplyValidity {
         && first.grant().grant().includesLookahead() == second.grant().grant().includesLookahead();
   }
 
-  /** An epoch in between may be another coordinator's, with polls and releases of any kind. */
+  /** An epoch in between may be another coordinator's, with polls of any kind. */
   private static boolean isAfterOtherCoordinator(Poll first, Poll second) {
     return second.grant().grant().epoch() - first.grant().grant().epoch() > 1;
   }

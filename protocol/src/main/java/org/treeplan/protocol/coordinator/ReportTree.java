@@ -13,7 +13,6 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.treeplan.core.optimize.Signal;
 import org.treeplan.core.plan.Aggregate;
-import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.message.Party;
 import org.treeplan.protocol.message.ReplyLayout;
 import org.treeplan.protocol.message.RoleResult;
@@ -34,7 +33,7 @@ final class ReportTree {
   private final CohortTree tree;
   private final Optional<Signal> signal;
   private final Map<Integer, Optional<Party>> collectors = new HashMap<>();
-  private final Map<Integer, Long> checksumsByPool = new HashMap<>();
+  
   private final Map<Integer, Node> nodes = new TreeMap<>();
 
   ReportTree(IterationContext context, Optional<Signal> signal, Party root) {
@@ -48,34 +47,30 @@ final class ReportTree {
     return collectors.computeIfAbsent(cohort, context.layout()::chooseCollector);
   }
 
-  Optional<Long> findChecksum(int pool) {
-    return Optional.ofNullable(checksumsByPool.get(pool));
-  }
+  
 
-  /** Adds a released pool, less the standard profiles that its offsets replace. */
+  /** Adds a released pool, less the standard profiles that its whole plans replace. */
   void addPool(Pool pool, long[] replacedProfiles) {
     long[] words =
-        Aggregate.sum(pool.batches().stream().map(batch -> batch.sum().words()).toList());
+        Aggregate.sum(pool.cohorts().stream().map(checked -> checked.sum().words()).toList());
     Node node = getNode(pool.node());
     if (pool.opensDelta()) {
       long checksum = -LinearChecksum.compute(replacedProfiles);
-      for (Batch batch : pool.batches()) {
-        checksum += batch.sum().tokens().sumBlindedChecksums();
-        if (context.poll().kind() != IterationKind.JOIN) {
-          checksum -= context.tokens().select(batch.sum().agents()).sumBlindedChecksums();
-        }
+      for (CheckedSum checked : pool.cohorts()) {
+        checksum += checked.sum().tokens().sumBlindedChecksums();
+        checksum -= context.tokens().select(checked.sum().agents()).sumBlindedChecksums();
       }
       IntStream.range(0, replacedProfiles.length)
           .forEach(slot -> words[slot] -= replacedProfiles[slot]);
-      checksumsByPool.put(pool.getNumber(), checksum);
+      
       node.checksums()
           .add(
               new RoleTask.PoolChecksum(
-                  pool.getNumber(), checksum, Batch.sumSizes(pool.batches()).moverCount()));
+                  pool.getNumber(), checksum, CheckedSum.sumSizes(pool.cohorts()).moverCount()));
     } else {
       ReplyLayout.clearDeltaSection(words);
     }
-    int memberCount = pool.batches().stream().mapToInt(batch -> batch.sum().agents().length).sum();
+    int memberCount = pool.cohorts().stream().mapToInt(checked -> checked.sum().agents().length).sum();
     node.pools().add(new RoleTask.MaskedPool(pool.getNumber(), words, memberCount, pool.masks()));
   }
 

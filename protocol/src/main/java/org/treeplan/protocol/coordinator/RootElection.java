@@ -86,7 +86,7 @@ final class RootElection {
         shortlist.add(agent);
       }
     }
-    shortlist.sort(Comparator.comparingInt(ranking::applyAsInt));
+    shortlist.sort(Comparator.<Integer, Boolean>comparing(run.updatingRoots::get).thenComparingInt(ranking::applyAsInt));
     // The ranking is of no use once the fittest have stayed silent.
     int inviteCount = invitedByRequestId.isEmpty() ? INVITE_COUNT : SHORTLIST_SIZE;
     shortlist.stream().limit(inviteCount).forEach(this::inviteAgent);
@@ -119,7 +119,7 @@ final class RootElection {
                   root.agent(),
                   seedShare,
                   head.homeSeedShare(),
-                  head.includesLookahead());
+                  !head.lookaheadZones().isEmpty());
           onElected.accept(new Result(SignedGrant.sign(grant, run.environment.key()), root, head));
         },
         refusal -> run.scheduler.schedule(INVITE_INTERVAL_NANOS, this::start));

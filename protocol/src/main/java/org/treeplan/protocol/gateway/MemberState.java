@@ -1,8 +1,6 @@
 package org.treeplan.protocol.gateway;
 
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
-import org.treeplan.protocol.admission.Offer;
 import org.treeplan.protocol.message.MemberStatus;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.timing.Timeouts;
@@ -14,6 +12,11 @@ final class MemberState {
   long polledIteration;
   long polledBasis;
   long polledNanos;
+
+  /** Names the tokens and rules of the latest poll, which all since {@link #viewIteration} share. */
+  private long viewId;
+
+  private long viewIteration;
 
   /** When the poll of {@link #polledIteration} was first sent. */
   long firstPolledNanos;
@@ -31,13 +34,7 @@ final class MemberState {
   /** An answer that has not been reported, or whose move is not in a sum yet. */
   Message.@Nullable MemberAnswer heldAnswer;
 
-  /** The answer with the member's current offset. It is kept until a batch is released. */
-  Message.@Nullable MemberAnswer heldOffset;
-
-  /** How often the held offset has been summed, and in which iteration last. */
-  int summedCount;
-
-  long summedIteration;
+  
 
   /** The member's row in the open poll, if that includes it. */
   RelayIteration.@Nullable Row row;
@@ -47,14 +44,22 @@ final class MemberState {
   }
 
   /** A slow member is not asked again until its reply would be stale or has probably been lost. */
-  boolean needsPoll(long basis, long firstValidIteration, long nowNanos) {
+  boolean needsPoll(long basis, long currentViewId, long firstValidIteration, long nowNanos) {
     return answeredIteration == polledIteration
         || basis != polledBasis
+        || currentViewId != viewId
         || polledIteration < firstValidIteration
         || nowNanos - polledNanos >= Timeouts.REPOLL_NANOS;
   }
 
-  void recordPoll(long iteration, long basis, long nowNanos) {
+  /** Returns whether the answer to {@code iteration} is about the view with {@code currentViewId}. */
+  boolean hasView(long iteration, long currentViewId) {
+    return currentViewId == viewId && iteration >= viewIteration;
+  }
+
+  void recordPoll(long iteration, long basis, long currentViewId, long nowNanos) {
+    viewIteration = currentViewId == viewId ? viewIteration : iteration;
+    viewId = currentViewId;
     firstPolledNanos = iteration == polledIteration ? firstPolledNanos : nowNanos;
     polledIteration = iteration;
     polledBasis = basis;
@@ -73,22 +78,5 @@ final class MemberState {
     answeredIteration = answer.iteration();
     status = answer.status();
     isSilent = false;
-    if (answer.offer().filter(Offer::isReplied).isPresent()) {
-      heldOffset = answer;
-      summedCount = 0;
-    } else if (heldOffset != null && !hasSameOffer(heldOffset, answer)) {
-      heldOffset = null;
-    }
-  }
-
-  /** A held reply may come from plans or from a key that has been replaced. */
-  void discardAnswers() {
-    heldAnswer = null;
-    heldOffset = null;
-  }
-
-  private static boolean hasSameOffer(Message.MemberAnswer held, Message.MemberAnswer answer) {
-    return held.offer().equals(answer.offer().map(Offer::toReplied))
-        && Arrays.equals(held.member().publicKey(), answer.member().publicKey());
   }
 }

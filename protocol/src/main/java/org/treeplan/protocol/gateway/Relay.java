@@ -76,7 +76,8 @@ final class Relay {
     for (int agent : agents) {
       MemberState member = findMember(host, agent);
       if (member != null) {
-        member.discardAnswers();
+        // A held reply may come from plans or from a key that has been replaced.
+        member.heldAnswer = null;
         requestingAgents.set(agent);
       }
     }

@@ -2,19 +2,18 @@ package org.treeplan.protocol.gateway;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import org.treeplan.protocol.admission.Offer;
 import org.treeplan.protocol.authority.DropReason;
 import org.treeplan.protocol.crypto.Keys;
+import org.treeplan.protocol.crypto.SplitMix;
 import org.treeplan.protocol.message.CohortPoll;
 import org.treeplan.protocol.message.IterationKind;
+import org.treeplan.protocol.message.LookaheadMode;
 import org.treeplan.protocol.message.MaskedReply;
-import org.treeplan.protocol.message.MemberStatus;
+import org.treeplan.protocol.message.MemberReport;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.Poll;
 import org.treeplan.protocol.timing.ReplyWindow;
@@ -24,11 +23,7 @@ import org.treeplan.protocol.token.Token;
 final class RelayIteration {
   private static final long WAIT_TICK_NANOS = 50_000_000;
 
-  /**
-   * An offset that has been in this many unreleased sums may be their fault, so it is requested
-   * anew.
-   */
-  private static final int MAX_SUMMED_COUNT = 4;
+  
 
   /** One polled member. */
   static final class Row {
@@ -36,27 +31,31 @@ final class RelayIteration {
     private final SumBuilder sum;
     private final int index;
     private final Token baseToken;
-    private final long moveBasis;
-    private final long offsetBasis;
+    private final long basis;
+    private final long viewId;
     private int keyId;
     private boolean isAwaited;
     private boolean isSummed;
+    private boolean isPrompt;
+    private @Nullable MemberReport report;
 
-    private Row(
-        MemberState member,
-        SumBuilder sum,
-        int index,
-        Token baseToken,
-        long moveBasis,
-        long offsetBasis,
-        int keyId) {
-      this.baseToken = baseToken;
+    private Row(Poll poll, long holderSetId, MemberState member, SumBuilder sum, int index) {
       this.member = member;
       this.sum = sum;
       this.index = index;
-      this.moveBasis = moveBasis;
-      this.offsetBasis = offsetBasis;
-      this.keyId = keyId;
+      CohortPoll cohort = sum.getPoll();
+      baseToken = cohort.tokens().get(index);
+      basis = MaskedReply.computeBasis(poll, holderSetId, cohort.lookaheadMode(), getAgent(), baseToken);
+      long committedNonce =
+          cohort.committed().isPresent() ? cohort.committed().get().tokens().nonces()[index] : 0;
+      viewId =
+          SplitMix.mix(baseToken.nonce(), committedNonce)
+              + 2L * poll.seenCount()
+              + (cohort.lookaheadMode() == LookaheadMode.DAY_ONLY ? 1 : 0);
+    }
+
+    private int getAgent() {
+      return sum.getPoll().agents()[index];
     }
   }
 
@@ -69,9 +68,9 @@ final class RelayIteration {
   private final long startNanos;
   private final List<Row> rows = new ArrayList<>();
   private final List<SumBuilder> sums = new ArrayList<>();
-  private final AnswerGroups answers = new AnswerGroups();
+  
   private final List<Message.Announcement> announcements = new ArrayList<>();
-  private final BitSet longPlanAgents = new BitSet();
+  
   private final ReplyWindow window;
   private Message.@Nullable RelayReply reply;
 
@@ -90,7 +89,7 @@ final class RelayIteration {
     for (Row row : rows) {
       if (!useHeldAnswer(row, false)
           && (rules.waitNanos() > 0
-              || row.member.needsPoll(getBasis(row), rules.firstValidIteration(), startNanos))) {
+              || row.member.needsPoll(row.basis, row.viewId, rules.firstValidIteration(), startNanos))) {
         row.isAwaited = true;
         responsiveCount +=
             row.member.answeredIteration == row.member.polledIteration
@@ -129,7 +128,13 @@ final class RelayIteration {
 
   void close() {
     if (reply == null) {
-      rows.forEach(row -> row.member.row = null);
+      AnswerGroups answers = new AnswerGroups();
+      for (Row row : rows) {
+        row.member.row = null;
+        if (row.report != null) {
+          answers.add(row.getAgent(), row.report, row.isPrompt);
+        }
+      }
       reply =
           new Message.RelayReply(
               poll.getRun(),
@@ -140,9 +145,7 @@ final class RelayIteration {
               announcements,
               relay.takeRequestingAgents(),
               isFirst,
-              longPlanAgents,
-              relay.takeLateAgents(),
-              answers.listOffers());
+              relay.takeLateAgents());
       rows.clear();
       sums.clear();
     }
@@ -160,17 +163,8 @@ final class RelayIteration {
     long holderSetId = cohort.computeHolderSetId(poll.layout());
     for (int index = 0; index < cohort.agents().length; index++) {
       MemberState member = relay.getMember(request.hosts()[rows.size()], cohort.agents()[index]);
-      Token token = cohort.tokens().get(index);
-      int agent = cohort.agents()[index];
-      member.row =
-          new Row(
-              member,
-              sum,
-              index,
-              token,
-              MaskedReply.computeBasis(holderSetId, agent, token),
-              MaskedReply.computeOffsetBasis(holderSetId, agent, token, poll),
-              request.keyIds()[rows.size()]);
+      member.row = new Row(poll, holderSetId, member, sum, index);
+      member.row.keyId = request.keyIds()[rows.size()];
       rows.add(member.row);
     }
   }
@@ -182,102 +176,74 @@ final class RelayIteration {
   private boolean useHeldAnswer(Row row, boolean isPrompt) {
     Message.MemberAnswer answer = row.member.heldAnswer;
     row.member.heldAnswer = null;
-    boolean hasMove = answer != null && reportAnswer(row, answer, isPrompt);
-    if (poll.kind() == IterationKind.JOIN) {
-      return sumOffset(row);
+    if (answer == null) {
+      return false;
     }
-    if (answer == null
-        || !hasMove
-        || !relay.drops.check(
-            answer.iteration() >= rules.firstValidIteration(), DropReason.STALE_BASIS)) {
+    if (!relay.drops.check(isWellFormed(answer), DropReason.MALFORMED)) {
+      reportFaulty(row);
+      return false;
+    }
+    MaskedReply masked = answer.reply().orElse(null);
+    if (!reportAnswer(row, answer, isPrompt)
+        || masked == null
+        || !relay.drops.check(hasCurrentBasis(row, answer, masked), DropReason.STALE_BASIS)) {
       return false;
     }
     if (poll.kind() == IterationKind.ROLL_CALL) {
       row.member.heldAnswer = answer;
       return true;
     }
-    return sumReply(row, answer, row.baseToken);
+    row.isSummed = relay.drops.check(row.sum.isIntact(row.baseToken, masked), DropReason.CHECKSUM);
+    if (row.isSummed) {
+      row.sum.add(row.getAgent(), masked);
+    } else {
+      reportFaulty(row);
+    }
+    return row.isSummed;
   }
 
-  /** Returns whether {@code answer} has a move from the current token. */
+  /** Returns whether {@code answer} is about the tokens of this poll. */
   private boolean reportAnswer(Row row, Message.MemberAnswer answer, boolean isPrompt) {
-    if (!relay.drops.check(isWellFormed(answer), DropReason.MALFORMED)) {
-      reportFaulty(row, answer);
-      return false;
-    }
-    int agent = answer.member().agent();
-    longPlanAgents.set(agent, answer.hasLongPlans());
     int keyId = answer.member().computeId();
     if (keyId != row.keyId) {
       row.keyId = keyId;
       announcements.add(answer.member());
     }
-    Offer offer = answer.offer().orElse(null);
-    boolean hasMove = answer.reply().isPresent() && (offer == null || !offer.isReplied());
     boolean isCurrent =
         relay.drops.check(
-            (!hasMove || answer.reply().get().basis() == row.moveBasis)
-                && (offer == null || offer.anchorDigest() == row.baseToken.getAnchorDigest()),
-            DropReason.STALE_BASIS);
-    answers.add(
-        agent,
-        isCurrent ? answer.status() : MemberStatus.UNKNOWN,
-        isPrompt,
-        isCurrent ? answer.offer() : Optional.empty());
-    return hasMove && isCurrent;
+            row.member.hasView(answer.iteration(), row.viewId), DropReason.STALE_BASIS);
+    row.isPrompt |= isPrompt;
+    row.report =
+        isCurrent
+            ? new MemberReport(
+                answer.status(),
+                answer.hasLongPlans(),
+                answer.update(),
+                Math.min(answer.seenCount(), poll.seenCount()),
+                answer.waitsInCommittedRound())
+            : MemberReport.STALE;
+    return isCurrent;
   }
 
-  /** The offer is reported again, since the coordinator records the batch by these offers. */
-  private boolean sumOffset(Row row) {
-    MemberState member = row.member;
-    Message.MemberAnswer answer = member.heldOffset;
-    if (answer == null) {
-      return false;
-    }
-    if (!relay.drops.check(
-        answer.reply().filter(offset -> offset.basis() == row.offsetBasis).isPresent()
-            && answer.member().computeId() == row.keyId
-            && !isOffsetConsumed(member),
-        DropReason.STALE_BASIS)) {
-      member.heldOffset = null;
-      return false;
-    }
-    member.summedCount++;
-    member.summedIteration = poll.iteration();
-    answers.addOffer(answer.member().agent(), answer.offer().orElseThrow());
-    return sumReply(row, answer, Token.STANDARD_PROFILE);
+  private boolean hasCurrentBasis(Row row, Message.MemberAnswer answer, MaskedReply masked) {
+    long basis =
+        poll.kind() == IterationKind.UPDATE
+            ? MaskedReply.bindChange(row.basis, answer.update())
+            : row.basis;
+    return masked.basis() == basis && answer.iteration() >= rules.firstValidIteration();
   }
 
-  private boolean sumReply(Row row, Message.MemberAnswer answer, Token baseToken) {
-    MaskedReply masked = answer.reply().orElseThrow();
-    row.isSummed = relay.drops.check(row.sum.isIntact(baseToken, masked), DropReason.CHECKSUM);
-    if (row.isSummed) {
-      row.sum.add(answer.member().agent(), masked);
-    } else {
-      reportFaulty(row, answer);
-    }
-    return row.isSummed;
-  }
-
-  private void reportFaulty(Row row, Message.MemberAnswer answer) {
-    row.member.discardAnswers();
-    answers.add(answer.member().agent(), MemberStatus.FAULTY, false, Optional.empty());
-  }
-
-  private long getBasis(Row row) {
-    return poll.kind() == IterationKind.JOIN ? row.offsetBasis : row.moveBasis;
-  }
-
-  private boolean isOffsetConsumed(MemberState member) {
-    return member.summedCount >= MAX_SUMMED_COUNT
-        || (member.summedCount > 0 && member.summedIteration <= rules.releasedJoinIteration());
+  private static void reportFaulty(Row row) {
+    row.report = MemberReport.FAULTY;
+    row.isPrompt = false;
   }
 
   private boolean isWellFormed(Message.MemberAnswer answer) {
     MaskedReply masked = answer.reply().orElse(null);
     return Keys.isValidPublicKey(answer.member().publicKey())
         && answer.member().powerLimitWatts() > 0
-        && (masked == null || masked.token().iteration() == answer.iteration());
+        && answer.seenCount() >= 0
+        && (masked == null || masked.token().getIteration(poll.getRun()) == answer.iteration());
   }
 
   private void awaitSlowMembers() {
@@ -298,7 +264,7 @@ final class RelayIteration {
       if (!isBusy) {
         sendPolls(
             awaited.stream()
-                .filter(row -> row.member.needsPoll(getBasis(row), 0, nowNanos))
+                .filter(row -> row.member.needsPoll(row.basis, row.viewId, 0, nowNanos))
                 .toList());
       }
       relay.scheduler.schedule(WAIT_TICK_NANOS, this::awaitSlowMembers);
@@ -318,7 +284,7 @@ final class RelayIteration {
     long nowNanos = relay.scheduler.getNanoTime();
     Map<Integer, List<Row>> rowsByHost = new LinkedHashMap<>();
     for (Row row : polled) {
-      row.member.recordPoll(poll.iteration(), getBasis(row), nowNanos);
+      row.member.recordPoll(poll.iteration(), row.basis, row.viewId, nowNanos);
       rowsByHost.computeIfAbsent(row.member.host, unused -> new ArrayList<>(1)).add(row);
     }
     rowsByHost.forEach(

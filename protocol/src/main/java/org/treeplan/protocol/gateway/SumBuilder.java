@@ -16,7 +16,7 @@ final class SumBuilder {
   private final TokenTable tokens;
   private final long[] residuals;
   private final long[] words;
-  private final long[] lookaheadCounts;
+  private final long[] hiddenCounts;
   private int count;
 
   SumBuilder(CohortPoll poll, int slotCount) {
@@ -25,7 +25,7 @@ final class SumBuilder {
     tokens = TokenTable.create(agents.length);
     residuals = new long[agents.length * poll.holders().size()];
     words = new long[ReplyLayout.getWidth(slotCount)];
-    lookaheadCounts = new long[poll.holders().size()];
+    hiddenCounts = new long[poll.holders().size()];
   }
 
   CohortPoll getPoll() {
@@ -34,16 +34,16 @@ final class SumBuilder {
 
   /** Returns whether the words of {@code reply}, less its masks, match the change of its token. */
   boolean isIntact(Token baseToken, MaskedReply reply) {
-    int sideCount = lookaheadCounts.length;
+    int sideCount = hiddenCounts.length;
     if (reply.words().length != words.length
         || reply.maskResiduals().length != sideCount
-        || reply.lookaheadCounts().length != sideCount) {
+        || reply.hiddenCounts().length != sideCount) {
       return false;
     }
     long residual = ReplyLayout.computeResidual(reply.words());
     for (int side = 0; side < sideCount; side++) {
       residual +=
-          ReplyLayout.computeCountResidual(reply.lookaheadCounts()[side], side, sideCount)
+          ReplyLayout.computeCountResidual(reply.hiddenCounts()[side], side, sideCount)
               - reply.maskResiduals()[side];
     }
     return residual == reply.token().getBlindedChecksum() - baseToken.getBlindedChecksum();
@@ -51,7 +51,7 @@ final class SumBuilder {
 
   void add(int agent, MaskedReply reply) {
     Aggregate.add(words, reply.words());
-    Aggregate.add(lookaheadCounts, reply.lookaheadCounts());
+    Aggregate.add(hiddenCounts, reply.hiddenCounts());
     agents[count] = agent;
     tokens.set(count, reply.token());
     int sideCount = poll.holders().size();
@@ -62,9 +62,9 @@ final class SumBuilder {
     return new CohortSum(
         poll.cohort(),
         Arrays.copyOf(agents, count),
-        tokens.copyPrefix(count).compactAnchors(),
+        tokens.copyPrefix(count),
         Arrays.copyOf(residuals, count * poll.holders().size()),
         words,
-        lookaheadCounts);
+        hiddenCounts);
   }
 }

@@ -53,6 +53,11 @@ public record SumSize(
     return moveReplyCount == 0;
   }
 
+  /** Returns the counts that the operator knows. */
+  public SumSize withoutHiddenCounts() {
+    return new SumSize(memberCount, lateCount, moveReplyCount, moverCount, anonymousCount, 0, 0, 0);
+  }
+
   public SumSize add(SumSize other) {
     int[] words = toWords();
     int[] otherWords = other.toWords();

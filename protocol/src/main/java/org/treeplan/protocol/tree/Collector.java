@@ -36,14 +36,8 @@ import org.treeplan.protocol.topology.Topology;
  * collector.
  */
 public final class Collector {
-  /**
-   * The approved proposals in {@code report}, and all that were {@code received}. {@code offered}
-   * describes those without the frozen slots.
-   */
-  public record Outcome(
-      SealedContent.Report report,
-      List<IterationOutcome.Proposal> offered,
-      List<SealedContent.Proposal> received) {}
+  /** The approved proposals in {@code report}, and all {@code offered} ones without frozen slots. */
+  public record Outcome(SealedContent.Report report, List<IterationOutcome.Proposal> offered) {}
 
   /** The root's approval of moves. It needs the working total, so it stays at the root. */
   public interface RootApproval {
@@ -217,7 +211,7 @@ public final class Collector {
             ? List.of()
             : selectGroups(root, offered).stream().map(this::mergeProposals).toList();
     return new Outcome(
-        new SealedContent.Report(approved, statistics, memberCount), offered, proposals);
+        new SealedContent.Report(approved, statistics, memberCount), offered);
   }
 
   private IterationOutcome.Proposal describeProposal(SealedContent.Proposal proposal) {
@@ -234,7 +228,7 @@ public final class Collector {
   private List<int[]> selectGroups(
       Optional<RootApproval> root, List<IterationOutcome.Proposal> offered) {
     int[] zones = offered.stream().mapToInt(IterationOutcome.Proposal::zone).toArray();
-    if (task.kind() == IterationKind.JOIN) {
+    if (task.kind() == IterationKind.UPDATE) {
       return Approver.splitByZone(IntStream.range(0, zones.length).toArray(), zones);
     }
     if (root.isPresent()) {

@@ -32,7 +32,7 @@ import org.treeplan.protocol.topology.Topology;
  */
 public final class Holder {
   private record CheckedList(
-      RoleTask.CheckList list, long[] masks, long lookaheadMask, RoleResult.ListChecked result) {}
+      RoleTask.CheckList list, long[] masks, long hiddenMask, RoleResult.ListChecked result) {}
 
   private final AgentContext context;
   private final OpeningPolicy policy;
@@ -41,22 +41,18 @@ public final class Holder {
   private final int[] keyIds;
   private final BitSet hidingMembers = new BitSet();
 
-  /** A relay keeps an offset while later moves are released, so each kind has its own nonces. */
-  private final long[] releasedMoveNonces;
-
-  private final long[] releasedOffsetNonces;
+  private final long[] releasedNonces;
   private @Nullable CheckedList checked;
 
   /** Creates the holder of a cohort, which releases no nonce up to {@code releasedNonce}. */
   public Holder(AgentContext context, Scope scope, long releasedNonce) {
     this.context = context;
-    policy = context.getRequest().tree().toOpeningPolicy();
     topology = context.getAuthority().getTopology(scope.layout());
+    policy = new OpeningPolicy(context.getSpec().getMinMovers(getZone(scope.cohort())));
     keyIds = new int[topology.getMemberCount(scope.cohort())];
     maskKeys = new MaskKeys(context.getSpec().key(), keyIds.length);
-    releasedMoveNonces = new long[keyIds.length];
-    Arrays.fill(releasedMoveNonces, releasedNonce);
-    releasedOffsetNonces = releasedMoveNonces.clone();
+    releasedNonces = new long[keyIds.length];
+    Arrays.fill(releasedNonces, releasedNonce);
   }
 
   /** Agrees the new keys in the background, and then passes the result to {@code onResult}. */
@@ -90,11 +86,12 @@ public final class Holder {
     long[] words = own.masks().clone();
     long residual =
         Arrays.stream(own.result().residuals()).sum()
-            - computeCountResidual(own.lookaheadMask(), list);
+            - computeCountResidual(own.hiddenMask(), list);
     Set<Integer> cohorts = new HashSet<>(Set.of(task.scope().cohort()));
     for (Sealed sealed : task.parts()) {
       if (!cohorts.add(sealed.cohort())
-          || !permitsRole(Role.HOLDER, task, sealed.cohort(), sealed.sender())) {
+          || !permitsRole(Role.HOLDER, task, sealed.cohort(), sealed.sender())
+          || getZone(sealed.cohort()) != getZone(task.scope().cohort())) {
         return decline(DropReason.OUT_OF_ROLE);
       }
       Optional<SealedContent.ForwardedMasks> part =
@@ -110,16 +107,16 @@ public final class Holder {
       residual += part.get().masks().residual();
       size = size.add(SumSize.fromWords(part.get().counts()));
     }
-    if (!hasOnlyUnreleasedNonces(list) || !canRelease(task, list, size)) {
+    if (!hasOnlyUnreleasedNonces(list) || !canRelease(task, size)) {
       return decline(DropReason.PRIVACY);
     }
-    for (int row = 0; row < list.offsets().length; row++) {
-      getReleasedNonces(list)[list.offsets()[row]] = getNonce(list, row);
+    for (int row = 0; row < list.positions().length; row++) {
+      releasedNonces[list.positions()[row]] = getNonce(list, row);
     }
     SealedContent.MaskSum masks = new SealedContent.MaskSum(words, residual);
     return task.release() == RoleTask.Release.FORWARD
         ? forwardMasks(task, list, masks, size)
-        : sealPoolMasks(task, list, masks, size);
+        : sealPoolMasks(task, masks, size);
   }
 
   /** Returns whether {@code masks} has {@code width} words that match its residual. */
@@ -132,18 +129,22 @@ public final class Holder {
   private Optional<SumSize> countMembers(CheckedList own, RoleTask.ReleaseMasks task) {
     RoleTask.CheckList list = own.list();
     int[] hidingRows =
-        IntStream.range(0, list.offsets().length)
-            .filter(row -> hidingMembers.get(list.offsets()[row]))
+        IntStream.range(0, list.positions().length)
+            .filter(row -> hidingMembers.get(list.positions()[row]))
             .toArray();
     int lateCount =
         (int) Arrays.stream(hidingRows).filter(row -> list.nonceAges()[row] > 0).count();
-    int lookaheadCount = (int) (task.maskedLookaheadCount() - own.lookaheadMask());
-    boolean isIntact =
-        Integer.compareUnsigned(lookaheadCount, list.offsets().length) <= 0
-            && Arrays.stream(task.countMasks()).anyMatch(mask -> mask == own.result().countMask());
-    return ReplyLayout.openMoverCounts(task.maskedCount(), task.countMasks(), list.offsets().length)
-        .filter(unused -> isIntact)
-        .map(new SumSize(hidingRows.length, 0, 0, lookaheadCount, lateCount)::add);
+    int replyCount = list.positions().length;
+    if (Arrays.stream(task.countMasks()).noneMatch(mask -> mask == own.result().countMask())) {
+      return Optional.empty();
+    }
+    return ReplyLayout.openCounts(task.maskedCount(), task.countMasks(), replyCount)
+        .flatMap(
+            counts ->
+                ReplyLayout.decodeHiddenCounts(
+                        task.maskedHiddenCounts() - own.hiddenMask(), replyCount)
+                    .map(counts::add))
+        .map(SumSize.ofMembers(hidingRows.length, lateCount)::add);
   }
 
   /**
@@ -161,7 +162,7 @@ public final class Holder {
     byte[] padCiphertext = {};
     if (list.side() == 0
         && policy.isPrivate()
-        && (context.getRequest().includesLookahead() || !canOpenDelta(list, size))) {
+        && (context.getRequest().includesLookahead() || !policy.canOpenDelta(size))) {
       long[] pad = context.getRandom().longs(words.length).toArray();
       Arrays.setAll(words, index -> words[index] - pad[index]);
       padResidual = ReplyLayout.computeResidual(pad);
@@ -171,24 +172,23 @@ public final class Holder {
         new SealedContent.ForwardedMasks(
             new SealedContent.MaskSum(words, masks.residual() - padResidual), size.toWords());
     return new RoleResult.SealedOutput(
-        context.getKey().seal(task.scope(), task.recipient(), content), padCiphertext, 0);
+        context.getKey().seal(task.scope(), task.recipient(), content), padCiphertext, false, 0);
   }
 
   private RoleResult sealPoolMasks(
-      RoleTask.ReleaseMasks task,
-      RoleTask.CheckList list,
-      SealedContent.MaskSum masks,
-      SumSize size) {
+      RoleTask.ReleaseMasks task, SealedContent.MaskSum masks, SumSize size) {
     boolean asksForDelta = task.release() == RoleTask.Release.DELTA;
     long residual = masks.residual();
-    if (!asksForDelta || !canOpenDelta(list, size)) {
+    boolean opensDelta = asksForDelta && policy.canOpenDelta(size);
+    if (!opensDelta) {
       residual -= ReplyLayout.computeChecksum(ReplyLayout.getDeltaSection(masks.words()));
       ReplyLayout.clearDeltaSection(masks.words());
     }
     return new RoleResult.SealedOutput(
         sealToCollector(task, new SealedContent.MaskSum(masks.words(), residual)),
         new byte[0],
-        asksForDelta && !list.hasOffsets() ? size.lookaheadMoverCount() : 0);
+        opensDelta,
+        asksForDelta ? size.lookaheadMoverCount() : 0);
   }
 
   private byte[] sealToCollector(RoleTask.ReleaseMasks task, SealedContent.MaskSum masks) {
@@ -197,46 +197,42 @@ public final class Holder {
         .seal(task.scope(), task.collector(), new SealedContent.ReleasedMasks(masks));
   }
 
-  private boolean canRelease(RoleTask.ReleaseMasks task, RoleTask.CheckList list, SumSize size) {
+  /** The answer to a request for the delta has a hidden count, which a small list would expose. */
+  private boolean canRelease(RoleTask.ReleaseMasks task, SumSize size) {
     return switch (task.release()) {
       case FORWARD -> task.parts().isEmpty();
       case STATISTICS -> policy.canOpenStatistics(size);
-      case DELTA ->
-          list.hasOffsets()
-              ? policy.canOpenOffsets(size)
-              : policy.canOpenStatistics(size) && size.moverCount() >= policy.minMovers();
+      case DELTA -> policy.canOpenDelta(size.withoutHiddenCounts());
     };
   }
 
-  private boolean canOpenDelta(RoleTask.CheckList list, SumSize size) {
-    return list.hasOffsets() ? policy.canOpenOffsets(size) : policy.canOpenMoves(size);
+  private int getZone(int cohort) {
+    return topology.getZoneCohorts().getZone(cohort);
   }
 
-  private long computeCountResidual(long lookaheadMask, RoleTask.CheckList list) {
+  private long computeCountResidual(long hiddenMask, RoleTask.CheckList list) {
     return ReplyLayout.computeCountResidual(
-        lookaheadMask, list.side(), context.getRosterPolicy().getHolderCount());
+        hiddenMask, list.side(), context.getRosterPolicy().getHolderCount());
   }
 
-  private long[] getReleasedNonces(RoleTask.CheckList list) {
-    return list.hasOffsets() ? releasedOffsetNonces : releasedMoveNonces;
-  }
+  
 
   private boolean permitsRole(Role role, RoleTask.ReleaseMasks task, int cohort, int agent) {
     return context.getAuthority().permitsRole(role, task.scope().layout(), cohort, agent);
   }
 
   private void agreeKey(Scope scope, Party member) {
-    int offset = topology.getOffset(member.agent());
+    int position = topology.getOffset(member.agent());
     int keyId = Party.computeKeyId(member.publicKey());
-    if (topology.getCohort(member.agent()) == scope.cohort() && keyIds[offset] != keyId) {
+    if (topology.getCohort(member.agent()) == scope.cohort() && keyIds[position] != keyId) {
       maskKeys.setKey(
-          offset,
+          position,
           context
               .getKey()
               .agreeMaskKey(
                   member.publicKey(), scope.layout(), member.agent(), context.getIndex()));
-      keyIds[offset] = keyId;
-      hidingMembers.set(offset, context.getRosterPolicy().countsTowardMinMovers(member.agent()));
+      keyIds[position] = keyId;
+      hidingMembers.set(position, context.getRosterPolicy().countsTowardMinMovers(member.agent()));
     }
   }
 
@@ -251,15 +247,15 @@ public final class Holder {
       return decline(DropReason.PRIVACY);
     }
     long[] masks = new long[ReplyLayout.getWidth(context.getRequest().getSlotCount())];
-    long[] residuals = new long[list.offsets().length];
-    long lookaheadMask = 0;
+    long[] residuals = new long[list.positions().length];
+    long hiddenMask = 0;
     long residualSum = 0;
     for (int row = 0; row < residuals.length; row++) {
-      maskKeys.addMask(masks, list.offsets()[row], getNonce(list, row));
-      lookaheadMask += ReplyLayout.takeSpareWord(masks);
+      maskKeys.addMask(masks, list.positions()[row], getNonce(list, row));
+      hiddenMask += ReplyLayout.takeSpareWord(masks);
       residuals[row] =
           ReplyLayout.computeResidual(masks)
-              + computeCountResidual(lookaheadMask, list)
+              + computeCountResidual(hiddenMask, list)
               - residualSum;
       residualSum += residuals[row];
     }
@@ -268,26 +264,26 @@ public final class Holder {
         new CheckedList(
             list,
             masks,
-            lookaheadMask,
+            hiddenMask,
             new RoleResult.ListChecked(countMask, residuals, countMask + residualSum));
     return checked.result();
   }
 
   private boolean hasDistinctKnownMembers(RoleTask.CheckList list) {
     BitSet listed = new BitSet();
-    for (int offset : list.offsets()) {
-      if (offset < 0 || offset >= keyIds.length || keyIds[offset] == 0 || listed.get(offset)) {
+    for (int position : list.positions()) {
+      if (position < 0 || position >= keyIds.length || keyIds[position] == 0 || listed.get(position)) {
         return false;
       }
-      listed.set(offset);
+      listed.set(position);
     }
-    return list.nonceAges().length == list.offsets().length;
+    return list.nonceAges().length == list.positions().length;
   }
 
   private boolean hasOnlyUnreleasedNonces(RoleTask.CheckList list) {
-    for (int row = 0; row < list.offsets().length; row++) {
+    for (int row = 0; row < list.positions().length; row++) {
       if (list.nonceAges()[row] < 0
-          || getNonce(list, row) <= getReleasedNonces(list)[list.offsets()[row]]) {
+          || getNonce(list, row) <= releasedNonces[list.positions()[row]]) {
         return false;
       }
     }

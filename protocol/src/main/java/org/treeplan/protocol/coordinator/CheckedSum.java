@@ -8,12 +8,12 @@ import org.treeplan.protocol.privacy.SumSize;
 /**
  * A cohort's masked sum whose every reply has been verified.
  *
- * @param countMasks per holder, the evidence for the mover count
+ * @param countMasks per holder, the evidence for {@code size}
  * @param longPlanCount the replies that may change the lookahead
  */
-record Batch(
+record CheckedSum(
     CohortSum sum, List<Party> holders, long[] countMasks, SumSize size, int longPlanCount) {
-  static SumSize sumSizes(List<Batch> batches) {
-    return batches.stream().map(Batch::size).reduce(SumSize.EMPTY, SumSize::add);
+  static SumSize sumSizes(List<CheckedSum> cohorts) {
+    return cohorts.stream().map(CheckedSum::size).reduce(SumSize.EMPTY, SumSize::add);
   }
 }

@@ -1,0 +1,145 @@
+package org.treeplan.protocol.coordinator;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.treeplan.protocol.crypto.SplitMix;
+import org.treeplan.protocol.privacy.UpdateSelection;
+import org.treeplan.protocol.timing.Timeouts;
+
+/**
+ * Chooses who is polled for each update of one epoch, and which of its sums are opened. An attempt
+ * that would strand a few members is repeated, since too few cannot have an update of their own.
+ */
+final class UpdatePlanner {
+  /** An update is attempted this often before it leaves out the members that have failed. */
+  private static final int MAX_ATTEMPTS = 3;
+
+  /** Attempts can fail faster than dead holders are replaced, so they also go on for this long. */
+  private static final long MIN_RETRY_NANOS = 2 * Timeouts.MAX_STALL_NANOS;
+
+  /** A larger share of the members is worth a retry, although it could have its own update. */
+  private static final double MAX_OMITTED_SHARE = 0.1;
+
+  private final CoordinatedRun run;
+  private List<UpdateSelection> selections = List.of();
+  private BitSet polledAgents = new BitSet();
+
+  /** The members that the last attempt has lacked. The next is planned without them if possible. */
+  private BitSet missedAgents = new BitSet();
+
+  private int attemptCount;
+  private long firstAttemptNanos;
+  private long lastAttemptNanos;
+
+  UpdatePlanner(CoordinatedRun run) {
+    this.run = run;
+  }
+
+  /** Returns the size of an update that {@code iteration} could open. */
+  int countMembers(long iteration) {
+    return selectMembers(iteration).stream().mapToInt(zone -> zone.getMembers().length).sum();
+  }
+
+  /** Returns who is polled. Round 0 also polls the members that have no current statement. */
+  IntPredicate planUpdate(long iteration, boolean hasRounds) {
+    selections = selectMembers(iteration);
+    polledAgents = new BitSet();
+    selections.forEach(zone -> Arrays.stream(zone.getMembers()).forEach(polledAgents::set));
+    if (!hasRounds) {
+      IntStream.range(0, run.rosterPolicy.roster().getSize())
+          .filter(
+              agent ->
+                  !run.attendance.isSettled(agent) || !run.attendance.getStatus(agent).canUpdate())
+          .forEach(polledAgents::set);
+    }
+    return polledAgents::get;
+  }
+
+  /** Returns those of the zones' {@code pools} that are opened; none to repeat the attempt. */
+  List<Pool> selectPools(IterationContext context, List<Pool> pools) {
+    List<Pool> permitted =
+        pools.stream()
+            .filter(
+                pool ->
+                    selections
+                        .get(context.getZone(pool.getNumber()))
+                        .permitsOpening(pool.streamAgents().toArray()))
+            .toList();
+    boolean hasStaleHorizon =
+        !context.poll().hasRounds()
+            && !run.lookaheadPolicy.selectZones().equals(run.lookaheadPolicy.getZones());
+    if ((hasStaleHorizon || strandsMembers(permitted)) && claimRetry(context.startNanos())) {
+      return List.of();
+    }
+    attemptCount = permitted.isEmpty() ? attemptCount : 0;
+    missedAgents = permitted.isEmpty() ? findOmittedAgents(pools) : new BitSet();
+    return permitted;
+  }
+
+  private boolean strandsMembers(List<Pool> pools) {
+    BitSet omitted = findOmittedAgents(pools);
+    int[] countsByZone = new int[run.zones.getZoneCount()];
+    run.waitingMembers
+        .streamCandidates()
+        .filter(omitted::get)
+        .forEach(agent -> countsByZone[run.zones.getZone(agent)]++);
+    int omittedCount = Arrays.stream(countsByZone).sum();
+    long repliedCount = pools.stream().flatMapToInt(Pool::streamAgents).count();
+    return omittedCount > MAX_OMITTED_SHARE * (omittedCount + repliedCount)
+        || IntStream.range(0, countsByZone.length)
+            .anyMatch(
+                zone -> countsByZone[zone] > 0 && countsByZone[zone] < run.spec.getMinMovers(zone));
+  }
+
+  private BitSet findOmittedAgents(List<Pool> pools) {
+    BitSet omitted = (BitSet) polledAgents.clone();
+    pools.forEach(pool -> pool.streamAgents().forEach(omitted::clear));
+    return omitted;
+  }
+
+  private boolean claimRetry(long attemptNanos) {
+    if (attemptCount == 0 || attemptNanos - lastAttemptNanos > 2 * Timeouts.MAX_LATENCY_NANOS) {
+      attemptCount = 0;
+      firstAttemptNanos = attemptNanos;
+    }
+    lastAttemptNanos = run.scheduler.getNanoTime();
+    boolean hasTime =
+        TimeUnit.MILLISECONDS.toNanos(run.getMillisUntilClose())
+            > 2 * (lastAttemptNanos - attemptNanos);
+    return (++attemptCount < MAX_ATTEMPTS || attemptNanos - firstAttemptNanos < MIN_RETRY_NANOS)
+        && hasTime;
+  }
+
+  /** The splits need not be secret, only independent of every earlier total. */
+  private List<UpdateSelection> selectMembers(long iteration) {
+    RandomGenerator random = new SplittableRandom(SplitMix.mix(run.spec.key(), iteration));
+    List<IntStream.Builder> agentsByZone =
+        Stream.generate(IntStream::builder).limit(run.zones.getZoneCount()).toList();
+    run.waitingMembers
+        .streamCandidates()
+        .forEach(agent -> agentsByZone.get(run.zones.getZone(agent)).add(agent));
+    return IntStream.range(0, agentsByZone.size())
+        .mapToObj(zone -> selectZone(zone, agentsByZone.get(zone).build().toArray(), random))
+        .toList();
+  }
+
+  private UpdateSelection selectZone(int zone, int[] candidates, RandomGenerator random) {
+    Function<int[], UpdateSelection> select =
+        agents ->
+            new UpdateSelection(
+                run.spec.getMinMovers(zone), agents, run.waitingMembers::getChange, random);
+    int[] responsive = Arrays.stream(candidates).filter(agent -> !missedAgents.get(agent)).toArray();
+    UpdateSelection selection = select.apply(responsive);
+    return selection.getMembers().length > 0 || responsive.length == candidates.length
+        ? selection
+        : select.apply(candidates);
+  }
+}

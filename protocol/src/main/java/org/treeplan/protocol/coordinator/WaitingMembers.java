@@ -1,0 +1,136 @@
+package org.treeplan.protocol.coordinator;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.stream.IntStream;
+import org.treeplan.protocol.message.MemberReport;
+import org.treeplan.protocol.message.MemberStatus;
+import org.treeplan.protocol.message.Message;
+import org.treeplan.protocol.privacy.Change;
+import org.treeplan.protocol.token.TokenTable;
+
+/**
+ * What the members that wait have reported: the change that an update would make, and whether the
+ * committed round counts one of their latest plans. A report is about the tokens of its poll.
+ */
+final class WaitingMembers {
+  private static final int ALL_PARTS = -1;
+
+  private final CoordinatedRun run;
+
+  /** The members that wait for their working or their committed token. */
+  private final BitSet reportedAgents = new BitSet();
+
+  private final Change[] changes;
+  private final long[] committedNonces;
+  private final BitSet waitingInCommittedRound = new BitSet();
+
+  /** The members whose status may differ between the tokens since the last committed round. */
+  private BitSet revisedAgents = new BitSet();
+
+  /** The members whose present change this root has opened, and that no round has. */
+  private final BitSet openedAgents = new BitSet();
+
+  WaitingMembers(CoordinatedRun run, int agentCount) {
+    this.run = run;
+    changes = new Change[agentCount];
+    Arrays.fill(changes, Change.NONE);
+    committedNonces = new long[agentCount];
+  }
+
+  void recordReports(Message.AnswerGroup group, TokenTable working, TokenTable committed) {
+    MemberReport report = group.report();
+    boolean canUpdate = report.status().canUpdate();
+    if (!canUpdate && !report.waitsInCommittedRound()) {
+      if (!reportedAgents.isEmpty()) {
+        Arrays.stream(group.agents()).forEach(reportedAgents::clear);
+      }
+      return;
+    }
+    // An abandoned run has no committed tokens.
+    TokenTable base = committed.getSize() == 0 ? working : committed;
+    for (int agent : group.agents()) {
+      reportedAgents.set(agent);
+      revisedAgents.set(agent);
+      changes[agent] = canUpdate ? report.update() : changes[agent];
+      committedNonces[agent] = base.nonces()[agent];
+      waitingInCommittedRound.set(
+          agent,
+          (committedNonces[agent] == working.nonces()[agent] && canUpdate)
+              || report.waitsInCommittedRound());
+    }
+  }
+
+  /** Records other plans, or with {@code isRestart} that they may have changed unnoticed. */
+  void recordRevision(int agent, boolean isRestart) {
+    revisedAgents.set(agent);
+    if (!isRestart) {
+      openedAgents.clear(agent);
+    }
+  }
+
+  /** Returns the members that an update could count now. */
+  IntStream streamCandidates() {
+    long nowNanos = run.scheduler.getNanoTime();
+    return reportedAgents.stream()
+        .filter(
+            agent ->
+                run.attendance.getStatus(agent).canUpdate()
+                    && !openedAgents.get(agent)
+                    && run.attendance.isReachable(agent, nowNanos));
+  }
+
+  /**
+   * Returns the latest statement of a candidate. One that lacks seen totals cannot know its novelty
+   * and sends no reply, so it is taken to be novel until its next poll has brought them.
+   */
+  Change getChange(int agent) {
+    Change change = changes[agent];
+    if (!run.rosterPolicy.countsTowardMinMovers(agent)) {
+      return Change.NONE;
+    }
+    return run.seenTotals.isLagging(agent)
+        ? new Change(change.changedParts(), ALL_PARTS, change.isExposed())
+        : change;
+  }
+
+  /** Returns whether the latest plans of {@code agent} lack the plan of its committed token. */
+  boolean isWaitingIn(TokenTable committed, int agent) {
+    return hasReportOn(committed, agent)
+        ? waitingInCommittedRound.get(agent)
+        : run.attendance.getStatus(agent).canUpdate();
+  }
+
+  /** Records that the working tokens have the update of {@code agent}. */
+  void recordUpdate(int agent) {
+    openedAgents.set(agent);
+    run.attendance.assumeStatus(agent, MemberStatus.ACTIVE);
+  }
+
+  /** Records that the next round has the updates of {@code agents}. */
+  void recordNotice(BitSet agents) {
+    openedAgents.andNot(agents);
+  }
+
+  void recordNewRoot() {
+    openedAgents.clear();
+  }
+
+  /** Records that some working tokens have returned to earlier ones. */
+  void recordReset(TokenTable working) {
+    reportedAgents.stream()
+        .filter(agent -> hasReportOn(working, agent) && waitingInCommittedRound.get(agent))
+        .filter(agent -> run.attendance.getStatus(agent) == MemberStatus.ACTIVE)
+        .forEach(agent -> run.attendance.assumeStatus(agent, MemberStatus.WAITING));
+    run.attendance.unsettleAgents(revisedAgents);
+  }
+
+  void recordCommit() {
+    run.attendance.unsettleAgents(revisedAgents);
+    revisedAgents = (BitSet) reportedAgents.clone();
+  }
+
+  private boolean hasReportOn(TokenTable tokens, int agent) {
+    return reportedAgents.get(agent) && committedNonces[agent] == tokens.nonces()[agent];
+  }
+}

@@ -1,0 +1,102 @@
+package org.treeplan.protocol.privacy;
+
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/**
+ * The members of one zone's update. In each {@link Part} it has no change, {@code minMovers} novel
+ * plans that no earlier total can cancel, or a fresh random split of the homes that change the part.
+ */
+public final class UpdateSelection {
+  /** Two smaller splits would too often differ in only a few homes (journal/1400-updates.md). */
+  private static final int MIN_SPLIT_SIZE = 8;
+
+  private final int minMovers;
+  private final IntFunction<Change> changes;
+
+  /** Per part, the homes that its random split has left out. */
+  private final Map<Part, int[]> leftOutByPart = new EnumMap<>(Part.class);
+
+  private int[] members;
+
+  /**
+   * Selects among the waiting {@code candidates}.
+   *
+   * @param changes each agent's latest statement, which {@link #permitsOpening} reads again
+   */
+  public UpdateSelection(
+      int minMovers, int[] candidates, IntFunction<Change> changes, RandomGenerator random) {
+    this.minMovers = minMovers;
+    this.changes = changes;
+    members = candidates;
+    for (Optional<Part> part = findUnhiddenPart(members);
+        part.isPresent();
+        part = findUnhiddenPart(members)) {
+      int[] leftOut = selectLeftOut(part.get(), random);
+      members = Arrays.stream(members).filter(toPredicate(leftOut).negate()).toArray();
+    }
+  }
+
+  /** Returns the selected agents, in the order of the candidates. */
+  public int[] getMembers() {
+    return members;
+  }
+
+  /** Returns whether the sum of {@code repliedAgents} may be opened. */
+  public boolean permitsOpening(int[] repliedAgents) {
+    return findUnhiddenPart(repliedAgents).isEmpty();
+  }
+
+  private Optional<Part> findUnhiddenPart(int[] agents) {
+    return Arrays.stream(Part.values()).filter(part -> !isHidden(part, agents)).findFirst();
+  }
+
+  private boolean isHidden(Part part, int[] agents) {
+    int[] movers = filterMovers(part, agents);
+    if (movers.length == 0 || minMovers == 1) {
+      return true;
+    }
+    int[] leftOut = leftOutByPart.get(part);
+    boolean isSplit = leftOut != null && Arrays.stream(movers).noneMatch(toPredicate(leftOut));
+    return Arrays.stream(movers)
+            .filter(agent -> isSplit || changes.apply(agent).isAnonymous(part))
+            .count()
+        >= minMovers;
+  }
+
+  /**
+   * Returns a random split of the movers of {@code part}, or all if they are too few or have been
+   * split. Every mover changes its load, so that part's split is also a random part of this one.
+   */
+  private int[] selectLeftOut(Part part, RandomGenerator random) {
+    int[] movers = filterMovers(part, members);
+    int[] earlier = filterMovers(part, leftOutByPart.getOrDefault(Part.LOAD, new int[0]));
+    int splitSize = Math.max(minMovers, MIN_SPLIT_SIZE);
+    int drawCount = Math.max(0, splitSize - earlier.length);
+    if (leftOutByPart.containsKey(part) || movers.length - drawCount < splitSize) {
+      return movers;
+    }
+    int[] drawn =
+        random.ints(0, movers.length).distinct().limit(drawCount).map(row -> movers[row]).toArray();
+    leftOutByPart.put(
+        part, IntStream.concat(Arrays.stream(earlier), Arrays.stream(drawn)).toArray());
+    return drawn;
+  }
+
+  private int[] filterMovers(Part part, int[] agents) {
+    return Arrays.stream(agents)
+        .filter(agent -> changes.apply(agent).changes(part) && !changes.apply(agent).isExposed())
+        .toArray();
+  }
+
+  private static IntPredicate toPredicate(int[] agents) {
+    int[] sorted = Arrays.stream(agents).sorted().toArray();
+    return agent -> Arrays.binarySearch(sorted, agent) >= 0;
+  }
+}
