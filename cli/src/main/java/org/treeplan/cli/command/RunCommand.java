@@ -46,8 +46,15 @@ public final class RunCommand implements Callable<Integer> {
   @Option(
       names = "--start-at",
       paramLabel = "TIME",
-      description = "Start optimizing at this time even if some homes have not joined.")
+      description = "Count the default plans at this time even if some homes have not joined.")
   private @Nullable String startAt;
+
+  @Option(
+      names = "--gate-closure",
+      paramLabel = "TIME",
+      description =
+          "Count the plans that arrive until this time, and then optimize (default: halfway to the cutoff, at most 2 minutes after the start; the start for an amendment or with --finalize converged).")
+  private @Nullable String gateClosure;
 
   @Option(
       names = "--finalize",
@@ -94,6 +101,7 @@ public final class RunCommand implements Callable<Integer> {
     body.date = date == null ? now.toLocalDate().plusDays(1) : date;
     body.cutoff = parseTime("--cutoff", cutoff, now);
     body.startAt = startAt == null ? null : parseTime("--start-at", startAt, now);
+    body.gateClosure = gateClosure == null ? null : parseTime("--gate-closure", gateClosure, now);
     body.finalize = finalization;
     body.fresh = fresh;
     body.noLimits = liftsLimits;

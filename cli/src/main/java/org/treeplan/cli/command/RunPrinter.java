@@ -28,11 +28,23 @@ record RunPrinter(StatusPrinter printer) {
 
   private void printSettings(RunView run) {
     if (run.amends() != null) {
-      printer.printRow("Amends", run.amends());
+      printer.printRow(
+          "Amends",
+          run.amends() + (run.isFinal() ? "" : ", which homes follow until this run is final"));
+    }
+    if (!run.liftedLimitSlots().isEmpty()) {
+      printFormatted(
+          "Lifted limits",
+          "in %s of the slots, where run %s had stricter ones",
+          run.liftedLimitSlots().size(),
+          run.amends());
     }
     printTime(
         run.startedAt() == null ? "Starts by" : "Started",
         Objects.requireNonNullElse(run.startedAt(), run.startAt()));
+    if (run.gateClosure() != null && run.gateClosure().isAfter(run.startAt())) {
+      printTime("Gate closure", run.gateClosure());
+    }
     printTime("Cutoff", run.cutoff());
     if (run.finalizedAt() != null) {
       printTime("Ended", run.finalizedAt());
@@ -85,7 +97,7 @@ record RunPrinter(StatusPrinter printer) {
         "%,d W (%,d W before optimization)%s",
         run.peakWatts(),
         run.peakBeforeWatts(),
-        describeEstimates(run.offsetCount()));
+        describeWaitingHomes(run.offsetCount()));
     if (run.lookaheadPeakWatts() != null) {
       printFormatted("Lookahead peak", "%,d W", run.lookaheadPeakWatts());
     }
@@ -104,7 +116,7 @@ record RunPrinter(StatusPrinter printer) {
           "%.2f%% (lower bound %,d W)%s",
           100 * run.certifiedGap(),
           run.lowerBoundWatts(),
-          describeEstimates(run.offsetCount()));
+          describeFixedHomes(run.lowerBoundFixedCount(), run.lowerBoundWaitingCount()));
     }
   }
 
@@ -113,29 +125,46 @@ record RunPrinter(StatusPrinter printer) {
       printer.printRow(
           "Limits",
           ResultSummary.describeViolations(run.limitViolations())
-              + describeEstimates(run.offsetCount()));
+              + describeWaitingHomes(run.offsetCount()));
     }
     GridText.summarizeLimits(run).ifPresent(summary -> printer.printRow("Node limits", summary));
     for (RunView.InfeasibleLimit limit : run.infeasibleLimits()) {
       printFormatted(
           "Infeasible",
-          "every selection of the connected homes misses the limit of %s by at least %,d W",
+          "every selection of the connected homes misses the limit of %s by at least %,d W%s",
           limit.nodeId() == null ? "the total" : "node " + limit.nodeId(),
-          limit.minShortfallWatts());
+          limit.minShortfallWatts(),
+          describeFixedHomes(limit.fixedCount(), limit.waitingCount()));
     }
     run.nodes().stream()
         .filter(node -> node.offsetCount() > 0)
         .forEach(
             node ->
                 printer.printRow(
-                    "Estimates", "node " + node.nodeId() + describeEstimates(node.offsetCount())));
+                    "Waiting", "node " + node.nodeId() + describeWaitingHomes(node.offsetCount())));
   }
 
-  /** Returns the suffix of a figure that includes {@code offsetCount} estimated homes. */
-  private static String describeEstimates(int offsetCount) {
-    return offsetCount == 0
-        ? ""
-        : ", with %s home%s estimated".formatted(offsetCount, offsetCount == 1 ? "" : "s");
+  /** Returns the suffix of a figure that leaves out the latest plans of {@code count} homes. */
+  private static String describeWaitingHomes(int count) {
+    return count == 0 ? "" : ", with " + formatHomes(count) + " waiting";
+  }
+
+  /** Returns the suffix of a bound or a proof. */
+  private static String describeFixedHomes(
+      @Nullable Integer fixedCount, @Nullable Integer waitingCount) {
+    if (fixedCount == null || fixedCount == 0) {
+      return "";
+    }
+    return ", with "
+        + formatHomes(fixedCount)
+        + " fixed"
+        + (waitingCount == null || waitingCount == 0
+            ? ""
+            : ", " + waitingCount + " of them waiting");
+  }
+
+  private static String formatHomes(int count) {
+    return count + (count == 1 ? " home" : " homes");
   }
 
   private void printTime(String label, OffsetDateTime time) {

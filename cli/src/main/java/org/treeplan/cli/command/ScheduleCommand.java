@@ -33,8 +33,15 @@ public final class ScheduleCommand {
               names = "--start-at",
               paramLabel = "HH:MM",
               defaultValue = "14:30",
-              description = "Optimization starts by this time (default: ${DEFAULT-VALUE}).")
+              description =
+                  "The default plans are counted at this time (default: ${DEFAULT-VALUE}).")
           LocalTime startAt,
+      @Option(
+              names = "--gate-closure",
+              paramLabel = "HH:MM",
+              description =
+                  "Plans that arrive until this time are counted before the optimization (default: halfway from the start to the cutoff).")
+          @Nullable LocalTime gateClosure,
       @Option(
               names = "--cutoff",
               paramLabel = "HH:MM",
@@ -50,7 +57,8 @@ public final class ScheduleCommand {
     settings.applyTo(options, null, curve -> curve.alignToWallClock(tomorrow));
     DailySchedule.Occurrence next =
         Objects.requireNonNull(
-            printResponse(client, "PUT", new DailySchedule(openAt, startAt, cutoff, options))
+            printResponse(
+                    client, "PUT", new DailySchedule(openAt, startAt, gateClosure, cutoff, options))
                 .nextRun());
     new RunClient(client.createClient())
         .listRuns(next.date()).stream()

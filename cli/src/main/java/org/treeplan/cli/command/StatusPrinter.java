@@ -39,6 +39,7 @@ final class StatusPrinter {
         "Schedule",
         "opens %s, starts %s, cutoff %s (%s)"
             .formatted(schedule.openAt(), schedule.startAt(), schedule.cutoff(), view.timeZone()));
+    printRow("Gate closure", String.valueOf(next.gateClosure().toLocalTime()));
     if (schedule.options() != null) {
       printOptions(schedule.options());
     }

@@ -35,8 +35,8 @@ import org.treeplan.protocol.runtime.SoftwareReport;
 
 /** Lists the homes of a run, as JSON or CSV. */
 record AgentRoutes(Ledger ledger, InstantSource clock) {
-  private static final String ESTIMATE_REASON =
-      "counted by an estimate: its plans are late, revised, or left out after a restore";
+  private static final String WAITING_REASON =
+      "its late or revised plans are not counted; the total has its earlier plan or its standard profile";
 
   /** The query parameters. {@code search} is in lower case. */
   private record AgentQuery(
@@ -146,7 +146,7 @@ record AgentRoutes(Ledger ledger, InstantSource clock) {
     if (isJoined
         && run.getStatus(agent) == AgentStatus.WAITING
         && condition != AgentCondition.TOO_FEW_ENROLLED) {
-      return (condition.isInContact() ? "" : "contact lost; ") + ESTIMATE_REASON;
+      return (condition.isInContact() ? "" : "contact lost; ") + WAITING_REASON;
     }
     return switch (condition) {
       case UNREPORTED -> isJoined ? "" : "no answer in this run";
@@ -156,8 +156,8 @@ record AgentRoutes(Ledger ledger, InstantSource clock) {
               : "contact lost before it joined";
       case HAS_PLANS -> isJoined ? "" : "its plans are not in a committed round";
       case NO_PLANS -> isJoined ? "" : "no plans submitted for this date";
-      case HAS_REVISION, UNREACHABLE_WITH_REVISION -> ESTIMATE_REASON;
-      case LOST_PLANS -> "its host has lost the plans with which it joined";
+      case HAS_REVISION, UNREACHABLE_WITH_REVISION -> WAITING_REASON;
+      case LOST_PLANS -> "its host has lost the plan at which it is counted";
       case REFUSING -> "the run's settings are below its privacy floors";
       case TOO_FEW_ENROLLED -> "the enrolled homes are fewer than twice min_movers";
       case FAULTY -> "excluded: wrong secret or invalid messages";

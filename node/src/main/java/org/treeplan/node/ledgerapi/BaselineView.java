@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param run the run whose round 0 holds the date's default plans
  * @param previousRun the previous day's result, whose moved load is taken out; null if there is
  *     none with a lookahead
+ * @param lookaheadWatts round 0 of {@code run} after the delivery day; empty without a lookahead
  * @param nodes those that {@code run} and the queried run both enforce, with the subtrees of the
  *     latter
  */
@@ -16,5 +17,6 @@ public record BaselineView(
     String run,
     @Nullable String previousRun,
     long[] totalWatts,
+    long[] lookaheadWatts,
     long peakWatts,
     List<RoundView.NodeTotal> nodes) {}

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.treeplan.core.grid.Grid;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.protocol.ledger.LedgerState;
@@ -18,6 +19,9 @@ import org.treeplan.protocol.run.RunStatus;
 /**
  * Computes a {@link BaselineView}. Round 0 alone is no baseline: that of a later run holds earlier
  * moves, and a day's plans include the load that the previous day's result moved past midnight.
+ *
+ * <p>The ledger gets no sum of an update, so it cannot tell plans that changed after round 0 from
+ * moves. Both count as the difference between a result and its first round 0.
  */
 record Baselines(LedgerState state) {
   /** The node {@code id} of {@code tree}, the grid of the run that the baseline is for. */
@@ -59,6 +63,7 @@ record Baselines(LedgerState state) {
         first.id(),
         previous.map(RunStatus::id).orElse(null),
         Arrays.copyOf(total, request.getDaySlotCount()),
+        Arrays.copyOfRange(total, request.getDaySlotCount(), request.getSlotCount()),
         request.computeDayPeakWatts(total),
         listNodeIds(tree).stream()
             .filter(listNodeIds(first.runGrid().grid())::contains)
@@ -97,31 +102,32 @@ record Baselines(LedgerState state) {
 
   private Optional<long[]> findCarriedWatts(RunStatus result, Optional<TreeNode> node) {
     RunRequest request = result.request();
-    return findShiftWatts(result, node)
+    RunStatus first = findFirstRun(result);
+    boolean repeatsMorning =
+        !first.health().hasOnlyLongPlans()
+            && !Stream.of(first, result)
+                .allMatch(run -> run.request().search().objective().name().equals("price"));
+    return findMovedWatts(first, result, node)
         .map(
-            shift ->
+            moved ->
                 CarriedLoad.computeWatts(
-                    shift,
+                    moved,
                     request.getHorizon().mapToDaySlots(),
                     request.getDaySlotCount(),
-                    !request.countsUnderPrices() && !state.hasOnlyLongPlans(result.id())));
+                    repeatsMorning));
   }
 
-  /** Without a stored sum of the anchors, the estimate includes later homes and revisions. */
-  private Optional<long[]> findShiftWatts(RunStatus result, Optional<TreeNode> node) {
-    List<long[]> shifts = state.sumLatestShifts(result.id());
-    if (!shifts.isEmpty()) {
-      return findWatts(result, shifts, node);
-    }
-    RunStatus first = findFirstRun(result);
+  /** Returns the total of {@code result} minus round 0 of {@code first}. */
+  private Optional<long[]> findMovedWatts(
+      RunStatus first, RunStatus result, Optional<TreeNode> node) {
     Optional<long[]> before = findWatts(first, listRoundZeroTotals(first), node);
     Optional<long[]> after =
         findWatts(result, result.latestRound().orElseThrow().listZoneTotals(), node);
     if (before.isEmpty() || after.isEmpty()) {
       return Optional.empty();
     }
-    long[] shift = after.get();
-    Arrays.setAll(shift, slot -> shift[slot] - before.get()[slot]);
+    long[] moved = after.get();
+    Arrays.setAll(moved, slot -> moved[slot] - before.get()[slot]);
     return after;
   }
 

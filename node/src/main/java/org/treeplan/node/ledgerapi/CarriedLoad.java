@@ -11,25 +11,25 @@ final class CarriedLoad {
    * Returns the moved watts in each slot of the lookahead.
    *
    * <p>A plan that ends at midnight may be extended with its own morning, so the lookahead repeats
-   * that plan's shift although no load moves there. The totals do not separate the two kinds of
-   * plan. A shift conserves energy, so the energy that the horizon has gained determines the
-   * repeated share of the morning's shift.
+   * that plan's move although no load moves there. The totals do not separate the two kinds of
+   * plan. A move conserves energy, so the energy that the horizon has gained determines the
+   * repeated share of the morning's move.
    *
-   * @param shiftWatts the result minus the default plans, over the day and its lookahead
-   * @param daySlots for each slot of {@code shiftWatts}, the day's slot at the same local time
+   * @param movedWatts the result minus round 0, over the day and its lookahead
+   * @param daySlots for each slot of {@code movedWatts}, the day's slot at the same local time
    * @param repeatsMorning whether short plans are extended with their own morning
    */
   static long[] computeWatts(
-      long[] shiftWatts, int[] daySlots, int daySlotCount, boolean repeatsMorning) {
+      long[] movedWatts, int[] daySlots, int daySlotCount, boolean repeatsMorning) {
     long morningWatts =
-        Arrays.stream(daySlots).skip(daySlotCount).mapToLong(slot -> shiftWatts[slot]).sum();
+        Arrays.stream(daySlots).skip(daySlotCount).mapToLong(slot -> movedWatts[slot]).sum();
     double repeatedShare =
         repeatsMorning && morningWatts != 0
-            ? Math.max(0, Math.min(1, (double) Arrays.stream(shiftWatts).sum() / morningWatts))
+            ? Math.max(0, Math.min(1, (double) Arrays.stream(movedWatts).sum() / morningWatts))
             : 0;
-    return IntStream.range(daySlotCount, shiftWatts.length)
+    return IntStream.range(daySlotCount, movedWatts.length)
         .mapToLong(
-            slot -> shiftWatts[slot] - Math.round(repeatedShare * shiftWatts[daySlots[slot]]))
+            slot -> movedWatts[slot] - Math.round(repeatedShare * movedWatts[daySlots[slot]]))
         .toArray();
   }
 }

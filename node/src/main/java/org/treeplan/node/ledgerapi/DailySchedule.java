@@ -1,5 +1,6 @@
 package org.treeplan.node.ledgerapi;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -16,12 +17,22 @@ import org.treeplan.node.http.Json;
  * The local times at which the run for each delivery day takes place on the day before it. A time
  * that a DST transition skips moves forward by the length of the gap; a repeated time means its
  * first occurrence.
+ *
+ * @param gateClosure null for the middle between {@code startAt} and {@code cutoff}
  */
 public record DailySchedule(
-    LocalTime openAt, LocalTime startAt, LocalTime cutoff, @Nullable RunOptions options) {
+    LocalTime openAt,
+    LocalTime startAt,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable LocalTime gateClosure,
+    LocalTime cutoff,
+    @Nullable RunOptions options) {
   /** The instants of the run for the delivery day {@code date}. */
   public record Occurrence(
-      LocalDate date, OffsetDateTime openAt, OffsetDateTime startAt, OffsetDateTime cutoff) {}
+      LocalDate date,
+      OffsetDateTime openAt,
+      OffsetDateTime startAt,
+      OffsetDateTime gateClosure,
+      OffsetDateTime cutoff) {}
 
   /**
    * The response of {@code /v1/schedule}. Without a schedule it holds only the calendar.
@@ -50,6 +61,17 @@ public record DailySchedule(
           "open_at, start_at and cutoff are %s, %s and %s, expected three ascending times of day"
               .formatted(openAt, startAt, cutoff));
     }
+    if (gateClosure != null && (gateClosure.isBefore(startAt) || !gateClosure.isBefore(cutoff))) {
+      throw new IllegalArgumentException(
+          "gate_closure is %s, expected a time from start_at %s and before cutoff %s"
+              .formatted(gateClosure, startAt, cutoff));
+    }
+  }
+
+  /** Creates a schedule with the default gate closure. */
+  public DailySchedule(
+      LocalTime openAt, LocalTime startAt, LocalTime cutoff, @Nullable RunOptions options) {
+    this(openAt, startAt, null, cutoff, options);
   }
 
   /** Returns a copy of the options. */
@@ -85,10 +107,16 @@ public record DailySchedule(
         keepBefore(resolveTime.apply(startAt), end, Duration.between(startAt, cutoff));
     ZonedDateTime open =
         keepBefore(resolveTime.apply(openAt), start, Duration.between(openAt, startAt));
+    ZonedDateTime gate =
+        gateClosure == null
+            ? start.plus(Duration.between(start, end).dividedBy(2))
+            : keepBefore(
+                resolveTime.apply(gateClosure), end, Duration.between(gateClosure, cutoff));
     return new Occurrence(
         runDay.plusDays(1),
         open.toOffsetDateTime(),
         start.toOffsetDateTime(),
+        (gate.isBefore(start) ? start : gate).toOffsetDateTime(),
         end.toOffsetDateTime());
   }
 

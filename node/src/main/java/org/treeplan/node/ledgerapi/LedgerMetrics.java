@@ -40,9 +40,11 @@ final class LedgerMetrics {
           new RunGauge("agents", "agents in the roster", RunView::agentCount),
           new RunGauge("joined.agents", "agents that joined", RunView::joinedCount),
           new RunGauge(
-              "offset.agents", "agents that are counted by an estimate", RunView::offsetCount),
+              "offset.agents", "agents whose latest plans are not counted", RunView::offsetCount),
           new RunGauge(
-              "waiting.agents", "agents whose late plans await a batch", RunView::waitingCount),
+              "waiting.agents",
+              "connected agents whose latest plans await an update",
+              RunView::waitingCount),
           new RunGauge(
               "offline.agents",
               "joined agents that do not reply",

@@ -17,7 +17,7 @@ import org.treeplan.protocol.run.RunStatus;
  * A node that a run enforces, as JSON.
  *
  * @param parentId the nearest enforced ancestor
- * @param offsetCount the homes of this node that {@link RunView#offsetCount} counts
+ * @param offsetCount the waiting homes of this node, which {@link RunView#offsetCount} includes
  * @param violations in the latest round, outside the frozen slots
  */
 public record NodeView(
@@ -35,7 +35,7 @@ public record NodeView(
    */
   public record Violation(int slot, long shortfallWatts) {}
 
-  static List<NodeView> listNodes(RunStatus run, int[] zoneOffsetCounts) {
+  static List<NodeView> listNodes(RunStatus run, int[] zoneWaitingCounts) {
     Grid grid = run.runGrid().grid();
     int firstSlot = run.request().search().objective().frozenSlotCount();
     int endSlot = run.request().getSlotCount() - run.request().getFrozenLookaheadCount();
@@ -45,7 +45,7 @@ public record NodeView(
                 round -> grid.findViolations(round.listZoneTotals(), firstSlot, endSlot).stream())
             .collect(Collectors.toMap(Grid.Violation::nodeIndex, NodeView::convertViolation));
     int[] homeCounts = run.runGrid().countNodeAgents();
-    int[] offsetCounts = run.runGrid().sumByNode(zoneOffsetCounts);
+    int[] waitingCounts = run.runGrid().sumByNode(zoneWaitingCounts);
     List<NodeView> views = new ArrayList<>();
     for (Grid.Node node : grid.nodes()) {
       int index = views.size();
@@ -56,7 +56,7 @@ public record NodeView(
               node.importLimitWatts(),
               node.exportLimitWatts(),
               homeCounts[index],
-              offsetCounts[index],
+              waitingCounts[index],
               violations.getOrDefault(index, List.of())));
     }
     return views;

@@ -23,6 +23,10 @@ public final class OpenRunBody extends RunOptions {
   public @Nullable LocalDate date;
   public @Nullable OffsetDateTime cutoff;
   public @Nullable OffsetDateTime startAt;
+
+  /** Plans that arrive until then are counted before the search begins. */
+  public @Nullable OffsetDateTime gateClosure;
+
   public @Nullable Finalization finalize;
 
   /** Whether to ignore the date's result and its elapsed slots. */

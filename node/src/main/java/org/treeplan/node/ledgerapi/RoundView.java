@@ -16,6 +16,7 @@ import org.treeplan.protocol.run.RunRequest;
  * @param globalCost the unweighted value of the cost function, with power in the run's cost unit
  * @param lookaheadWatts the total in the slots after the delivery day; empty if the run has none
  * @param lowerBoundAgentCount the agents that the bound lets choose any plan; all others are fixed
+ * @param lowerBoundWaitingCount those of the fixed agents that were waiting
  * @param meanLocalCost the mean over the agents that are counted at a plan
  * @param movedCount the agents that are counted at a plan other than their default plan
  * @param limitViolations the slots in which the total is outside the run's limits
@@ -34,6 +35,7 @@ public record RoundView(
     double globalCost,
     @Nullable Long lowerBoundWatts,
     @Nullable Integer lowerBoundAgentCount,
+    @Nullable Integer lowerBoundWaitingCount,
     int agentCount,
     int standardProfileCount,
     double meanLocalCost,

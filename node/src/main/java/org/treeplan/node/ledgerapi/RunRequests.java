@@ -32,6 +32,7 @@ import org.treeplan.protocol.runtime.RefusedException.Reason;
 /** Validates an {@link OpenRunBody} and completes it with the calendar and the defaults. */
 final class RunRequests {
   private static final long OPTIMIZATION_WINDOW_MILLIS = Duration.ofMinutes(30).toMillis();
+  private static final long MAX_DEFAULT_GATE_DELAY_MILLIS = Duration.ofMinutes(2).toMillis();
   private static final int SECONDS_PER_DAY = 86_400;
 
   /** A mistyped cutoff would otherwise hold one of the ledger's few unfinished runs for years. */
@@ -46,8 +47,20 @@ final class RunRequests {
 
   /** Throws an {@code INVALID} refusal that names the field of {@code body} that is wrong. */
   static RunRequest createRequest(
-      OpenRunBody body, long nonce, ClusterConfig cluster, Instant now) {
-    return refuseInvalid(() -> convertBody(body, nonce, cluster, now));
+      LedgerState state, OpenRunBody body, long nonce, ClusterConfig cluster, Instant now) {
+    RunRequest request = refuseInvalid(() -> convertBody(body, nonce, cluster, now));
+    return request.withGateClosure(selectGateClosureMillis(state, body, request));
+  }
+
+  private static long selectGateClosureMillis(
+      LedgerState state, OpenRunBody body, RunRequest request) {
+    if (body.gateClosure != null) {
+      return body.gateClosure.toInstant().toEpochMilli();
+    }
+    long windowMillis = request.cutoffMillis() - request.startAtMillis();
+    return request.finalizeWhenConverged() || state.isAmendment(request)
+        ? request.startAtMillis()
+        : request.startAtMillis() + Math.min(windowMillis / 2, MAX_DEFAULT_GATE_DELAY_MILLIS);
   }
 
   /** Returns {@code request} with other inputs, or empty if {@code change} changes nothing. */
@@ -268,17 +281,29 @@ final class RunRequests {
   }
 
   private static Instant selectStartAt(OpenRunBody body, Instant now, Instant cutoff) {
+    Instant gate = body.gateClosure == null ? null : body.gateClosure.toInstant();
+    if (gate != null && !gate.isBefore(cutoff)) {
+      throw new IllegalArgumentException(
+          "gate_closure " + body.gateClosure + " is not before cutoff " + body.cutoff);
+    }
     if (body.startAt != null) {
       if (!body.startAt.toInstant().isBefore(cutoff)) {
         throw new IllegalArgumentException(
             "start_at " + body.startAt + " is not before cutoff " + body.cutoff);
       }
+      if (gate != null && gate.isBefore(body.startAt.toInstant())) {
+        throw new IllegalArgumentException(
+            "gate_closure " + body.gateClosure + " is before start_at " + body.startAt);
+      }
       return selectLater(now, body.startAt.toInstant());
     }
     Instant joinDeadline = JoinPeriod.computeJoinDeadline(now, cutoff);
-    return body.finalize == OpenRunBody.Finalization.CONVERGED
-        ? joinDeadline
-        : selectLater(joinDeadline, cutoff.minusMillis(OPTIMIZATION_WINDOW_MILLIS));
+    Instant windowStart = cutoff.minusMillis(OPTIMIZATION_WINDOW_MILLIS);
+    // A gate that is not after the start would close as soon as all homes have plans.
+    boolean startsAtOnce =
+        body.finalize == OpenRunBody.Finalization.CONVERGED
+            || (gate != null && !gate.isAfter(windowStart));
+    return startsAtOnce ? joinDeadline : selectLater(joinDeadline, windowStart);
   }
 
   static Instant selectLater(Instant first, Instant second) {

@@ -104,7 +104,7 @@ final class RunRoutes {
       completed.lowerLimitWatts = body.lowerLimitWatts;
       completed.upperLimitWatts = body.upperLimitWatts;
     }
-    return RunRequests.createRequest(completed, nonce, cluster, now);
+    return RunRequests.createRequest(state, completed, nonce, cluster, now);
   }
 
   private void listRuns(Context context) {

@@ -129,7 +129,11 @@ final class RunScheduler {
                 occurrence.startAt().toInstant(),
                 JoinPeriod.computeJoinDeadline(now, body.cutoff.toInstant()))
             .atOffset(ZoneOffset.UTC);
-    return RunRequests.createRequest(body, deriveNonce(date), cluster, openAt).withFixedStart();
+    RunRequest request =
+        RunRequests.createRequest(state, body, deriveNonce(date), cluster, openAt).withFixedStart();
+    return schedule.gateClosure() == null && state.isAmendment(request)
+        ? request
+        : request.withGateClosure(occurrence.gateClosure().toInstant().toEpochMilli());
   }
 
   private Command.Reconfigure createUpdate(LedgerState state, DailySchedule schedule) {
@@ -187,6 +191,7 @@ final class RunScheduler {
             date,
             clock.instant().atOffset(ZoneOffset.UTC),
             Instant.ofEpochMilli(run.startAtMillis()).atOffset(ZoneOffset.UTC),
+            Instant.ofEpochMilli(run.gateClosureMillis()).atOffset(ZoneOffset.UTC),
             Instant.ofEpochMilli(run.cutoffMillis()).atOffset(ZoneOffset.UTC));
     return createRequest(state, schedule, occurrence, inputs);
   }

@@ -21,9 +21,15 @@ import org.treeplan.protocol.run.TreeSettings;
  * @param amendedLoad the latest round against the result of {@code amends}, over the whole horizon
  * @param frozenSlotCount the first slots, which the run does not change and leaves out of its cost,
  *     bound and gap
- * @param waitingCount connected agents whose offset awaits a batch; 0 before round 0
- * @param offsetCount homes whose latest plans the latest round counts only by an estimate. The peak
- *     and the limit violations refer to those estimates
+ * @param liftedLimitSlots the unfrozen slots in which {@code amends} had a stricter limit
+ * @param gateClosure when the search begins, unless many homes are disconnected; null for a run of
+ *     an earlier release
+ * @param waitingCount connected agents whose latest plans await an update; 0 before round 0
+ * @param offsetCount the waiting homes, connected or not: their latest plans lack the plan at which
+ *     the latest round counts them. The peak and the limit violations refer to the counted plans
+ * @param lowerBoundFixedCount the homes that the bound takes as fixed: offline, without plans or
+ *     waiting
+ * @param lowerBoundWaitingCount those of them that were waiting
  * @param baselinePeakWatts the peak of round 0
  * @param peakBeforeWatts the peak of the date without optimization; see {@link BaselineView}
  * @param certifiedGap (peak - lower bound) / (baseline peak - lower bound), with the peak cost of
@@ -47,7 +53,9 @@ public record RunView(
     int frozenSlotCount,
     @Nullable String amends,
     @Nullable LoadChange amendedLoad,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) List<Integer> liftedLimitSlots,
     OffsetDateTime startAt,
+    @Nullable OffsetDateTime gateClosure,
     OffsetDateTime cutoff,
     @JsonProperty("finalize") OpenRunBody.Finalization finalization,
     @Nullable OffsetDateTime startedAt,
@@ -64,6 +72,8 @@ public record RunView(
     @Nullable Long peakWatts,
     @Nullable Long lookaheadPeakWatts,
     @Nullable Long lowerBoundWatts,
+    @Nullable Integer lowerBoundFixedCount,
+    @Nullable Integer lowerBoundWaitingCount,
     @Nullable Double certifiedGap,
     List<Limits.Violation> limitViolations,
     @Nullable String stopReason,
@@ -86,15 +96,22 @@ public record RunView(
    *
    * @param nodeId null for the run's limits on the total
    * @param minShortfallWatts every selection is at least this far outside the limit in some slot
+   * @param fixedCount the homes that the proof takes as fixed; null for a run of an earlier release
+   * @param waitingCount those of them that were waiting
    */
-  public record InfeasibleLimit(@Nullable String nodeId, long minShortfallWatts) {}
+  public record InfeasibleLimit(
+      @Nullable String nodeId,
+      long minShortfallWatts,
+      @Nullable Integer fixedCount,
+      @Nullable Integer waitingCount) {}
 
   /**
    * The tree as its root last reported it.
    *
    * @param rootAgentId null before the first report
    * @param offlineCount joined agents that are disconnected or silent
-   * @param maskedJoinerCount connected agents whose offset is not in the working total
+   * @param maskedJoinerCount connected agents whose latest plans are not counted, also before round
+   *     0
    * @param faultyAgentIds devices that are excluded because their messages failed a check
    */
   public record Tree(

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.core.cost.Limits;
 import org.treeplan.core.cost.Objective;
@@ -70,12 +71,13 @@ final class RunViews {
         run.request().search().objective().computeGlobalCost(Aggregate.getWatts(total)),
         round.certificate().map(Certificate::lowerBoundWatts).orElse(null),
         round.certificate().map(Certificate::coveredAgentCount).orElse(null),
+        findBoundWaitingCount(run, round).orElse(null),
         round.agentCount(),
         round.standardProfileCount(),
         (double) Aggregate.getLocalCost(total)
             / Aggregate.LOCAL_COST_SCALE
             / Math.max(1, planCount),
-        // After a fresh run, an anchor that excludes a shift counts -1 until its home has moved.
+        // The stored count of a converted run can be negative.
         Math.max(0, Aggregate.getMovedCount(total)),
         run.request().search().objective().limits().findViolations(total),
         nodes);
@@ -95,14 +97,14 @@ final class RunViews {
         latest.map(round -> limits.findViolations(round.total())).orElse(List.of());
     RunAttendance attendance = state.getAttendance(run.id());
     Optional<String> replacement = state.findReplacement(run.id());
-    int[] zoneOffsetCounts =
+    int[] zoneWaitingCounts =
         latest.isPresent()
-            ? attendance.countOffsets(run.runGrid())
+            ? attendance.countWaitingAgents(run.runGrid())
             : new int[run.runGrid().grid().getZoneCount()];
-    int offsetCount = Arrays.stream(zoneOffsetCounts).sum();
-    List<NodeView> nodes = NodeView.listNodes(run, zoneOffsetCounts);
+    int offsetCount = Arrays.stream(zoneWaitingCounts).sum();
+    List<NodeView> nodes = NodeView.listNodes(run, zoneWaitingCounts);
     Optional<RunStatus> amended =
-        request.findBase().map(base -> state.getRun(state.getRunId(base.run())));
+        request.findBase().map(base -> state.getRun(state.getRunId(base)));
     return new RunView(
         run.id(),
         state.computeRunRevision(run.id()),
@@ -115,7 +117,9 @@ final class RunViews {
         request.search().objective().frozenSlotCount(),
         amended.map(RunStatus::id).orElse(null),
         amended.flatMap(base -> latest.map(round -> computeChange(base, round))).orElse(null),
+        amended.map(base -> listLiftedLimitSlots(base.request(), request)).orElse(List.of()),
         toDateTime(request.startAtMillis(), zone),
+        run.isConverted() ? null : toDateTime(run.gateClosureMillis(), zone),
         toDateTime(request.cutoffMillis(), zone),
         request.finalizeWhenConverged()
             ? OpenRunBody.Finalization.CONVERGED
@@ -140,6 +144,11 @@ final class RunViews {
                         .max(Long::compare))
             .orElse(null),
         bound,
+        latest
+            .flatMap(Round::certificate)
+            .map(proven -> run.agentCount() - proven.coveredAgentCount())
+            .orElse(null),
+        latest.flatMap(round -> findBoundWaitingCount(run, round)).orElse(null),
         request.findBase().isPresent()
             ? null
             : computeGap(computeCost(request, baseline), computeCost(request, latest), bound),
@@ -163,7 +172,6 @@ final class RunViews {
                 violations,
                 nodes,
                 offsetCount,
-                state.countLeftOutHomes(run.id()),
                 state.getOmittedHomeCount(run.id())),
         NodeView.filterExactNodes(run.runGrid(), nodes),
         run.runGrid().omittedNodeIds(),
@@ -178,8 +186,32 @@ final class RunViews {
             proof ->
                 new RunView.InfeasibleLimit(
                     proof.nodeIndex() == Grid.NO_NODE ? null : nodes.get(proof.nodeIndex()).id(),
-                    proof.minShortfallWatts()))
+                    proof.minShortfallWatts(),
+                    run.isConverted() ? null : run.agentCount() - proof.coveredAgentCount(),
+                    run.isConverted() ? null : proof.waitingCount()))
         .toList();
+  }
+
+  private static Optional<Integer> findBoundWaitingCount(RunStatus run, Round round) {
+    return round.certificate().filter(unused -> !run.isConverted()).map(Certificate::waitingCount);
+  }
+
+  private static List<Integer> listLiftedLimitSlots(RunRequest base, RunRequest request) {
+    Limits before = base.search().objective().limits();
+    Limits after = request.search().objective().limits();
+    return IntStream.range(request.getFrozenSlotCount(), request.getSlotCount())
+        .filter(
+            slot ->
+                getLimit(before.upperWatts(), slot, 1) < getLimit(after.upperWatts(), slot, 1)
+                    || getLimit(before.lowerWatts(), slot, -1)
+                        > getLimit(after.lowerWatts(), slot, -1))
+        .boxed()
+        .toList();
+  }
+
+  /** {@code sign} is 1 for an upper limit, and -1 for a lower one. */
+  private static long getLimit(long[] limitWatts, int slot, int sign) {
+    return slot < limitWatts.length ? limitWatts[slot] : sign * Objective.MAX_CURVE_VALUE;
   }
 
   private static LoadChange computeChange(RunStatus base, Round round) {
@@ -219,7 +251,7 @@ final class RunViews {
         health.failedCohortCount(),
         health.replyCount(),
         attendance.countUnreachableAgents(),
-        health.offsetCount(),
+        health.waitingCount(),
         health.latencyMicros(),
         health.iterationCount(),
         health.converged(),

@@ -40,7 +40,6 @@ final class RunWarnings {
       List<Limits.Violation> violations,
       List<NodeView> nodes,
       int offsetCount,
-      int leftOutCount,
       int omittedHomeCount) {
     if (replacement.isPresent()) {
       return List.of(
@@ -62,14 +61,14 @@ final class RunWarnings {
     finder.warnings.addAll(UncheckedLimits.listWarnings(run));
     finder.checkRoster(omittedHomeCount);
     finder.checkDevices();
-    finder.checkParticipation(offsetCount, leftOutCount);
+    finder.checkParticipation(offsetCount);
     return finder.warnings;
   }
 
   static Warning createCancellation(RunStatus run) {
     return new Warning(
         CANCELLED_CODE,
-        "This fresh run was cancelled before its first round, by a run for the next day or an outage past its cutoff.",
+        "This fresh run was cancelled before its first round, by a run for the next day or because no plans were counted by its cutoff.",
         "The homes keep the earlier result. To change it, amend the day with "
             + Warning.formatRepeatCommand(run.request().date())
             + ".",
@@ -168,7 +167,7 @@ final class RunWarnings {
             + repeatStep);
   }
 
-  private void checkParticipation(int offsetCount, int leftOutCount) {
+  private void checkParticipation(int waitingCount) {
     int minMovers = run.request().tree().minMovers();
     addHomes(
         "too_few_enrolled",
@@ -195,29 +194,29 @@ final class RunWarnings {
           attendance.countAgents(AgentStatus.NO_PLANS),
           "online without plans",
           "Have the household check that its energy manager submits plans before the start.");
-      addHomes(
-          "waiting",
-          AgentStatus.WAITING,
-          offsetCount,
-          "waiting with late or revised plans, which the total counts only by an estimate",
-          "These homes follow their own plans. " + describeWaitingStep(offsetCount, leftOutCount));
+      checkWaitingHomes(waitingCount);
     }
   }
 
-  private String describeWaitingStep(int offsetCount, int leftOutCount) {
-    String leftOut =
-        leftOutCount == 0
-            ? ""
-            : "No repeat counts the %s left out for privacy after a restore, until their plans' energy changes."
-                .formatted(formatCount(leftOutCount, "home"));
-    String batches =
-        "Late plans are counted in batches of at least %s per zone. If that many %s%s, %s"
+  private void checkWaitingHomes(int waitingCount) {
+    String amendment = "amend the day with " + Warning.formatRepeatCommand(run.request().date());
+    addHomes(
+        "rise_not_counted",
+        AgentStatus.WAITING,
+        Math.min(waitingCount, run.health().revertedCount()),
+        "whose plans came after gate closure and would raise the cost, so the total leaves out their changes",
+        "To count them even at a higher cost, %s%s. For later days, set a later --gate-closure."
+            .formatted(amendment, run.phase().isActive() ? " once this run is final" : ""));
+    addHomes(
+        "waiting",
+        AgentStatus.WAITING,
+        waitingCount,
+        "waiting with late or revised plans, which the total, the limits and the bound leave out",
+        "These homes follow their own plans. An update needs at least %s in a zone. If that many %s, %s."
             .formatted(
-                formatCount(run.request().tree().minMovers(), "home"),
-                leftOutCount == 0 ? "" : "others ",
+                formatCount(run.request().tree().minMovers(), "waiting home"),
                 run.phase().isActive() ? "still wait at the cutoff" : "are waiting",
-                repeatStep);
-    return leftOutCount == offsetCount ? leftOut : (leftOut + " " + batches).strip();
+                amendment));
   }
 
   /** A final run's statuses are no longer updated, so its warnings name their time. */

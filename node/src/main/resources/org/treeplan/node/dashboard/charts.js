@@ -128,13 +128,18 @@ function hasApplicableBound(run) {
   return run.cost === "peak" && run.limit_violations.length === 0 && run.nodes.every((node) => node.violations.length === 0);
 }
 
+/** Returns the watts of a round, a baseline or a node, on the delivery day and after midnight. */
+function listSlotWatts({ total_watts: day, lookahead_watts: lookahead = [] }) {
+  return [...day, ...lookahead];
+}
+
 function drawLoadChart(run, latest, display) {
   const frozenSlotCount = run.frozen_slot_count;
-  const curves = { before: display.baseline.total_watts, after: latest.total_watts, frozenSlotCount };
+  const curves = { before: listSlotWatts(display.baseline), after: listSlotWatts(latest), frozenSlotCount };
   const points = Array(curves.after.length + 1).fill(latest.lower_bound_watts).fill(null, 0, frozenSlotCount);
   const createAmendedSeries = (round) => ({
     label: `Run ${round.run}`,
-    points: extendToDayEnd(round.total_watts),
+    points: extendToDayEnd(listSlotWatts(round)),
     stroke: COLORS.amended,
     width: 1,
     dash: [3, 3],

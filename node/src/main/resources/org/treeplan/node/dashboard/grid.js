@@ -10,7 +10,7 @@ function computeLoading(node, watts) {
 /** Returns no values if `totals` are from a run that lacked the node. */
 function getNodeWatts(totals, node) {
   const total = totals.nodes.find((other) => other.node_id === node.node_id);
-  return total ? [...total.total_watts, ...total.lookahead_watts] : [];
+  return total ? listSlotWatts(total) : [];
 }
 
 /** Returns the nodes in depth-first order, with their totals before and after. */
@@ -34,9 +34,9 @@ function createNodeRow(node, isSelected, display) {
   const bar = createElement("span", { className: `loading ${shortfall > 0 ? "exceeded" : ""}` },
     shortfall > 0 ? `${display.formatPower(shortfall)} over` : formatPercent(node.loading));
   bar.style.backgroundSize = `${100 * Math.min(1, node.loading)}% 100%`;
-  const estimates = node.offset_count > 0 ? ` (${formatNumber(node.offset_count)} estimated)` : "";
+  const waiting = node.offset_count > 0 ? ` (${formatNumber(node.offset_count)} waiting)` : "";
   const cells =
-    [button, formatNumber(node.home_count) + estimates, display.formatPower(node.import_limit_watts), bar];
+    [button, formatNumber(node.home_count) + waiting, display.formatPower(node.import_limit_watts), bar];
   return createElement("tr", {}, ...cells.map((cell) => createElement("td", {}, cell)));
 }
 

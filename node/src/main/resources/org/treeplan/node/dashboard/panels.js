@@ -19,7 +19,7 @@ function renderHealth(run) {
   renderRows("homes", [
     ["Joined", formatNumber(run.joined_count)],
     ["Joined, but offline", formatNumber(tree.offline_count)],
-    ["Waiting, estimated", formatNumber(run.offset_count)],
+    ["Waiting", formatNumber(run.offset_count)],
     ["At the standard profile", formatNumber(run.agent_count - run.joined_count)],
   ]);
   renderRows("tree", tree.root_agent_id === null ? [["No report from a root"]] : [
@@ -35,6 +35,7 @@ function renderSchedule({ schedule, next_run: next, time_zone: timeZone, problem
     ["Next delivery day", formatTime(next.date, "UTC", { dateStyle: "medium" })],
     ["Opens", formatTime(next.open_at, timeZone)],
     ["Starts", formatTime(next.start_at, timeZone)],
+    ["Gate closure", formatTime(next.gate_closure, timeZone)],
     ["Cutoff", formatTime(next.cutoff, timeZone)],
     ...(schedule.options?.burden_weight ? [["Burden weight", String(schedule.options.burden_weight)]] : []),
     ...(problem ? [["Cannot open", problem]] : []),

@@ -10,15 +10,21 @@ function formatSavedShare(beforeWatts, afterWatts) {
   return formatPercent(computeSavedWatts(beforeWatts, afterWatts) / Math.abs(beforeWatts));
 }
 
-/** Returns the suffix of a figure that includes `offsetCount` estimated homes. */
-function describeEstimates(offsetCount) {
-  return offsetCount > 0 ? `, with ${formatCount(offsetCount, "home")} estimated` : "";
+/** Returns the suffix of a figure that leaves out the latest plans of `count` homes. */
+function describeWaitingHomes(count) {
+  return count > 0 ? `, with ${formatCount(count, "home")} waiting` : "";
+}
+
+/** Returns the suffix of a bound or a proof. */
+function describeFixedHomes(fixedCount, waitingCount) {
+  const waiting = waitingCount > 0 ? `, ${formatNumber(waitingCount)} of them waiting` : "";
+  return fixedCount > 0 ? `, with ${formatCount(fixedCount, "home")} fixed${waiting}` : "";
 }
 
 function describeTiming(run, latest, nowMillis) {
   if (run.state === "final") {
     const detail = `round ${latest.round}, iteration ${latest.iteration}`
-      + ` · stop reason: ${run.stop_reason.replaceAll("_", " ")}`;
+      + ` · stop reason: ${(run.stop_reason ?? "unknown").replaceAll("_", " ")}`;
     // An amendment commits round 0 with its first result, so its elapsed time omits that search.
     return run.amends
       ? ["Final at", formatClockTime(Date.parse(run.finalized_at), run.time_zone), detail]
@@ -38,13 +44,14 @@ function describeLimits(run, display) {
     const distances = violations.map((slot) => Math.abs(slot.total_watts - slot.limit_watts));
     const proof = run.infeasible_limits.find((limit) => limit.node_id === null);
     const detail = `by up to ${display.formatPower(Math.max(...distances))}`
-      + (proof ? `; at least ${display.formatPower(proof.min_shortfall_watts)} is unavoidable` : "");
+      + (proof ? `; at least ${display.formatPower(proof.min_shortfall_watts)} is unavoidable` : "")
+      + (proof ? describeFixedHomes(proof.fixed_count, proof.waiting_count) : describeWaitingHomes(run.offset_count));
     return [["Limits not met", formatCount(violations.length, "slot"), detail, "problem"]];
   }
   const limitedSlots = new Set([run.lower_limit_watts, run.upper_limit_watts]
     .flatMap((limits) => limits.flatMap((watts, slot) => (watts === null ? [] : [slot]))));
   return limitedSlots.size === 0
-    ? [] : [["Limits met", formatCount(limitedSlots.size, "slot"), `all that have a limit${describeEstimates(run.offset_count)}`]];
+    ? [] : [["Limits met", formatCount(limitedSlots.size, "slot"), `all that have a limit${describeWaitingHomes(run.offset_count)}`]];
 }
 
 /** The ledger cannot count the homes that changed, because every polled home's token changes. */
@@ -60,8 +67,8 @@ function describeNodes({ nodes, unchecked_node_ids: uncheckedIds }) {
   const violatedCount = nodes.filter((node) => node.violations.length > 0).length;
   const unchecked = uncheckedIds.length > 0 ? `; ${formatNumber(uncheckedIds.length)} not checked` : "";
   const topNodes = nodes.filter((node) => node.parent_id === null);
-  const estimates = describeEstimates(topNodes.reduce((sum, node) => sum + node.offset_count, 0));
-  const detail = `of ${formatCount(nodes.length, "enforced node")}${estimates}${unchecked}`;
+  const waiting = describeWaitingHomes(topNodes.reduce((sum, node) => sum + node.offset_count, 0));
+  const detail = `of ${formatCount(nodes.length, "enforced node")}${waiting}${unchecked}`;
   return violatedCount > 0
     ? ["Over a limit", formatNumber(violatedCount), detail, "problem"]
     : ["Within limits", formatNumber(nodes.length), detail];
@@ -78,21 +85,43 @@ function describeQuality(run, rounds, display) {
   const [label, value] = run.amends
     ? ["Lower bound", display.formatPower(run.lower_bound_watts)] : [display.gap.label, display.gap.text];
   if (!hasApplicableBound(run)) return [label, MISSING, "no lower bound while a limit is not met"];
-  if (run.lower_bound_watts === null) return [label, MISSING, `no lower bound${describeEstimates(run.offset_count)}`];
+  if (run.lower_bound_watts === null) return [label, MISSING, "no lower bound"];
   const coveredHomes = formatCount(latest.lower_bound_agent_count, "home");
   const caveat = run.amends ? "; an amendment moves few homes and does not aim for it" : "";
-  return [label, value, `bound covers ${coveredHomes}${describeEstimates(run.offset_count)}${caveat}`];
+  const fixed = describeFixedHomes(run.lower_bound_fixed_count, run.lower_bound_waiting_count);
+  return [label, value, `bound covers ${coveredHomes}${fixed}${caveat}`];
+}
+
+/** The saving covers only the delivery day, so a higher peak after it is marked. */
+function describeLookahead(run, { baseline, formatPower }) {
+  const beforeWatts = Math.max(...baseline.lookahead_watts);
+  const isHighest = run.lookahead_peak_watts > run.peak_watts;
+  const detail = `${formatPower(beforeWatts)} before optimization${isHighest ? "; above the day's peak" : ""}`;
+  const isProblem = run.lookahead_peak_watts > Math.max(beforeWatts, run.peak_before_watts);
+  return ["Peak after midnight", formatPower(run.lookahead_peak_watts), detail, isProblem ? "problem" : ""];
+}
+
+/** Returns what an amendment means for the run that it amends. */
+function listAmendmentNotes({ amends, state, lifted_limit_slots: slots }, { formatSlot }) {
+  const isUnfinished = ["joining", "optimizing"].includes(state);
+  return [
+    amends && isUnfinished && `Homes and exports follow run ${amends} until this amendment is final.`,
+    slots.length > 0 && `This run's limits replace those of run ${amends}, which were stricter in `
+      + `${formatCount(slots.length, "slot")} between ${formatSlot(slots[0])} and ${formatSlot(slots.at(-1) + 1)}.`,
+  ].filter(Boolean);
 }
 
 function listTiles(run, rounds, display) {
   const latest = rounds.at(-1);
   const peaks = [run.peak_before_watts, run.peak_watts];
+  const hasLookahead = run.lookahead_peak_watts !== null;
   const moved = latest ? ` · ${formatNumber(latest.moved_count)} off their default plan` : "";
   return [
     ["Peak", display.formatPower(run.peak_watts),
       latest ? `${display.formatPower(run.peak_before_watts)} before optimization` : PENDING],
     ["Peak saved", display.formatPower(computeSavedWatts(...peaks)),
-      latest ? `${formatSavedShare(...peaks)} of the peak before optimization` : PENDING],
+      latest ? `${formatSavedShare(...peaks)} of the peak before optimization${hasLookahead ? ", until midnight" : ""}` : PENDING],
+    ...(hasLookahead ? [describeLookahead(run, display)] : []),
     describeQuality(run, rounds, display),
     ["Homes joined", formatNumber(run.joined_count), `of ${formatNumber(run.agent_count)}${moved}`,
       latest && run.joined_count === 0 ? "problem" : ""],
@@ -133,6 +162,9 @@ function renderRun(run, rounds, display) {
   updateChildren("title", [display.title]);
   updateChildren("subtitle", [display.subtitle]);
   updateChildren("state", createRunBadges(run));
+  const notes = listAmendmentNotes(run, display);
+  getElement("run-notes").hidden = notes.length === 0;
+  updateChildren("run-notes", [notes.join(" ")]);
   renderTiles(run, rounds, display);
   getElement("charts").hidden = !latest;
   if (latest) {

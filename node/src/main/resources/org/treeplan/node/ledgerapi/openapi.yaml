@@ -616,6 +616,7 @@ components:
                   date: {type: string, format: date}
                   open_at: {type: string, format: date-time}
                   start_at: {type: string, format: date-time}
+                  gate_closure: {type: string, format: date-time}
                   cutoff: {type: string, format: date-time}
     Inputs:
       description: The inputs that are set for the date.
@@ -694,6 +695,13 @@ components:
             the cutoff if most homes are absent. The default is 30 s
             from now, or a quarter of the time to the cutoff if that is less; with `finalize: cutoff`
             it is no earlier than 30 minutes before the cutoff.
+        gate_closure:
+          type: string
+          format: date-time
+          description: >-
+            Plans that arrive until then are counted before the search begins. From `start_at` and before `cutoff`.
+            By default halfway between the two, but at most 2 minutes after `start_at`; for an amendment, or with
+            `finalize` `converged`, right after the start. It always leaves the search a minute, or half of a shorter window.
         finalize: {enum: [cutoff, converged], default: cutoff}
         fresh:
           type: boolean
@@ -702,7 +710,7 @@ components:
             Plans the whole day from the default plans, including elapsed slots. Otherwise the run, whose cost, curves,
             weights, limits and lookahead then default to those of the earlier run, amends the
             date's result, if it has one. Classic runs and runs for past dates are always fresh.
-            With enrolled homes, a fresh run keeps the default plans that the result counts. It gets 409 if it would change elapsed or frozen slots or the next day's result, after the zones or the slot count have changed, for a result of ledger format 4 or older, and while a run for the date is unfinished.
+            If the result counts enrolled homes, a fresh run gets 409 if it would change elapsed or frozen slots or the load that the next day counts on, and while a run for the date is unfinished.
         no_limits:
           type: boolean
           default: false
@@ -720,6 +728,7 @@ components:
       properties:
         open_at: {type: string, examples: ["12:00"]}
         start_at: {type: string, examples: ["14:30"]}
+        gate_closure: {type: [string, "null"], examples: ["14:45"], description: "From `start_at` and before `cutoff`. By default halfway between them, or for an amendment the start."}
         cutoff: {type: string, examples: ["15:00"]}
         options: {oneOf: [{$ref: "#/components/schemas/RunOptions"}, {type: "null"}]}
     Round:
@@ -742,6 +751,7 @@ components:
         lower_bound_agent_count:
           type: [integer, "null"]
           description: Agents that the bound lets choose any plan. All others are fixed.
+        lower_bound_waiting_count: {type: [integer, "null"], description: Those of the fixed agents that were waiting.}
         agent_count: {type: integer}
         standard_profile_count: {type: integer}
         mean_local_cost: {type: number, description: Over the agents that are counted at a plan.}
@@ -784,6 +794,8 @@ components:
             reduced_watt_hours: {type: integer, format: int64, description: Summed over the slots whose total fell.}
             added_watt_hours: {type: integer, format: int64, description: Summed over the slots whose total rose.}
         start_at: {type: string, format: date-time}
+        gate_closure: {type: [string, "null"], format: date-time, description: "When the search begins, unless over a tenth of the homes are disconnected. Equal to `start_at` if it begins right after round 0. Null for a run of an earlier release."}
+        lifted_limit_slots: {type: array, items: {type: integer}, description: "The unfrozen slots in which the amended run had a stricter limit, which this run's limits replace."}
         cutoff: {type: string, format: date-time}
         finalize: {enum: [cutoff, converged]}
         started_at: {type: [string, "null"], format: date-time}
@@ -791,14 +803,16 @@ components:
         cost: {type: string}
         agent_count: {type: integer}
         joined_count: {type: integer}
-        waiting_count: {type: integer, description: Connected homes whose late or revised default plan awaits a batch. 0 before round 0.}
-        offset_count: {type: integer, description: "Homes whose latest plans the latest round counts only by an estimate. The peak and the limit violations refer to those estimates."}
+        waiting_count: {type: integer, description: Connected homes whose late or revised plans await an update. 0 before round 0.}
+        offset_count: {type: integer, description: "The waiting homes, connected or not. Their latest plans lack the plan at which the latest round counts them. The peak and the limit violations refer to the counted plans."}
         latest_round: {type: [integer, "null"]}
         baseline_peak_watts: {type: [integer, "null"], format: int64, description: Of round 0.}
         peak_before_watts: {type: [integer, "null"], format: int64, description: "Of the date without optimization, as in `baseline`."}
         peak_watts: {type: [integer, "null"], format: int64}
         lookahead_peak_watts: {type: [integer, "null"], format: int64}
-        lower_bound_watts: {type: [integer, "null"], format: int64, description: "Holds for the real plans of the connected homes, also those counted by an estimate. Null if their power limits leave no positive bound."}
+        lower_bound_watts: {type: [integer, "null"], format: int64, description: "Holds if the fixed homes stay at their counted plans."}
+        lower_bound_fixed_count: {type: [integer, "null"], description: "Homes that the bound takes as fixed: offline, without plans or waiting."}
+        lower_bound_waiting_count: {type: [integer, "null"], description: Those of the fixed homes that were waiting.}
         certified_gap:
           type: [number, "null"]
           description: (peak - lower bound) / (baseline peak - lower bound), with the peak cost of the day and its lookahead. Null for an amendment.
@@ -818,6 +832,8 @@ components:
                 type: integer
                 format: int64
                 description: Every selection is at least this far outside the limit in some slot.
+              fixed_count: {type: [integer, "null"], description: Homes that the proof takes as fixed.}
+              waiting_count: {type: [integer, "null"], description: Those of the fixed homes that were waiting.}
         nodes:
           type: array
           description: The enforced nodes. `parent_id` is the nearest enforced ancestor.

@@ -208,6 +208,11 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
     createAdmission(nowMillis).validateRequest(request);
   }
 
+  /** Returns whether a run that opens now for {@code request} continues a result. */
+  public synchronized boolean isAmendment(RunRequest request) {
+    return createAdmission(0).findBase(request).isPresent();
+  }
+
   private RunAdmission createAdmission(long nowMillis) {
     return new RunAdmission(runs, registry, firstEnrolledHost, grid, nowMillis);
   }

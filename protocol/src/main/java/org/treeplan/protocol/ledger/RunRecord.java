@@ -493,6 +493,7 @@ final class RunRecord {
         claim.epoch(),
         health,
         latest,
+        spec.getGateClosureMillis(),
         startedAtMillis,
         finalizedAtMillis,
         spec.runGrid(),

@@ -55,6 +55,7 @@ public record RunSpec(
 
   private static final long MAX_BACKUP_TIMEOUT_MILLIS = 8_000;
   private static final long MAX_MARGIN_MILLIS = 60_000;
+  private static final long MIN_SEARCH_MILLIS = 60_000;
 
   /** Returns the enforced nodes and their zones. */
   public Grid getGrid() {
@@ -113,9 +114,15 @@ public record RunSpec(
     return Math.min(request.startAtMillis(), getFinalizeAtMillis());
   }
 
-  /** Returns when the gate closes, unless the root postpones that. */
+  /**
+   * Returns when the gate closes, unless the root postpones that. It leaves the search a minute, or
+   * half of a shorter window.
+   */
   public long getGateClosureMillis() {
-    return Math.max(getStartAtMillis(), Math.min(request.gateClosureMillis(), getCloseAtMillis()));
+    long searchMillis = Math.min(MIN_SEARCH_MILLIS, (getCloseAtMillis() - getStartAtMillis()) / 2);
+    return Math.max(
+        getStartAtMillis(),
+        Math.min(request.gateClosureMillis(), getCloseAtMillis() - searchMillis));
   }
 
   /** Returns whether the joins may be opened, when {@code readyCount} agents have plans. */

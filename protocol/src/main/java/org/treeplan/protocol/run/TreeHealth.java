@@ -13,6 +13,10 @@ package org.treeplan.protocol.run;
  * @param faultyAgents the devices that are excluded
  * @param hasUncoveredChanges whether a home has returned or changed its plans since the root
  *     decided on the latest round
+ * @param revertedCount those of {@code waitingCount} whose update the root has opened and reverted,
+ *     because it raised the cost
+ * @param hasOnlyLongPlans whether the latest plans of every member that has reported any go past
+ *     midnight
  */
 public record TreeHealth(
     int rootAgent,
@@ -25,7 +29,9 @@ public record TreeHealth(
     int iterationCount,
     boolean converged,
     int[] faultyAgents,
-    boolean hasUncoveredChanges) {
+    boolean hasUncoveredChanges,
+    int revertedCount,
+    boolean hasOnlyLongPlans) {
   public static final TreeHealth UNKNOWN =
-      new TreeHealth(-1, new int[0], 0, 0, 0, 0, 0, 0, false, new int[0], false);
+      new TreeHealth(-1, new int[0], 0, 0, 0, 0, 0, 0, false, new int[0], false, 0, false);
 }
