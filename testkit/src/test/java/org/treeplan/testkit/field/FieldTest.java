@@ -18,7 +18,7 @@ import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.run.TreeSettings;
 
 class FieldTest {
-  /** Gives 600 homes the share of unopened offsets that the default leaves 3,000. */
+  /** Gives 600 homes the share of waiting homes that the default leaves 3,000. */
   private static final int MIN_MOVERS = 6;
 
   private static final int[] EARLY = {1000, 0};
@@ -75,14 +75,15 @@ class FieldTest {
   }
 
   @Test
-  void creditsAShiftFromTheProfileBeforeItsOffsetIsOpened() {
+  void creditsAHomeOnlyOnceItsPlanIsCounted() {
     List<int[][]> rounds =
         List.of(
             new int[][] {EARLY, {700, 200}},
-            new int[][] {EARLY, {-300, 1200}},
+            new int[][] {EARLY, {700, 200}},
             new int[][] {EARLY, LATE});
+
     assertThat(computeFigures(rounds, new int[][] {EARLY, LATE}))
-        .containsEntry("time_to_1_percent_s", 5f);
+        .containsEntry("time_to_1_percent_s", 20f);
   }
 
   @Test

@@ -15,6 +15,12 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.assertj.core.api.SoftAssertions;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.treeplan.core.optimize.Certificate;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.treeplan.testkit.benchmark.PeakBound;
+import org.treeplan.testkit.benchmark.Workload;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -27,12 +33,11 @@ import org.treeplan.core.search.StopReport;
 import org.treeplan.protocol.attendance.AgentStatus;
 import org.treeplan.protocol.attendance.RunAttendance;
 
-/** A bound, a proof and {@code optimal} hold for the latest plans of all connected homes. */
+/** A bound, a proof and {@code optimal} cover the connected homes that do not wait, and count those that do. */
 @Execution(ExecutionMode.CONCURRENT)
 class ClaimCoverageTest {
   private static final int AGENT_COUNT = 600;
   private static final int SLOW_COUNT = 24;
-  private static final int POWER_LIMIT_WATTS = 17_250;
   private static final List<PlanSet> HOMES = WorkloadRun.generateHomes(AGENT_COUNT);
 
   @Test
@@ -63,23 +68,20 @@ class ClaimCoverageTest {
   }
 
   @Test
-  void estimatesYieldNeitherAProofNorABoundAboveAFeasiblePeak() {
+  void aProofAndABoundCountTheLateHomesThatTheyFix() {
     List<PlanSet> homes = new ArrayList<>(HOMES);
     // The late homes export, but the total counts them at standard profiles.
     Collections.fill(
         homes.subList(0, 20), createPlans(addLoad(new int[SLOT_COUNT], 0, SLOT_COUNT, -5000)));
     SimulatedDate date = new SimulatedDate(homes, 20);
-    long limitWatts = computeEasyLimitWatts(date);
-    date.startRun(createPeakWithLimit(limitWatts), 120);
+    date.startRun(createPeakWithLimit(computeEasyLimitWatts(date)), 120);
     date.waitUntilStopped();
     assertThat(date.getLatestRound().stopReport().orElseThrow().proofs()).isNotEmpty();
 
     date.submitPlans(IntStream.range(0, 20), homes::get);
     date.cluster.awaitFinalRuns();
 
-    assertThat(date.getStopReport().proofs()).isEmpty();
-    assertThat(date.getLatestRound().certificate().stream())
-        .allMatch(bound -> bound.lowerBoundWatts() <= limitWatts);
+    assertClaimsFixWaitingHomes(date, AGENT_COUNT, 20);
   }
 
   @Test
@@ -116,15 +118,14 @@ class ClaimCoverageTest {
   }
 
   @Test
-  void aPeakRunWithAnEstimateHasABound() {
+  void aPeakRunWithAWaitingHomeHasABound() {
     SimulatedDate date = new SimulatedDate(HOMES.subList(0, 200), 1);
-    date.restartWithPowerLimit(POWER_LIMIT_WATTS);
     date.startRun(PEAK, 60);
-
     date.submitPlans(IntStream.of(0), HOMES::get);
     date.cluster.awaitFinalRuns();
 
-    assertBoundCoversRealPlans(date, 200, POWER_LIMIT_WATTS);
+    assertClaimsFixWaitingHomes(date, 200, 1);
+    assertBoundIsTight(date);
   }
 
   @Test
@@ -160,12 +161,12 @@ class ClaimCoverageTest {
     assertThat(restartHalfNearClose(millisBeforeClose).getStopReport().proofs()).isEmpty();
   }
 
+  /** No poll can follow their return. */
   @Test
-  @ExpectedToFail(
-      value = "a proof stays if homes return after the last roll call",
-      withExceptions = AssertionError.class)
-  void agentsThatRestartInTheLastMillisecondVoidAProof() {
-    assertThat(restartHalfNearClose(1).getStopReport().proofs()).isEmpty();
+  void aProofSaysThatItOmitsAgentsThatRestartInTheLastMillisecond() {
+    assertThat(restartHalfNearClose(1).getStopReport().proofs())
+        .isNotEmpty()
+        .allMatch(proof -> proof.coveredAgentCount() == AGENT_COUNT / 2);
   }
 
   @Test
@@ -177,9 +178,8 @@ class ClaimCoverageTest {
   }
 
   @Test
-  void anAmendmentWithAnEstimateStopsAtAnInfeasibleLimit() {
+  void anAmendmentWithAWaitingHomeStopsAtAnInfeasibleLimit() {
     SimulatedDate date = new SimulatedDate(HOMES.subList(0, 200), 0);
-    date.restartWithPowerLimit(POWER_LIMIT_WATTS);
     date.executeRun(PEAK);
     date.raisePlans(IntStream.of(0), 200);
 
@@ -189,7 +189,7 @@ class ClaimCoverageTest {
   }
 
   @Test
-  void homesThatHaveLostTheirCountedPlansAreNotTakenAsFixed() {
+  void homesThatHaveLostTheirCountedPlansAreReportedAsFixed() {
     SimulatedDate date = new SimulatedDate(HOMES.subList(0, 200), 0);
     date.executeRun(PEAK);
     SimulatedHost host = date.simulation.getHosts().get(0);
@@ -207,9 +207,7 @@ class ClaimCoverageTest {
             date.cluster.getRounds().getRuns().size() == 2
                 && date.cluster.getLatestRun().isFinal());
 
-    assertThat(date.getStopReport().proofs()).isEmpty();
-    assertThat(date.getLatestRound().certificate().stream())
-        .allMatch(bound -> bound.lowerBoundWatts() <= limitWatts);
+    assertClaimsFixWaitingHomes(date, 200, (int) host.streamAgents().count());
   }
 
   /** The opt-outs raise the optimum, so no later round commits. */
@@ -220,7 +218,7 @@ class ClaimCoverageTest {
     date.waitUntil(
         () ->
             !date.cluster.getRounds().getRuns().isEmpty()
-                && date.getStatus().health().iterationCount() >= 70);
+                && date.getStatus().health().iterationCount() >= 40);
     int roundNumber = date.getLatestRound().number();
 
     date.submitPlans(IntStream.range(0, 150), agent -> createPlans(HOMES.get(agent).getWatts(0)));
@@ -253,29 +251,25 @@ class ClaimCoverageTest {
         softly -> {
           softly.assertThat(date.getStopReport().reason()).isNotEqualTo(StopReason.OPTIMAL);
           softly
-              .assertThat(date.getLatestRound().certificate().stream())
-              .noneMatch(bound -> bound.lowerBoundWatts() > 0.99 * date.getPeakWatts());
+              .assertThat(date.getLatestRound().certificate().map(Certificate::waitingCount))
+              .contains((int) date.streamWaitingAgents().count());
           softly
-              .assertThat(date.streamEstimatedAgents().mapToObj(attendance::getStatus).distinct())
+              .assertThat(date.streamWaitingAgents().mapToObj(attendance::getStatus).distinct())
               .containsExactly(AgentStatus.WAITING);
         });
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {-5000, -990, 500})
-  void aBoundHoldsForRevisionsThatTheTotalLacks(int addedWatts) {
-    assertBoundCoversRealPlans(
-        reviseAfterSearch(2, addedWatts), 200, 2 * (2L * POWER_LIMIT_WATTS + addedWatts));
-  }
+  @CsvSource({"2, -5000", "2, 500", "10, -5000", "10, -990", "10, 500"})
+  void aBoundFixesTheHomesWhoseRevisionsTheTotalLacks(int revisingCount, int addedWatts) {
+    SimulatedDate date = reviseAfterSearch(revisingCount, addedWatts);
 
-  @ParameterizedTest
-  @ValueSource(ints = {-5000, -990, 500})
-  void aBoundIsWithdrawnIfTheSlackExceedsIt(int addedWatts) {
-    assertThat(reviseAfterSearch(10, addedWatts).getLatestRound().certificate()).isEmpty();
+    assertClaimsFixWaitingHomes(date, 200, revisingCount);
+    assertBoundIsTight(date);
   }
 
   @Test
-  void theBoundIsIndependentOfTheOffsetOfASingleEstimate() {
+  void theBoundIsIndependentOfTheRevisionOfAWaitingHome() {
     assertThat(
             IntStream.of(500, -2000, -5000)
                 .mapToObj(watts -> reviseAfterSearch(1, watts).getLatestRound())
@@ -286,19 +280,15 @@ class ClaimCoverageTest {
 
   private static SimulatedDate reviseAfterSearch(int revisingCount, int addedWatts) {
     SimulatedDate date = new SimulatedDate(HOMES.subList(0, 200), 0);
-    date.restartWithPowerLimit(POWER_LIMIT_WATTS);
     date.startRun(PEAK, 60);
     date.waitUntilStopped();
     date.raisePlans(IntStream.range(0, revisingCount), addedWatts);
     date.cluster.awaitFinalRuns();
-    assertThat(date.streamEstimatedAgents()).hasSize(revisingCount);
+    assertThat(date.streamWaitingAgents()).hasSize(revisingCount);
     return date;
   }
 
   @Test
-  @ExpectedToFail(
-      value = "no positive bound is true for all offsets that many estimates can have",
-      withExceptions = AssertionError.class)
   void aRunWithSlowHomesAndRevisionsUntilTheCloseHasABound() {
     SimulatedDate date = startRunWithRevisionsUntilClose(200);
 
@@ -332,7 +322,6 @@ class ClaimCoverageTest {
 
   private static SimulatedDate startRunWithRevisionsUntilClose(int revisingCount) {
     SimulatedDate date = new SimulatedDate(HOMES.subList(0, 200), 0);
-    date.restartWithPowerLimit(POWER_LIMIT_WATTS);
     date.startRun(PEAK, 30);
     IntStream.range(0, 20)
         .forEach(agent -> date.simulation.getAgentFaults().setPermanentDelay(agent, 2 * SECOND));
@@ -349,16 +338,28 @@ class ClaimCoverageTest {
     return date;
   }
 
-  private static void assertBoundCoversRealPlans(
-      SimulatedDate date, int agentCount, long slackWatts) {
-    assertThat(date.getLatestRound().certificate())
-        .hasValueSatisfying(
-            bound -> {
-              double boundWatts = date.computeBoundWatts();
-              assertThat(bound.coveredAgentCount()).isEqualTo(agentCount);
-              assertThat((double) (bound.lowerBoundWatts() + slackWatts))
-                  .isBetween(boundWatts - 10_000, 1.001 * boundWatts);
-            });
+  private static void assertClaimsFixWaitingHomes(SimulatedDate date, int agentCount, int waitingCount) {
+    Certificate bound = date.getLatestRound().certificate().orElseThrow();
+    assertThat(bound.coveredAgentCount()).isEqualTo(agentCount - waitingCount);
+    assertThat(bound.waitingCount()).isEqualTo(waitingCount);
+    assertThat(date.getStopReport().reason()).isNotEqualTo(StopReason.OPTIMAL);
+    assertThat(date.getStopReport().proofs())
+        .allMatch(proof -> proof.waitingCount() == waitingCount && proof.coveredAgentCount() == agentCount - waitingCount);
+  }
+
+  private static void assertBoundIsTight(SimulatedDate date) {
+    Set<Integer> waitingAgents = date.streamWaitingAgents().boxed().collect(Collectors.toSet());
+    double boundWatts =
+        PeakBound.computeBound(
+            IntStream.range(0, date.getLatestRound().agentCount())
+                .mapToObj(
+                    agent ->
+                        waitingAgents.contains(agent)
+                            ? new int[][] {date.getCountedWatts(agent)}
+                            : Workload.listWatts(date.getPlans(agent)))
+                .toList());
+    assertThat((double) date.getLatestRound().certificate().orElseThrow().lowerBoundWatts())
+        .isBetween(boundWatts - 10_000, 1.001 * boundWatts);
   }
 
   /**

@@ -8,6 +8,10 @@ import static org.treeplan.testkit.simulation.scenario.StressGrid.ZONE_COUNT;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.ArrayList;
+import java.util.Arrays;
+import org.treeplan.protocol.message.Message;
+import org.treeplan.protocol.message.IterationKind;
 import org.junit.jupiter.api.Test;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.grid.Grid;
@@ -50,15 +54,25 @@ class GridRunTest {
   }
 
   @Test
-  void opensOneBatchWithOnlyTheLateAgentsOfAZone() {
+  void pollsOnlyTheLateAgentsOfAZoneForOneUpdate() {
     IntPredicate isLate = agent -> agent % ZONE_COUNT == FEEDER_ZONE && agent < 90;
-    List<int[]> batches = BatchRecorder.attachTo(simulation);
+    List<Integer> polledAgents = new ArrayList<>();
+    simulation.addObserver(
+        new Observer() {
+          @Override
+          public void onSend(int from, int to, Message message, byte[] bytes) {
+            if (message instanceof Message.RelayPoll relayed
+                && relayed.poll().kind() == IterationKind.UPDATE
+                && relayed.poll().hasRounds()) {
+              relayed.cohorts().forEach(cohort -> Arrays.stream(cohort.agents()).forEach(polledAgents::add));
+            }
+          }
+        });
 
     executeWithLateAgents(isLate);
 
-    assertThat(batches)
-        .singleElement()
-        .isEqualTo(IntStream.range(0, AGENT_COUNT).filter(isLate).toArray());
+    assertThat(polledAgents)
+        .containsExactlyInAnyOrderElementsOf(IntStream.range(0, AGENT_COUNT).filter(isLate).boxed().toList());
   }
 
   @Test
@@ -97,7 +111,7 @@ class GridRunTest {
     RunTruth run = executeFirstRun(request, HEADROOM, isLong.negate());
 
     assertThat(run.getRounds().get(0).round().standardProfileCount()).isZero();
-    assertThat(run.getLatestSelection(0).countedWatts())
+    assertThat(run.getCountedPlan(0).getWatts())
         .startsWith(IntStream.range(0, SLOT_COUNT).toArray())
         .endsWith(IntStream.range(0, 8).toArray());
 

@@ -36,7 +36,6 @@ class LowerBoundTest {
     assertValidBounds(truth, 0);
   }
 
-  /** The longer delay is an eighth of the window, for which the search waits after round 0. */
   @ParameterizedTest
   @ValueSource(longs = {0, 13 * SECOND})
   void aBoundLeavesOutSitesOnlyWhileTheyAreDown(long delayNanos) {

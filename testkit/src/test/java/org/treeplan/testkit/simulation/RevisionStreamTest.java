@@ -32,9 +32,9 @@ class RevisionStreamTest {
           false);
 
   @Test
-  void countsRevisionsThatRaiseTheOptimumWhileTheSearchConverges() {
+  void countsRevisionsThatRaiseTheOptimumUntilTheGate() {
     cluster.submitPlans(request, IntStream.range(0, AGENT_COUNT), 0);
-    cluster.openRun(request, 0);
+    cluster.openRun(request.withGateClosure(request.startAtMillis() + 80_000), 0);
     simulation.startMachines();
     simulation
         .getEvents()

@@ -10,13 +10,12 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.host.Admission;
 import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.message.Message;
 
-/** Most tests revise the plans of {@code min_movers} homes, the smallest batch. */
+/** Most tests revise the plans of {@code min_movers} homes, the smallest update. */
 class RevisionTest {
   private static final int GROUP_SIZE = 8;
   private static final int AGENT = 7;
@@ -45,7 +44,7 @@ class RevisionTest {
           @Override
           public void onSend(int from, int to, Message message, byte[] bytes) {
             if (message instanceof Message.HostPoll poll
-                && poll.poll().kind() == IterationKind.JOIN) {
+                && poll.poll().kind() == IterationKind.UPDATE) {
               joinIteration = poll.poll().iteration();
             } else if (from >= 0 && message instanceof Message.MemberAnswer answer) {
               if (answer.iteration() == joinIteration) {
@@ -63,17 +62,8 @@ class RevisionTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a few homes keep their shifts, and a total without the others' would reveal them",
-      withExceptions = AssertionError.class)
   void admitsTheRevisionsOfAllHomesDuringTheSearch() {
     assertThat(countAdmittedAfterAllRevise()).isEqualTo(TestRun.AGENT_COUNT);
-  }
-
-  /** No home is counted at its new plan unless the batch is committed. */
-  @Test
-  void admitsMostRevisionsIfAllHomesReviseDuringTheSearch() {
-    assertThat(countAdmittedAfterAllRevise()).isGreaterThan(TestRun.AGENT_COUNT / 2);
   }
 
   private long countAdmittedAfterAllRevise() {
@@ -99,21 +89,13 @@ class RevisionTest {
   @Test
   void neverOpensALoneRevisionButInstructsItsHomeFromIt() {
     run.waitUntil(() -> run.getTruth().getRounds().size() > 1);
-    List<int[]> batches = BatchRecorder.attachTo(run.simulation);
+    BitSet updatingAgents = recordUpdateReplies();
     run.submitConstantPlan(AGENT, 1);
-
     run.cluster.awaitFinalRuns();
 
-    assertThat(batches).isEmpty();
-    assertThat(run.getCountedWatts(AGENT)).isEqualTo(run.getTruth().getWatts(0, AGENT));
-    assertThat(
-            run.getHost(AGENT)
-                .findInstruction(
-                    run.simulation.getPopulation().getIdentity(AGENT), run.request.date())
-                .orElseThrow()
-                .plan()
-                .watts())
-        .containsOnly(1);
+    assertThat(updatingAgents.stream()).isEmpty();
+    assertThat(run.getTruth().isWaiting(AGENT)).isTrue();
+    assertThat(run.getHost(AGENT).getFollowedWatts(AGENT, run.request.date())).containsOnly(1);
   }
 
   @Test
@@ -133,19 +115,12 @@ class RevisionTest {
   void doesNotConfirmPlansThatAnUncommittedRevisionReplaces(boolean restartsHost) {
     revisePlans(1);
     run.waitUntil(() -> run.getTruth().getRounds().size() > 1);
-    List<int[]> batches = BatchRecorder.attachTo(run.simulation);
-    // While plans keep arriving, the reserve defers the round that counts a revision.
-    for (int agent = 100; agent < 130; agent++) {
-      run.submitConstantPlan(agent, 1);
-      run.runForSeconds(1);
-    }
-    batches.clear();
-    // A revision that lowers the cost is never subtracted again.
+    BitSet updatingAgents = recordUpdateReplies();
     revisePlans(-1000);
     if (restartsHost) {
       run.getHost(AGENT).crashFor(SECOND / 2);
     }
-    run.waitUntil(() -> batches.stream().anyMatch(batch -> Arrays.binarySearch(batch, AGENT) >= 0));
+    run.waitUntil(() -> updatingAgents.get(AGENT));
     assertThat(run.getCountedWatts(AGENT)).containsOnly(1);
 
     Admission admission = revisePlans(1);
@@ -154,6 +129,23 @@ class RevisionTest {
 
     assertThat(run.getCountedWatts(AGENT)).containsOnly(-1000);
     assertThat(admission).isEqualTo(Admission.IF_COST_ALLOWS);
+  }
+
+  /** Returns the agents that reply to an update from now on. */
+  private BitSet recordUpdateReplies() {
+    BitSet agents = new BitSet();
+    run.simulation.addObserver(
+        new Observer() {
+          @Override
+          public void onSend(int from, int to, Message message, byte[] bytes) {
+            if (message instanceof Message.MemberAnswer answer
+                && answer.status().canUpdate()
+                && answer.reply().isPresent()) {
+              agents.set(answer.member().agent());
+            }
+          }
+        });
+    return agents;
   }
 
   private Admission revisePlans(int watts) {

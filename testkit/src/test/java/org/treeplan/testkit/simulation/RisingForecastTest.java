@@ -8,14 +8,16 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import org.treeplan.protocol.run.RunRequest;
+import org.treeplan.core.search.StopReason;
+import org.treeplan.core.optimize.Certificate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.core.plan.PlanSet;
 
-/** Nine homes in ten revise upward after round 0 of a window of 300 s. */
+/** Nine homes in ten revise upward between round 0 and gate closure, 120 s later. */
 @Execution(ExecutionMode.CONCURRENT)
 class RisingForecastTest {
   private static final int AGENT_COUNT = 2000;
@@ -25,19 +27,19 @@ class RisingForecastTest {
 
   @BeforeEach
   void startRun() {
-    date.startRun(SimulatedDate.PEAK, 300);
+    startRunWithGate(date);
   }
 
   @Test
   void countsASteadyStream() {
-    scheduleRevisions(1, 99, 250);
+    scheduleRevisions(1, 118, 250);
 
     assertLatestPlansAreCountedAndOptimal();
   }
 
   @Test
-  void countsHomesThatReviseAgainPastTheFirstThird() {
-    IntStream.range(0, 4).forEach(pass -> scheduleRevisions(1 + 31 * pass, 31, 60));
+  void countsHomesThatReviseAgainUntilTheGate() {
+    IntStream.range(0, 4).forEach(pass -> scheduleRevisions(1 + 29 * pass, 29, 60));
 
     assertLatestPlansAreCountedAndOptimal();
   }
@@ -71,23 +73,41 @@ class RisingForecastTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a rise that begins after the optimum is committed needs an amendment",
-      withExceptions = AssertionError.class)
-  void countsARiseThatBeginsAfterTheSearch() {
+  void reportsARiseAfterTheSearchAndCountsItInAnAmendment() {
     date.waitUntilStopped();
+    long peakWatts = date.getPeakWatts();
     scheduleRevisions(1, 5, 250);
+    date.cluster.awaitFinalRuns();
 
+    assertThat(date.getPeakWatts()).isLessThanOrEqualTo(peakWatts);
+    assertThat(date.streamWaitingAgents()).hasSize(REVISING_COUNT);
+    assertThat(date.getStatus().waitingCount()).isEqualTo(REVISING_COUNT);
+    assertThat(date.getStopReport().reason()).isNotEqualTo(StopReason.OPTIMAL);
+    assertThat(date.getLatestRound().certificate().map(Certificate::waitingCount)).contains(REVISING_COUNT);
+
+    date.executeRun(SimulatedDate.PEAK);
+
+    assertThat(date.streamWaitingAgents()).isEmpty();
+    assertThat((double) date.getPeakWatts()).isLessThan(1.01 * date.computeBoundWatts());
+  }
+
+  @Test
+  void aNewRootCommitsNothingBeforeTheGate() {
+    scheduleRevisions(60, 50, 250);
+    date.simulation.getEvents().runFor(30 * SECOND);
+    date.simulation.getLog().findLeader().orElseThrow().killFor(5 * SECOND);
+    date.simulation.getEvents().runFor(85 * SECOND);
+
+    assertThat(date.cluster.getLatestRun().getRounds()).hasSize(1);
     assertLatestPlansAreCountedAndOptimal();
   }
 
-  /** The stream keeps the reserve, so the total at which the search stops is committed. */
   @Test
-  void theLastIterationsDoNotSpoilADeferredResult() {
+  void countsBurstsInASmallRoster() {
     List<PlanSet> homes = new ArrayList<>(WorkloadRun.generateHomes(20_000));
     Collections.shuffle(homes, new Random(6));
     SimulatedDate small = new SimulatedDate(6, homes.subList(0, 600), 0, LinkModel.DATA_CENTER);
-    small.startRun(SimulatedDate.PEAK, 300);
+    startRunWithGate(small);
     for (int burst = 0; burst < 5; burst++) {
       small.raisePlans(IntStream.range(0, 48), 400);
       small.simulation.getEvents().runFor(25 * SECOND);
@@ -95,6 +115,12 @@ class RisingForecastTest {
     small.cluster.awaitFinalRuns();
 
     assertThat(small.computeGap()).isBetween(0.0, 0.015);
+  }
+
+  private static void startRunWithGate(SimulatedDate date) {
+    RunRequest request = date.createRequest(SimulatedDate.PEAK, 300, false);
+    date.cluster.openRun(request.withGateClosure(request.startAtMillis() + 120_000), 0);
+    date.waitUntil(() -> !date.cluster.getRounds().getRuns().isEmpty() && !date.cluster.getLatestRun().getRounds().isEmpty());
   }
 
   private void scheduleRevisions(int startSeconds, int durationSeconds, int addedWatts) {
@@ -111,7 +137,7 @@ class RisingForecastTest {
   private void assertLatestPlansAreCountedAndOptimal() {
     date.cluster.awaitFinalRuns();
 
-    assertThat(date.streamEstimatedAgents()).isEmpty();
+    assertThat(date.streamWaitingAgents()).isEmpty();
     assertThat(date.computeGap()).isBetween(0.0, 0.01);
   }
 }

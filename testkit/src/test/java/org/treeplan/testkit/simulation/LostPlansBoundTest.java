@@ -7,17 +7,16 @@ import static org.treeplan.testkit.simulation.SimulatedDate.PEAK;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Homes that have lost their counted plans are bounded only by their power limits. */
-class NegativeBoundTest {
+/** Homes that have lost their counted plans are fixed in a bound. */
+class LostPlansBoundTest {
   @Test
-  void isWithheldAfterItsUncountedHomesDisconnect() {
+  void staysPositiveAfterItsFixedHomesDisconnect() {
     SimulatedDate date = new SimulatedDate(WorkloadRun.generateHomes(200), 0);
     date.executeRun(PEAK);
     SimulatedHost host = date.simulation.getHosts().get(0);
     host.killFor(SECOND);
     host.getDisk().dropVersions(1);
     date.simulation.getEvents().runFor(5 * SECOND);
-    // Without a remaining estimate, the search would discard its bound.
     date.raisePlans(IntStream.of(199), 200);
     date.cluster.openRun(date.createRequest(PEAK, 60, false), 0);
     date.waitUntil(
@@ -31,6 +30,7 @@ class NegativeBoundTest {
     assertThat(
             date.cluster.getLatestRun().getRounds().stream()
                 .flatMap(committed -> committed.round().certificate().stream()))
+        .isNotEmpty()
         .allMatch(bound -> bound.lowerBoundWatts() > 0);
   }
 }
