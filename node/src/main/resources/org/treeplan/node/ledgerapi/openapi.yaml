@@ -872,6 +872,7 @@ components:
         run: {type: string, description: "The run whose round 0 holds the default plans: the first final run of the date that homes joined."}
         previous_run: {type: [string, "null"], description: "The previous day's result. The load that it moved past midnight is subtracted."}
         total_watts: {$ref: "#/components/schemas/Watts"}
+        lookahead_watts: {$ref: "#/components/schemas/Watts"}
         peak_watts: {type: integer, format: int64}
         nodes: {$ref: "#/components/schemas/Round/properties/nodes"}
     RunAgent:
@@ -897,7 +898,7 @@ components:
     Warning:
       type: object
       properties:
-        code: {type: string, examples: [offline, limits_not_met, node_limit_not_met, node_not_enforced, limits_not_checked, replica_blocks_recovery]}
+        code: {type: string, examples: [offline, waiting, rise_not_counted, limits_not_met, node_limit_not_met, node_not_enforced, limits_not_checked, replica_blocks_recovery]}
         message: {type: string}
         next_step: {type: string}
         agent_status: {type: [string, "null"], description: The status of the homes that it concerns.}

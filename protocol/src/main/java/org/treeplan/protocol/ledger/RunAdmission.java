@@ -99,11 +99,6 @@ record RunAdmission(
         spec.id(),
         spec.request().getSlotCount(),
         slotCount);
-    CONFLICT.require(
-        request.getFrozenSlotCount() < slotCount,
-        "run %s has frozen all %d slots",
-        spec.id(),
-        slotCount);
   }
 
   /** A new round 0 changes every slot of {@code result}, which enrolled homes follow. */
@@ -149,7 +144,7 @@ record RunAdmission(
         runs.findResult(request.date())
             .filter(result -> request.amendment().isPresent())
             .map(result -> result.getRequest().getFrozenSlotCount())
-            .filter(count -> count > request.getFrozenSlotCount())
+            .filter(count -> count > request.getFrozenSlotCount() && count < request.getSlotCount())
             .map(request::withFrozenSlotCount)
             .orElse(request);
     return findEnrolledTree(request.date())

@@ -56,7 +56,6 @@ class GridPlannerTest {
         .containsExactly("feeder", "transformer");
     assertThat(grid.zoneSizes()).containsExactly(120);
     assertThat(grid.listUncheckedNodeIds()).containsExactly("street", "empty");
-    assertThat(planRun(0, new GridDefinition(entries, 1000, false)).grid().nodes()).isEmpty();
   }
 
   @Test

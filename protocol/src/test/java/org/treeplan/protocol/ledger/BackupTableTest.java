@@ -22,21 +22,44 @@ class BackupTableTest {
     table.addBackups(createBackups(7, 8, 9));
     table.addBackups(createBackups(0, 1));
     BackupTable loaded = new BackupTable(HeapBuffer::new);
-    loaded.readBlocks(
-        new DataInputStream(new ByteArrayInputStream(writeBlocks())), LedgerFormat.VERSION);
+    loaded.readBlocks(new DataInputStream(new ByteArrayInputStream(writeBlocks())));
     assertThat(loaded.getBackups(new int[] {0, 2, 7, 9, 1000}))
         .usingRecursiveFieldByFieldElementComparator()
         .containsExactlyInAnyOrderElementsOf(createBackups(0, 7, 9));
   }
 
   @Test
-  void storesARepeatedBackupOnce() throws IOException {
+  void keepsTheNewestBackupOfEachAgentInABoundedBuffer() throws IOException {
     table.addBackups(createBackups(1, 2));
-    table.addBackups(createBackups(2, 3, 3));
-    byte[] expected = writeBlocks();
-    table.addBackups(createBackups(1, 3));
-    assertThat(writeBlocks()).isEqualTo(expected);
-    assertThat(table.getBackups(new int[] {1, 2, 3})).hasSize(3);
+    for (int repetition = 0; repetition < 100; repetition++) {
+      table.addBackups(createBackups(2, 3, 3));
+      assertThat(writeBlocks().length).isLessThan(1_600_000);
+    }
+    var newest = new Command.Backup(3, new byte[] {9});
+    table.addBackups(List.of(newest));
+
+    assertThat(table.getBackups(new int[] {1, 2, 3}))
+        .usingRecursiveFieldByFieldElementComparator()
+        .containsExactlyInAnyOrder(createBackups(1).get(0), createBackups(2).get(0), newest);
+    assertThat(referenceCount).isOne();
+  }
+
+  @Test
+  void inheritsOnlyCurrentBackupsThatItLacks() throws IOException {
+    BackupTable base = new BackupTable(FakeBuffer::new);
+    base.addBackups(createBackups(1, 2, 3));
+    var own = new Command.Backup(3, new byte[] {9});
+    table.addBackups(List.of(own));
+
+    table.inheritBackups(base, agent -> agent > 1);
+
+    BackupTable loaded = new BackupTable(HeapBuffer::new);
+    loaded.readBlocks(new DataInputStream(new ByteArrayInputStream(writeBlocks())));
+    assertThat(loaded.getBackups(new int[] {1, 2, 3}))
+        .usingRecursiveFieldByFieldElementComparator()
+        .containsExactlyInAnyOrder(createBackups(1).get(0), own);
+    assertThat(base.hasBackup(1)).isFalse();
+    assertThat(referenceCount).isOne();
   }
 
   @Test

@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.treeplan.protocol.ledger.TestLedger.DATE;
 import static org.treeplan.protocol.ledger.TestLedger.HOME_COUNT;
 
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.core.grid.Grid;
 import org.treeplan.protocol.grid.GridDefinition;
@@ -49,14 +52,32 @@ class ChangedGridTest {
   }
 
   @Test
-  void refusesNewZonesWhileAFreshRunIsJoining() {
-    ledger.completeFirstRun(ledger.createRequest(DATE), 9, 9, 9, 9);
+  void reopensAFreshRunWithNewZonesAndTheSameSeenTotals() {
+    RunRecord first = ledger.completeFirstRun(ledger.createRequest(DATE), 9, 9, 9, 9);
     RunRequest fresh =
         ledger.openRun(ledger.createFreshRequest(DATE, TestLedger.MIN_MOVERS)).getRequest();
 
-    ledger.assertRefused(
-        new Command.Reconfigure(0, List.of(), List.of(fresh), Optional.of(createGrid(SOUTH, 8))),
-        "the zones have changed");
+    ledger.execute(
+        new Command.Reconfigure(0, List.of(), List.of(fresh), Optional.of(createGrid(SOUTH, 8))));
+
+    RunRecord reopened = ledger.getRun(DATE + "-2");
+    assertThat(reopened.getSpec().getGrid().getZoneCount()).isEqualTo(2);
+    assertThat(ledger.getHistory(reopened).getId()).isEqualTo(first.getSpec().key());
+    assertThat(ledger.getHistory(reopened).getCount()).isOne();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true,'{0}'", "false,'{1}'"})
+  void keepsTheLookaheadWithItsRenumberedOrMergedZone(boolean isMerged, String expectedZones) {
+    ledger.setFeeders(0, 1);
+    RunRequest request = ledger.createLongRequest(DATE);
+    long key = ledger.openRun(request).getSpec().key();
+    ledger.execute(new Command.SetHorizon(key, 0, BitSet.valueOf(new long[] {1})));
+    assertThat(ledger.completeFirstRun(request, 9, 9, 9, 9, 9).getSpec().isDayOnly(1)).isTrue();
+    ledger.setFeeders(isMerged ? new int[0] : new int[] {1, 0});
+
+    assertThat(ledger.openRun(ledger.createLongRequest(DATE)).getSpec().lookaheadZones())
+        .hasToString(expectedZones);
   }
 
   private RunGrid amendWithGrid(GridDefinition changed) {

@@ -6,25 +6,24 @@ import static org.treeplan.protocol.ledger.TestLedger.HOME_COUNT;
 
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.treeplan.core.cost.Limits;
+import org.treeplan.core.cost.Objective;
+import org.treeplan.core.cost.Weights;
+import org.treeplan.core.optimize.Certificate;
 import org.treeplan.core.plan.Aggregate;
-import org.treeplan.protocol.member.AgentIdentity;
-import org.treeplan.protocol.member.SelectionReader;
+import org.treeplan.core.plan.Freeze;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.run.Amendment;
+import org.treeplan.protocol.run.Round;
 import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunSpec;
-import org.treeplan.protocol.run.ZoneTotals;
-import org.treeplan.protocol.token.Token;
-import org.treeplan.protocol.token.TokenTable;
 
 /** Runs that continue a result after the roster, the plans or the clock have changed. */
 class ContinuedRunTest {
@@ -47,12 +46,32 @@ class ContinuedRunTest {
   }
 
   @Test
-  void keepsSlotsFrozenThatLackAForcedMoveWithinOnePlanSet() {
-    RunRecord run = ledger.openRun(ledger.createRequest(DATE).withFrozenSlotCount(3));
-    ledger.commitMove(run, getTotal(base), true);
-    ledger.finalizeRun(run);
+  void neverMovesTheFreezeBackwards() {
+    amendResult(3);
 
-    assertThat(amendResult(1).getRequest().getFrozenSlotCount()).isEqualTo(3);
+    assertThat(amendResult(1).getRequest().getFreeze()).isEqualTo(new Freeze(3, 4));
+    ledger.assertRefused(new Command.OpenRun(ledger.createFreshRequest(DATE, 2)), "frozen slots");
+  }
+
+  @Test
+  void refusesARoundThatChangesAFrozenSlot() {
+    RunRecord run = ledger.openRun(ledger.createRequest(DATE).withFrozenSlotCount(1));
+
+    ledger.assertRefused(ledger.prepareMove(run, -1, -1, -1, -1), "changes a frozen slot");
+    ledger.execute(ledger.prepareMove(run, 0, -1, -1, -1));
+  }
+
+  @Test
+  void takesOverTheBackupsOfUnchangedTokens() {
+    List<Command.Backup> backups =
+        List.of(new Command.Backup(0, new byte[1]), new Command.Backup(1, new byte[1]));
+    ledger.execute(new Command.StoreBackups(base.getSpec().key(), backups));
+    RunRecord run = ledger.openRun(ledger.createRequest(DATE));
+    ledger.execute(ledger.prepareMove(run, -1, -1, -1, -1));
+
+    assertThat(ledger.finalizeRun(run).getBackupTable().getBackups(new int[] {0, 1}))
+        .extracting(Command.Backup::agent)
+        .containsExactly(1);
   }
 
   @Test
@@ -72,35 +91,19 @@ class ContinuedRunTest {
     assertThat(getTotal(amendResult(2))).startsWith(Arrays.copyOf(getTotal(base), 2));
   }
 
-  @ParameterizedTest
-  @CsvSource({"6,false", "5,true"})
-  void countsANewHomeFromTheFirstUnfrozenSlot(byte formatVersion, boolean countsFrozenSlots) {
-    ledger.formatVersion = formatVersion;
+  @Test
+  void countsANewHomeFromTheFirstUnfrozenSlot() {
     ledger.enrollHome("new", 10_000);
 
     for (int frozenSlotCount : List.of(2, 3)) {
       RunRecord run = amendResult(frozenSlotCount);
-      int[] watts =
-          new SelectionReader(
-                  new AgentIdentity(HOME_COUNT, new byte[32], 2, 10_000, false),
-                  null,
-                  run.getSpec().key(),
-                  run.getRequest())
-              .resolve(
-                  Token.STANDARD_PROFILE,
-                  10_000,
-                  new int[0],
-                  ledger.state.readRuns(
-                      runs -> Inheritance.listEarlierTokens(runs, run, new int[] {HOME_COUNT})),
-                  0)
-              .countedWatts();
-      assertThat(IntStream.of(watts).mapToObj(value -> value > 0))
-          .containsExactly(countsFrozenSlots, countsFrozenSlots, true, true);
+      int[] watts = run.getRequest().computeProfile(10_000, new int[0]);
+      long[] before = getTotal(base);
+
+      assertThat(watts[2]).isPositive();
+      assertThat(run.getProfiles().getFirstCountedSlot(HOME_COUNT)).isEqualTo(2);
       assertThat(getTotal(run))
-          .startsWith(
-              IntStream.range(0, 4)
-                  .mapToLong(slot -> getTotal(base)[slot] + watts[slot])
-                  .toArray());
+          .startsWith(before[0], before[1], before[2] + watts[2], before[3] + watts[3]);
     }
   }
 
@@ -118,38 +121,6 @@ class ContinuedRunTest {
     ledger.enrollHome("large", 20_000_000_000L);
 
     assertThat(getTotal(amendResult(0))[0]).isGreaterThan(getTotal(base)[0]);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void keepsSlotsFrozenOnlyIfTheyLackARevision(boolean isRevision) {
-    RunRecord run = ledger.openRun(ledger.createRequest(DATE).withFrozenSlotCount(3));
-    TokenTable tokens = run.getTokens().copy();
-    tokens.set(0, new Token(2, (byte) 1, isRevision ? 8 : 7, 0));
-    var content = TestRounds.createContent(getTotal(base), tokens, 0);
-    ledger.execute(
-        TestRounds.createCommit(
-            run.getSpec().key(),
-            0,
-            3,
-            0,
-            new Command.RoundContent(
-                content.total(),
-                run.getHead().baseline().round().blinding(),
-                content.updates(),
-                0,
-                content.zoneTotals(),
-                content.zoneBlindings(),
-                content.addedOffsets())));
-    ledger.finalizeRun(run);
-
-    assertThat(amendResult(1).getRequest().getFrozenSlotCount()).isEqualTo(isRevision ? 3 : 1);
-    RunRequest fresh = ledger.createFreshRequest(DATE, 2);
-    if (isRevision) {
-      ledger.assertRefused(new Command.OpenRun(fresh), "frozen slots");
-    } else {
-      assertThat(ledger.openRun(fresh).getRequest().getFrozenSlotCount()).isZero();
-    }
   }
 
   @Test
@@ -185,14 +156,6 @@ class ContinuedRunTest {
   }
 
   @Test
-  void knowsTheAnchorsAfterARunThatNobodyJoined() {
-    String date = "2027-01-20";
-    ledger.finalizeRun(ledger.openRun(ledger.createRequest(date)));
-
-    assertThat(ledger.openRun(ledger.createRequest(date)).getAnchors().hasTotals()).isTrue();
-  }
-
-  @Test
   void refusesARunBesideThatOfEnrolledHomes() {
     TestLedger mixed = new TestLedger(10);
     mixed.openRun(mixed.createRequest(DATE));
@@ -223,44 +186,51 @@ class ContinuedRunTest {
     assertThat(ledger.openRun(ledger.createRequest(date)).getSpec().getGrid().nodes()).hasSize(2);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void raisesTheCostWithoutNewPlansOnlyForRevisedShifts(boolean hasRevisedShifts) {
-    RunRecord run = ledger.openRun(ledger.createRequest(DATE).withFrozenSlotCount(1));
-    long[] change = TestRounds.createTotal(0, 1000, 1000, 1000);
-    var content =
-        new Command.RoundContent(
-            Aggregate.sum(List.of(getTotal(base), change)),
-            run.getHead().baseline().round().blinding()
-                + TestRounds.createContent(change, TokenTable.create(0), 0).blinding(),
-            List.of(),
-            0,
-            ZoneTotals.NONE,
-            new long[0],
-            ZoneTotals.NONE);
-    var commit =
-        new Command.CommitRound(
-            run.getSpec().key(),
-            0,
-            3,
-            0,
-            content,
-            1,
-            Optional.empty(),
-            new byte[0],
-            Optional.empty(),
-            hasRevisedShifts,
-            new BitSet());
+  @Test
+  void raisesTheCostOnlyInTheFirstRoundAndByAnUpdate() {
+    RunRecord run = ledger.openRun(ledger.createRequest(DATE));
+    ledger.assertRefused(ledger.prepareMove(run, 9, 9, 9, 9), "cost is worse");
 
-    if (hasRevisedShifts) {
-      ledger.execute(commit);
-      assertThat(ledger.state.getRounds(run.getSpec().id()))
-          .singleElement()
-          .extracting(round -> round.total())
-          .isEqualTo(content.total());
-    } else {
-      ledger.assertRefused(commit, "cost is worse");
-    }
+    Command.CommitRound update = ledger.prepareRound(run, true, Optional.empty(), 9, 9, 9, 9);
+    ledger.execute(update);
+
+    ledger.assertRefused(
+        ledger.prepareRound(run, true, Optional.empty(), 1, 1, 1, 1), "cost is worse");
+    assertThat(ledger.state.getRounds(run.getSpec().id()))
+        .singleElement()
+        .extracting(Round::total)
+        .isEqualTo(update.content().total());
+  }
+
+  @Test
+  void refusesABoundAboveThePeak() {
+    RunRecord run = ledger.openRun(ledger.createRequest(DATE));
+    long peakWatts = Aggregate.getPeakWatts(getTotal(base)) - 1;
+
+    ledger.assertRefused(prepareBound(run, peakWatts + 1), "above the round's peak");
+    ledger.execute(prepareBound(run, peakWatts));
+  }
+
+  @Test
+  void acceptsABoundAboveThePeakOfATotalThatViolatesALimit() {
+    RunRequest request = ledger.createRequest(DATE);
+    long[] lowerWatts = {30_000_000, 0, 0, 0};
+    var objective =
+        new Objective("peak", new long[0], Weights.NONE, new Limits(lowerWatts, new long[0]));
+    RunRecord run =
+        ledger.openRun(
+            request.withSearch(request.search().withObjective(objective), request.startAtMillis()));
+
+    ledger.execute(
+        ledger.prepareRound(
+            run, false, Optional.of(new Certificate(30_000_000, 15, 0)), 1, 0, 0, 0));
+
+    assertThat(ledger.state.getRounds(run.getSpec().id())).hasSize(2);
+  }
+
+  private Command prepareBound(RunRecord run, long watts) {
+    return ledger.prepareRound(
+        run, false, Optional.of(new Certificate(watts, 15, 0)), -1, -1, -1, -1);
   }
 
   private RunRecord amendResult(int frozenSlotCount) {

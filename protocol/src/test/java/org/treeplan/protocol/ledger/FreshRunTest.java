@@ -4,18 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.treeplan.protocol.ledger.TestLedger.DATE;
 
 import java.time.Instant;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.treeplan.protocol.admission.OfferTable;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.run.Amendment;
 import org.treeplan.protocol.run.RunRequest;
 
 /**
- * When a fresh run may drop the shifts of enrolled homes. The result has a lookahead of 6 hours.
+ * When a fresh run may replace the result of enrolled homes. The result has a lookahead of 6 hours.
  */
 class FreshRunTest {
   private final TestLedger ledger = new TestLedger();
@@ -40,7 +38,7 @@ class FreshRunTest {
 
     RunRequest opened = ledger.openRun(createRequest()).getRequest();
 
-    assertThat(opened.dropsShifts()).isTrue();
+    assertThat(opened.findBase()).isEmpty();
     assertThat(opened.getFrozenSlotCount()).isZero();
   }
 
@@ -71,50 +69,43 @@ class FreshRunTest {
   }
 
   @Test
-  void isRefusedBesideARunOfTheNextDayThatMayCloseFirst() {
-    ledger.openRun(ledger.createRequest("2027-01-13"));
+  void isRefusedOnceTheNextDayHasBegunItsFirstRound() {
+    long next = ledger.openRun(ledger.createRequest("2027-01-13")).getSpec().key();
+    ledger.execute(new Command.FreezePreviousDate(next, 0));
 
     ledger.assertRefused(new Command.OpenRun(createRequest()), "load after midnight");
   }
 
   @Test
-  void leavesTheResultAndItsReleasedBatchesToTheNextRunWhenCancelled() {
+  void leavesTheResultAndItsSeenTotalsToTheNextRunWhenCancelled() {
     RunRequest request = createRequest();
-    long key = ledger.openRun(request).getSpec().key();
-    var batch = new OfferTable(new int[] {1, 2}, new long[] {5, 6}, new byte[2], new byte[0]);
-    ledger.execute(new Command.ReleaseBatches(key, 0, List.of(batch)));
-    ledger.openRun(ledger.createRequest("2027-01-13"));
+    RunRecord fresh = ledger.openRun(request);
+    ledger.recordToken(fresh, 1);
+    ledger.startFirstRun(ledger.createRequest("2027-01-13"), 9, 9, 9, 9);
 
     assertThat(ledger.openRun(request).isCancelled()).as("a repeated request").isTrue();
     RunRecord amendment = ledger.openRun(createRequest().withAmendment(Amendment.REQUESTED));
-
-    assertThat(amendment.getRequest().findBase().map(base -> ledger.state.getRunId(base.run())))
-        .contains(DATE + "-1");
-    assertThat(amendment.getAnchors().released().groups())
-        .extracting(OfferTable::agents)
-        .containsExactly(batch.agents());
-    assertThat(ledger.state.<long[]>readRuns(runs -> runs.listRecordedKeys(DATE))).contains(key);
+    assertThat(amendment.getRequest().findBase().map(ledger.state::getRunId)).contains(DATE + "-1");
+    assertThat(ledger.getHistory(amendment).getCount()).isEqualTo(2);
+    assertThat(ledger.state.<long[]>readRuns(runs -> runs.listRecordedKeys(DATE)))
+        .contains(fresh.getSpec().key());
   }
 
   @Test
-  void endsAtItsLatestRoundAJoinPeriodBeforeTheNextDayStarts() {
-    ledger.openRun(createRequest()).startWithoutRoot(ledger.nowMillis);
+  void endsAtItsLatestRoundWhenTheNextDayStarts() {
+    RunRecord fresh =
+        ledger.startFirstRun(createRequest().withLookaheadIncluded(true), 8, 8, 8, 8, 8);
+    ledger.startFirstRun(ledger.createRequest("2027-01-13"), 9, 9, 9, 9);
 
-    RunRequest next = ledger.openRun(ledger.createRequest("2027-01-13")).getRequest();
-
-    RunRecord fresh = ledger.getRun(DATE + "-2");
-    assertThat(fresh.getPhase().isActive()).isTrue();
-    ledger.nowMillis = next.startAtMillis() - 15_000;
-    ledger.execute(new Command.FinalizeIfDue(fresh.getSpec().key()));
+    assertThat(ledger.getRun(fresh.getSpec().id()).isClosed()).isTrue();
+    ledger.execute(new Command.FinalizeRun(fresh.getSpec().key(), 0));
     assertThat(ledger.state.findReplacement(DATE + "-1")).contains(DATE + "-2");
-    assertThat(next.waitsForStart()).isTrue();
   }
 
   /** A disconnected host follows its latest round from the cutoff on. */
   @Test
   void keepsACommittedRoundAfterAnOutage() {
-    RunRecord run = ledger.openRun(createRequest());
-    run.startWithoutRoot(ledger.nowMillis);
+    RunRecord run = ledger.startFirstRun(createRequest(), 8, 8, 8, 8);
     ledger.nowMillis = Instant.parse("2027-01-12T12:00:00Z").toEpochMilli();
 
     ledger.execute(new Command.FinalizeIfDue(run.getSpec().key()));
@@ -130,21 +121,12 @@ class FreshRunTest {
   })
   void freezesARunningLookaheadWhenARestoreHidesTheResult(Instant now, boolean expected) {
     ledger.openRun(createRequest().withAmendment(Amendment.REQUESTED));
-    ledger.execute(new Command.MarkRestored());
+    ledger.execute(new Command.MarkRestored(1));
     ledger.nowMillis = now.toEpochMilli();
 
     RunRequest opened = ledger.openRun(createRequest()).getRequest();
 
-    assertThat(opened.amendment().filter(Amendment::freezesNextDay).isPresent())
-        .isEqualTo(expected);
-  }
-
-  @Test
-  void replaysAnEntryOfLedgerFormat5OnTheDeliveryDay() {
-    ledger.nowMillis = Instant.parse("2027-01-12T12:00:00Z").toEpochMilli();
-    ledger.formatVersion = 5;
-
-    assertThat(ledger.openRun(createRequest()).getRequest().dropsShifts()).isTrue();
+    assertThat(opened.freezesLookahead()).isEqualTo(expected);
   }
 
   private RunRequest createRequest() {

@@ -38,7 +38,7 @@ class LedgerGridTest {
 
   private LedgerState state = new LedgerState(TestRegistries.createRegistry(240), 4);
   private RunSpec spec;
-  private long iteration;
+  private long roundId;
 
   @BeforeEach
   void commitRoundZero() {
@@ -46,7 +46,7 @@ class LedgerGridTest {
     openRun(createRequest(1));
     apply(new Command.ClaimEpoch(spec.key(), 0, 5, 11));
     List<long[]> joins = createTotals(3000, 1000, 1000, 2000, 0, 2000);
-    assertThat(apply(new Command.CommitJoins(spec.key(), 1, createContent(joins, joins))))
+    assertThat(apply(new Command.CommitJoins(spec.key(), 1, 1, createContent(joins, joins))))
         .isEqualTo(new Reply.Done());
   }
 
@@ -180,26 +180,28 @@ class LedgerGridTest {
   }
 
   private Reply commitRound(Command.RoundContent content) {
-    return apply(TestRounds.createCommit(spec.key(), 1, 10, 0, content));
+    return apply(TestRounds.createCommit(spec.key(), 1, roundId, 1, content));
   }
 
-  /** Returns a round with {@code totals} whose tokens match the zones' sums of {@code plans}. */
+  /**
+   * Returns a round with {@code totals}, and records tokens that match the zones' sums of {@code
+   * plans}.
+   */
   private Command.RoundContent createContent(List<long[]> totals, List<long[]> plans) {
     long[] blindings = {100, 101, 102};
     TokenTable tokens = TokenTable.create(AGENT_COUNT);
-    iteration++;
+    roundId++;
     for (int agent = 0; agent < JOINED_COUNT; agent++) {
       long checksum = agent < 3 ? LinearChecksum.compute(plans.get(agent)) + blindings[agent] : 0;
-      tokens.set(agent, new Token(iteration, (byte) 0, 1, 0).withBlindedChecksum(checksum));
+      tokens.set(agent, new Token(roundId, 1, 0).withBlindedChecksum(checksum));
     }
+    apply(TestRounds.createRecord(spec.key(), 1, roundId, roundId == 1 ? 0 : 1, tokens));
     return new Command.RoundContent(
         Aggregate.sum(totals),
         Arrays.stream(blindings).sum(),
-        tokens.computeUpdates(TokenTable.create(AGENT_COUNT)),
         100_000,
         ZoneTotals.of(totals),
-        blindings,
-        ZoneTotals.NONE);
+        blindings);
   }
 
   /** Returns three zone totals of two slots each. */

@@ -12,12 +12,13 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.treeplan.core.calendar.StandardProfile;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.optimize.SearchSettings;
@@ -39,6 +40,7 @@ import org.treeplan.protocol.runtime.ManualScheduler;
 import org.treeplan.protocol.runtime.ReplicatedLog;
 import org.treeplan.protocol.token.Token;
 import org.treeplan.protocol.token.TokenTable;
+import org.treeplan.protocol.token.TokenUpdate;
 
 class LedgerStateTest {
   private static final int AGENT_COUNT = 90;
@@ -59,15 +61,15 @@ class LedgerStateTest {
     state = new LedgerState(TestRegistries.createRegistry(0), 3);
     assertThat(apply(createOpenCommand(1))).isEqualTo(new Reply.Opened(RUN_ID));
     run = state.readRuns(runs -> runs.getById(RUN_ID).getSpec().key());
+    assertThat(apply(new Command.ClaimEpoch(run, 0, 5, 11))).isEqualTo(DONE);
     Command joins = createJoins(run);
-    assertThat(Stream.of(new Command.ClaimEpoch(run, 0, 5, 11), joins, joins).map(this::apply))
-        .containsOnly(DONE);
+    assertThat(Stream.of(joins, joins).map(this::apply)).containsOnly(DONE);
   }
 
   @Test
   void failsOnAnEntryWithAFieldOfANewerRelease() {
-    // Version 4, then a PutSetting whose field 9 is 1.
-    byte[] entry = {4, 0x1a, 2, 0x48, 1};
+    // Version 7, then a PutSetting whose field 9 is 1.
+    byte[] entry = {7, 0x1a, 2, 0x48, 1};
     assertThatThrownBy(() -> state.apply(entry, nowMillis))
         .hasMessageContainingAll("unknown field 9", "newer release");
   }
@@ -81,13 +83,13 @@ class LedgerStateTest {
   @Test
   void admitsLateJoinersWithARound() {
     joinAgents(2, 40, 80);
-    assertThat(apply(createCommit(1, 10, 0, createTotal(95, 29)))).isEqualTo(DONE);
+    assertThat(apply(createCommit(1, 10, 1, createTotal(95, 29)))).isEqualTo(DONE);
     assertThat(getLatestRound().standardProfileCount()).isEqualTo(10);
   }
 
   @Test
   void appliesRepeatedCommandsOnce() {
-    Command commit = createCommit(1, 10, 0, createTotal(90, 30));
+    Command commit = createCommit(1, 10, 1, createTotal(90, 30));
     assertThat(List.of(apply(commit), apply(commit), apply(new Command.ClaimEpoch(run, 0, 5, 11))))
         .containsOnly(DONE);
     assertThat(apply(createOpenCommand(1))).isEqualTo(new Reply.Opened(RUN_ID));
@@ -97,7 +99,7 @@ class LedgerStateTest {
 
   @Test
   void refusesWorseCost() {
-    assertRefused(createCommit(1, 10, 0, createTotal(101, 0)), "cost is worse");
+    assertRefused(createCommit(1, 10, 1, createTotal(101, 0)), "cost is worse");
   }
 
   @Test
@@ -105,24 +107,29 @@ class LedgerStateTest {
     assertRefused(createCommit(1, 10, 7, createTotal(90, 30)), "not the latest round");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void refusesATotalOrTokenWithAFlippedBit(int damagedIndex) {
+    joinAgents(9, 2, 3);
+    Command.RoundContent content = createContent(createTotal(90, 30), tokens, 0);
+    Command.RecordTokens record = TestRounds.createRecord(run, 1, 10, 1, tokens);
+    TokenUpdate update = record.updates().get(0);
+    List.of(content.total(), update.ciphertexts(), update.tags()).get(damagedIndex)[1] ^= 4;
+    apply(record);
+
+    assertRefused(TestRounds.createCommit(run, 1, 10, 1, content), "does not match the checksums");
+  }
+
   @Test
-  void refusesATotalOrTokenWithAFlippedBit() {
-    List<Consumer<Command.RoundContent>> faults =
-        List.of(
-            content -> content.total()[1] ^= 4,
-            content -> content.updates().get(0).ciphertexts()[0] ^= 1,
-            content -> content.updates().get(0).tags()[0] ^= Long.MIN_VALUE,
-            content -> content.updates().get(0).digests()[0] ^= 8);
-    for (Consumer<Command.RoundContent> fault : faults) {
-      Command.CommitRound commit = createCommit(1, 10, 0, createTotal(90, 30));
-      fault.accept(commit.content());
-      assertRefused(commit, "does not match the checksums");
-    }
+  void refusesAnotherTotalWithoutRecordedTokens() {
+    Command.RoundContent content = createContent(createTotal(90, 30), tokens, 0);
+
+    assertRefused(TestRounds.createCommit(run, 1, 10, 1, content), "no tokens are recorded");
   }
 
   @Test
   void refusesATotalBeyondThePowerLimits() {
-    assertRefused(createCommit(1, 10, 0, createTotal(90, -LIMIT_WATTS - 1)), "power limits");
+    assertRefused(createCommit(1, 10, 1, createTotal(90, -LIMIT_WATTS - 1)), "power limits");
   }
 
   @Test
@@ -139,13 +146,13 @@ class LedgerStateTest {
   void fencesEarlierEpochAndSecondClaimant() {
     assertThat(apply(new Command.ClaimEpoch(run, 1, 6, 12))).isEqualTo(DONE);
     assertRefused(new Command.ClaimEpoch(run, 1, 7, 13), "fenced");
-    assertRefused(createCommit(1, 10, 0, createTotal(90, 30)), "fenced");
+    assertRefused(createCommit(1, 10, 1, createTotal(90, 30)), "fenced");
   }
 
   @Test
   void finalizesInsteadOfCommittingNearCutoff() {
     nowMillis = CUTOFF_MILLIS - 1;
-    assertRefused(createCommit(1, 10, 0, createTotal(90, 30)), "it is final");
+    assertRefused(createCommit(1, 10, 1, createTotal(90, 30)), "it is final");
     assertThat(getLatestRound().isFinal()).isTrue();
   }
 
@@ -163,7 +170,7 @@ class LedgerStateTest {
 
   @Test
   void restoresEveryRoundsTokensFromSnapshot() throws IOException {
-    apply(createCommit(1, 10, 0, createTotal(90, 30)));
+    apply(createCommit(1, 10, 1, createTotal(90, 30)));
     apply(createCommit(1, 20, 10, createTotal(80, 40)));
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     state.captureSnapshot().writeTo(output);
@@ -172,17 +179,17 @@ class LedgerStateTest {
     RunRecord restoredRun = restored.readRuns(runs -> runs.getByKey(run));
     assertThat(
             restored.getRounds(RUN_ID).stream()
-                .map(round -> restoredRun.getTokens(round, new int[] {2}).get(0).iteration()))
+                .map(round -> restoredRun.getTokens(round, new int[] {2}).get(0).nonce()))
         .containsExactly(1L, 9L, 19L);
     assertThat(restored.listRuns()).usingRecursiveComparison().isEqualTo(state.listRuns());
   }
 
   @Test
   void neverResumesOrPublishesARunThatWasUnfinishedInABackup() {
-    apply(new Command.MarkRestored());
+    apply(new Command.MarkRestored(1));
     assertThat(
             Stream.of(
-                    createCommit(1, 10, 0, createTotal(90, 30)),
+                    createCommit(1, 10, 1, createTotal(90, 30)),
                     new Command.ClaimEpoch(run, 1, 6, 12),
                     createJoins(run),
                     new Command.FinalizeRun(run, 1))
@@ -199,7 +206,7 @@ class LedgerStateTest {
   void withholdsAResultThatAnAbandonedRunMayHaveReplaced() {
     apply(new Command.FinalizeRun(run, 1));
     apply(createOpenCommand(2));
-    apply(new Command.MarkRestored());
+    apply(new Command.MarkRestored(1));
     assertThat(getLatestRound().isFinal()).isTrue();
     assertThatThrownBy(
             () ->
@@ -229,7 +236,7 @@ class LedgerStateTest {
     for (Command command :
         List.of(
             createOpenCommand(2),
-            createCommit(1, 10, 0, createTotal(90, 30)),
+            createCommit(1, 10, 1, createTotal(90, 30)),
             new Command.ClaimEpoch(run, 1, 5, 12),
             new Command.FinalizeRun(run, 1))) {
       assertThat(requests.serveRequest(0, command).join())
@@ -275,15 +282,17 @@ class LedgerStateTest {
     state.captureSnapshot().writeTo(snapshot);
     state.readSnapshot(new ByteArrayInputStream(snapshot.toByteArray()));
     long amendment = state.readRuns(runs -> runs.getById("2027-01-12-2").getSpec().key());
-    apply(new Command.ClaimEpoch(amendment, 1, 5, 12));
+    apply(new Command.ClaimEpoch(amendment, 0, 5, 12));
     long[] worse = createTotal(101, 20);
 
+    TokenTable moved = TokenTable.create(AGENT_COUNT);
+    moved.set(2, new Token(5, 7, 0).withBlindedChecksum(3));
+    apply(TestRounds.createRecord(amendment, 1, 6, 0, moved));
     assertRefused(
-        TestRounds.createCommit(
-            amendment, 2, 2L << Integer.SIZE, 0, createContent(worse, TokenTable.create(0), 0)),
+        TestRounds.createCommit(amendment, 1, 6, 0, createContent(worse, moved, 0)),
         "cost is worse");
     assertThat(getRunInForce()).isEqualTo(run);
-    assertThat(apply(new Command.FinalizeRun(amendment, 2))).isEqualTo(DONE);
+    assertThat(apply(new Command.FinalizeRun(amendment, 1))).isEqualTo(DONE);
 
     Round result = state.getRun("2027-01-12-2").latestRound().orElseThrow();
     assertThat(result.total()).isEqualTo(createTotal(100, 20));
@@ -342,17 +351,19 @@ class LedgerStateTest {
     return state.readRuns(runs -> runs.getByDate("2027-01-12").getSpec().key());
   }
 
-  /** Creates a round in which agent 2 has a new token. */
+  /** Records the tokens of a round in which agent 2 has a new token. */
   private Command.CommitRound createCommit(int epoch, long id, long baseId, long[] total) {
     joinAgents(id - 1, 2, 3);
+    apply(TestRounds.createRecord(run, epoch, id, baseId, tokens));
 
     return TestRounds.createCommit(run, epoch, id, baseId, createContent(total, tokens, 0));
   }
 
   private Command createJoins(long key) {
     joinAgents(1, 0, 40);
+    apply(TestRounds.createRecord(key, 1, 1, 0, tokens));
     return new Command.CommitJoins(
-        key, 1, createContent(createTotal(100, 20), tokens, LIMIT_WATTS));
+        key, 1, 1, createContent(createTotal(100, 20), tokens, LIMIT_WATTS));
   }
 
   private Reply serveRequest(HostRequests requests, int host, Request request) {
@@ -399,10 +410,6 @@ class LedgerStateTest {
 
   private void joinAgents(long iteration, int from, int to) {
     IntStream.range(from, to)
-        .forEach(
-            agent ->
-                tokens.set(
-                    agent,
-                    new Token(iteration, (byte) iteration, 7, 0).withBlindedChecksum(agent)));
+        .forEach(agent -> tokens.set(agent, new Token(iteration, 7, 0).withBlindedChecksum(agent)));
   }
 }

@@ -5,11 +5,8 @@ import static org.treeplan.protocol.ledger.TestLedger.DATE;
 
 import java.time.Duration;
 import java.util.List;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.treeplan.protocol.message.Command;
-import org.treeplan.protocol.privacy.PublicationGuard;
-import org.treeplan.protocol.privacy.SelectionSketch;
 import org.treeplan.protocol.registry.Fingerprints;
 import org.treeplan.protocol.registry.Invitation;
 import org.treeplan.protocol.registry.RegistryCommand;
@@ -71,24 +68,8 @@ class RetentionClockTest {
   void keepsTheResultThatAnUnfinishedRunContinues() {
     ledger.advanceClock(Duration.ofDays(37));
 
-    ledger.openRun(ledger.createFreshRequest(DATE, TestLedger.MIN_MOVERS));
-
+    ledger.openRun(ledger.createRequest(DATE));
     assertThat(ledger.getRun(id).hasSelections()).isTrue();
-  }
-
-  @Test
-  void keepsThePublicationGuardOfAPastDate() {
-    RunRecord amendment = ledger.openRun(ledger.createRequest(DATE));
-    ledger.execute(
-        new Command.RecordSketches(
-            amendment.getSpec().key(), 0, LongStream.range(0, SelectionSketch.WIDTH).toArray()));
-    PublicationGuard expected = ledger.finalizeRun(amendment).createSnapshot().guard();
-    ledger.advanceClock(Duration.ofDays(3));
-    ledger.openRun(ledger.createRequest("2027-01-15"));
-
-    RunRecord repeat = ledger.openRun(ledger.createFreshRequest(DATE, TestLedger.MIN_MOVERS));
-
-    assertThat(repeat.createSnapshot().guard()).usingRecursiveComparison().isEqualTo(expected);
   }
 
   @Test

@@ -18,7 +18,7 @@ import org.treeplan.protocol.token.TokenTable;
 class RoundLogTest {
   private static final RunSpec SPEC = TestSpecs.createSpec(false);
 
-  private final RoundLog log = new RoundLog(new ArrayList<>(), new ArrayList<>());
+  private final RoundLog log = new RoundLog(new ArrayList<>());
   private TokenTable tokens = TokenTable.create(TestSpecs.AGENT_COUNT);
 
   @BeforeEach
@@ -44,10 +44,10 @@ class RoundLogTest {
 
   @ParameterizedTest
   @CsvSource({"0, 0, 10", "1, 20, 10", "2, 20, 30"})
-  void replaysTheTokensOfEachRoundWithoutTags(int round, long iterationOf70, long iterationOf3) {
-    TokenTable replayed = log.replayTokens(round, new int[] {70, 3});
-    assertThat(replayed.iterations()).containsExactly(iterationOf70, iterationOf3);
-    assertThat(replayed.tags()).containsOnly(0);
+  void replaysTheTokensOfEachRoundWithoutTags(int round, long nonceOf70, long nonceOf3) {
+    TokenTable replayed = log.selectTokens(tokens, round, new int[] {3, 70});
+    assertThat(replayed.nonces()).containsExactly(nonceOf3, nonceOf70);
+    assertThat(replayed.tags()).isEmpty();
   }
 
   @Test
@@ -57,19 +57,22 @@ class RoundLogTest {
     log.discardEarlierRounds();
 
     assertThat(log.listRounds()).extracting(Round::number).containsExactly(0, 2);
-    assertThat(log.canReplay()).isFalse();
+    assertThat(log.hasEarlierTokens()).isFalse();
     assertThat(copy.listRounds()).hasSize(3).noneMatch(Round::isFinal);
-    assertThat(copy.canReplay()).isTrue();
+    assertThat(copy.hasEarlierTokens()).isTrue();
   }
 
-  /** Appends round {@code id}, in which {@code agent} has a token of iteration {@code id}. */
+  /** Appends round {@code id}, in which {@code agent} has a token with nonce {@code id}. */
   private void appendRound(long id, int agent, long elapsedMillis) {
     TokenTable next = tokens.copy();
-    next.set(agent, new Token(id, (byte) 1, 7, 5));
-    var commit =
-        new RoundLog.Commit(
-            id, 0, next.computeUpdates(tokens), 1, Optional.empty(), Optional.empty());
-    log.appendRound(SPEC, commit, List.of(TestRounds.createTotal(1, 2)), next, elapsedMillis);
+    next.set(agent, new Token(id, 7, 5));
+    var commit = new RoundLog.Commit(id, 1, Optional.empty(), Optional.empty());
+    log.appendRound(
+        SPEC,
+        commit,
+        List.of(TestRounds.createTotal(1, 2)),
+        TokenChange.apply(tokens, next.computeUpdates(tokens)),
+        elapsedMillis);
     tokens = next;
   }
 }

@@ -13,6 +13,7 @@ import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.run.TestSpecs;
 import org.treeplan.protocol.token.Token;
 import org.treeplan.protocol.token.TokenTable;
+import org.treeplan.protocol.token.TokenUpdate;
 
 class RoundValidatorTest {
   private static final RunSpec SPEC = TestSpecs.createSpec(false);
@@ -23,13 +24,12 @@ class RoundValidatorTest {
 
   @BeforeEach
   void joinOneAgent() {
-    tokens.set(4, new Token(1, (byte) 2, 7, 0).withBlindedChecksum(11));
+    tokens.set(4, new Token(1, 7, 0).withBlindedChecksum(11));
   }
 
   @Test
   void appliesUpdatesToACopy() {
-    TokenTable next =
-        RoundValidator.applyUpdates(SPEC, BASE, createContent(createTotal(1, 2), tokens, 0));
+    TokenTable next = TokenChange.apply(BASE, tokens.computeUpdates(BASE)).after();
     assertThat(next.get(4)).isEqualTo(tokens.get(4));
     assertThat(BASE.countJoined()).isZero();
   }
@@ -38,12 +38,16 @@ class RoundValidatorTest {
   void refusesAnotherSlotCountAndAnAgentBeyondTheRoster() {
     TokenTable longer = TokenTable.create(TestSpecs.AGENT_COUNT + 1);
     longer.set(TestSpecs.AGENT_COUNT, tokens.get(4));
-    for (Command.RoundContent content :
-        List.of(
-            createContent(createTotal(1, 2, 3), tokens, 0),
-            createContent(createTotal(1, 2), longer, 0))) {
-      assertThatThrownBy(() -> RoundValidator.applyUpdates(SPEC, BASE, content))
-          .hasMessageContaining("slots and roster");
+    List<TokenUpdate> beyond = longer.computeUpdates(TokenTable.create(longer.getSize()));
+    TokenUpdate valid = tokens.computeUpdates(BASE).get(0);
+
+    assertThatThrownBy(
+            () -> RoundValidator.requireShape(SPEC, createContent(createTotal(1, 2, 3), tokens, 0)))
+        .hasMessageContaining("slots");
+    for (List<TokenUpdate> updates :
+        List.of(beyond, List.of(valid, valid), List.of(valid.withoutTags()))) {
+      assertThatThrownBy(() -> RoundValidator.requireValidUpdates(SPEC, updates))
+          .hasMessageContaining("roster");
     }
   }
 
@@ -58,13 +62,12 @@ class RoundValidatorTest {
   }
 
   @Test
-  void triplesThePowerLimitOnlyWhileAnAnchorIsOfAnotherPlanSet() {
+  void refusesATotalBeyondThePowerLimitInEitherDirection() {
     validateWatts(-LIMIT_WATTS);
     assertThatThrownBy(() -> validateWatts(-LIMIT_WATTS - 1)).hasMessageContaining("100 W");
 
-    tokens.set(4, tokens.get(4).withAnchor(8, 0));
-    validateWatts(3 * LIMIT_WATTS);
-    assertThatThrownBy(() -> validateWatts(3 * LIMIT_WATTS + 1)).hasMessageContaining("300 W");
+    validateWatts(LIMIT_WATTS);
+    assertThatThrownBy(() -> validateWatts(LIMIT_WATTS + 1)).hasMessageContaining("100 W");
   }
 
   @Test

@@ -8,6 +8,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -35,7 +36,7 @@ class RunHistoryTest {
     String secondId = ledger.finalizeRun(ledger.openRun(ledger.createRequest(DATE))).getSpec().id();
     ledger.openRun(ledger.createRequest(DATE));
 
-    ledger.execute(new Command.MarkRestored());
+    ledger.execute(new Command.MarkRestored(1));
 
     assertThat(ledger.state.findReplacement(firstId)).contains(secondId);
     assertThat(ledger.state.findReplacement(secondId)).isEmpty();
@@ -71,10 +72,11 @@ class RunHistoryTest {
   void letsTheRepeatOfARunThatNobodyJoinedIncludeTheLookahead() {
     ledger.finalizeRun(ledger.openRun(createRequestWithLookahead()));
     RunRecord repeat = ledger.openRun(createRequestWithLookahead());
-    assertThat(repeat.getRequest().getAncestors()).isEmpty();
+    assertThat(repeat.getRequest().findBase()).isEmpty();
     ledger.assertRefused(new Command.OpenRun(createRequestWithLookahead()), "is unfinished");
 
-    ledger.execute(new Command.SetHorizon(repeat.getSpec().key(), 0, true));
+    ledger.execute(
+        new Command.SetHorizon(repeat.getSpec().key(), 0, BitSet.valueOf(new long[] {1})));
 
     assertThat(ledger.finalizeRun(repeat).getRequest().getSlotCount()).isEqualTo(6);
   }
@@ -93,7 +95,7 @@ class RunHistoryTest {
 
     RunAttendance attendance = ledger.state.getAttendance(run.getSpec().id());
     assertThat(attendance.getSize()).isZero();
-    assertThat(attendance.countOffsets(run.getSpec().runGrid())).containsExactly(3);
+    assertThat(attendance.countWaitingAgents(run.getSpec().runGrid())).containsExactly(3);
     assertThat(attendance.countAgents(AgentStatus.OFFLINE)).isOne();
   }
 

@@ -17,7 +17,9 @@ import java.util.stream.IntStream;
 import org.treeplan.core.calendar.StandardProfile;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.grid.Grid;
+import org.treeplan.core.optimize.Certificate;
 import org.treeplan.core.optimize.SearchSettings;
+import org.treeplan.core.plan.Aggregate;
 import org.treeplan.protocol.grid.GridDefinition;
 import org.treeplan.protocol.member.AgentIdentity;
 import org.treeplan.protocol.message.Command;
@@ -46,7 +48,7 @@ public final class TestLedger {
 
   public final LedgerState state;
   long nowMillis = Instant.parse("2027-01-11T12:00:00Z").toEpochMilli();
-  byte formatVersion = LedgerFormat.VERSION;
+
   long windowMillis = 60_000;
   boolean endsAtConvergence = true;
   private long nonce;
@@ -142,48 +144,77 @@ public final class TestLedger {
     RunRecord run = openRun(request);
     TokenTable tokens = TokenTable.create(HOME_COUNT);
     IntStream.range(0, HOME_COUNT - 1)
-        .forEach(home -> tokens.set(home, new Token(1, (byte) 0, 7, 0).withBlindedChecksum(home)));
+        .forEach(
+            home ->
+                tokens.set(
+                    home, new Token(run.getSpec().key(), home, 0).withBlindedChecksum(home)));
+    execute(new Command.FreezePreviousDate(run.getSpec().key(), 0));
+    execute(TestRounds.createRecord(run.getSpec().key(), 0, 1, 0, tokens));
     execute(
         new Command.CommitJoins(
             run.getSpec().key(),
             0,
+            1,
             TestRounds.splitByZone(
                 run.getSpec(),
                 tokens,
                 TestRounds.createContent(
                     TestRounds.createTotal(joinedWatts), tokens, Integer.MAX_VALUE))));
-    return run;
+    return getRun(run.getSpec().id());
   }
 
-  /** Commits an amendment's first round, in which home 0 takes another of its counted plans. */
-  void commitMove(RunRecord run, long[] total, boolean hasRevisedShifts) {
-    TokenTable tokens = run.getTokens().copy();
-    tokens.set(0, new Token(2, (byte) 1, 7, 0));
-    RoundProposal start = run.getHead().baseline().round();
+  /** Records a new token of {@code home}, and returns the id of its round. */
+  long recordToken(RunRecord run, int home) {
+    long key = run.getSpec().key();
+    RunHead head = state.getHead(key);
+    long id = 2 + nonce++;
+    TokenTable tokens = head.tokens().copy();
+    tokens.set(
+        home, new Token(id, 7, 0).withBlindedChecksum(tokens.get(home).getBlindedChecksum()));
+    execute(
+        new Command.RecordTokens(key, 0, id, head.roundId(), tokens.computeUpdates(head.tokens())));
+    return id;
+  }
+
+  /** Records a change of the joined home 0 by {@code deltaWatts}, and returns its round. */
+  Command.CommitRound prepareRound(
+      RunRecord run, boolean isUpdate, Optional<Certificate> bound, long... deltaWatts) {
+    RunHead head = state.getHead(run.getSpec().key());
+    RoundProposal start = head.baseline().round();
+    long[] delta = TestRounds.createTotal(deltaWatts);
     var content =
         new Command.RoundContent(
-            total,
-            start.blinding()
-                + LinearChecksum.compute(start.total())
-                - LinearChecksum.compute(total),
-            tokens.computeUpdates(TokenTable.create(HOME_COUNT)),
+            Aggregate.sum(List.of(start.total(), delta)),
+            start.blinding() - LinearChecksum.compute(delta),
             0,
             ZoneTotals.NONE,
-            new long[0],
-            ZoneTotals.NONE);
-    execute(
-        new Command.CommitRound(
-            run.getSpec().key(),
-            0,
-            3,
-            0,
-            content,
-            1,
-            Optional.empty(),
-            new byte[0],
-            Optional.empty(),
-            hasRevisedShifts,
-            new BitSet()));
+            new long[0]);
+    BitSet updatedAgents = new BitSet();
+    updatedAgents.set(0, isUpdate);
+    return new Command.CommitRound(
+        run.getSpec().key(),
+        0,
+        recordToken(run, 0),
+        head.roundId(),
+        content,
+        1,
+        bound,
+        new byte[0],
+        Optional.empty(),
+        updatedAgents);
+  }
+
+  Command.CommitRound prepareMove(RunRecord run, long... deltaWatts) {
+    return prepareRound(run, false, Optional.empty(), deltaWatts);
+  }
+
+  /** Returns {@link #createRequest} with a lookahead of one slot, which is included. */
+  RunRequest createLongRequest(String date) {
+    return createRequest(date).withLookahead(1, Objective.of("peak")).withLookaheadIncluded(true);
+  }
+
+  SeenHistory getHistory(RunRecord run) {
+    return state.getSeenHistory(run.getSpec().key());
   }
 
   RunRecord finalizeRun(RunRecord run) {
@@ -212,9 +243,7 @@ public final class TestLedger {
   }
 
   private Reply apply(Command command) {
-    byte[] entry = LedgerFormat.encodeCommand(command);
-    entry[0] = formatVersion;
-    byte[] reply = state.apply(entry, nowMillis);
+    byte[] reply = state.apply(LedgerFormat.encodeCommand(command), nowMillis);
     var snapshot = new ByteArrayOutputStream();
     try {
       state.captureSnapshot().writeTo(snapshot);

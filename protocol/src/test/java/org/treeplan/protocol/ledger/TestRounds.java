@@ -1,6 +1,7 @@
 package org.treeplan.protocol.ledger;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -11,7 +12,7 @@ import org.treeplan.protocol.run.ZoneTotals;
 import org.treeplan.protocol.token.LinearChecksum;
 import org.treeplan.protocol.token.TokenTable;
 
-/** Rounds without offsets, certificates or checkpoints. */
+/** Rounds without checkpoints. */
 final class TestRounds {
   private TestRounds() {}
 
@@ -21,18 +22,12 @@ final class TestRounds {
 
   /** Returns a content without zones whose {@code total} matches {@code tokens}. */
   static Command.RoundContent createContent(long[] total, TokenTable tokens, long addedLimitWatts) {
-    long blindedChecksum =
-        IntStream.range(0, tokens.getSize())
-            .mapToLong(index -> tokens.get(index).getBlindedChecksum())
-            .sum();
     return new Command.RoundContent(
         total,
-        blindedChecksum - LinearChecksum.compute(total),
-        tokens.computeUpdates(TokenTable.create(tokens.getSize())),
+        tokens.sumBlindedChecksums() - LinearChecksum.compute(total),
         addedLimitWatts,
         ZoneTotals.NONE,
-        new long[0],
-        ZoneTotals.NONE);
+        new long[0]);
   }
 
   /** Assigns the whole total of {@code content} to the first zone of {@code spec}. */
@@ -48,16 +43,30 @@ final class TestRounds {
     return new Command.RoundContent(
         content.total(),
         content.blinding(),
-        content.updates(),
         content.addedLimitWatts(),
         ZoneTotals.of(totals),
-        RoundValidator.computeBlindings(spec, totals, tokens),
-        ZoneTotals.NONE);
+        RoundValidator.computeBlindings(spec, totals, tokens));
+  }
+
+  /** Returns the command that records every joined token of {@code tokens}. */
+  static Command.RecordTokens createRecord(
+      long run, int epoch, long id, long baseId, TokenTable tokens) {
+    return new Command.RecordTokens(
+        run, epoch, id, baseId, tokens.computeUpdates(TokenTable.create(tokens.getSize())));
   }
 
   static Command.CommitRound createCommit(
       long run, int epoch, long id, long baseId, Command.RoundContent content) {
     return new Command.CommitRound(
-        run, epoch, id, baseId, content, 1, Optional.empty(), new byte[0], Optional.empty());
+        run,
+        epoch,
+        id,
+        baseId,
+        content,
+        1,
+        Optional.empty(),
+        new byte[0],
+        Optional.empty(),
+        new BitSet());
   }
 }

@@ -10,17 +10,14 @@ import org.treeplan.core.search.StopReport;
 
 class RunStatusTest {
   @ParameterizedTest
-  @CsvSource({"true,5,DEADLINE", "false,0,DEADLINE", "false,5,"})
-  void reportsNoDeadlineForASearchOfLedgerFormat4(
-      boolean countsOffsets, int iteration, StopReason expected) {
-    var health =
-        new TreeHealth(
-            0, new int[0], 2, 0, 0, 0, 0, iteration, false, new int[0], countsOffsets, false);
+  @CsvSource({"false,DEADLINE", "true,"})
+  void reportsTheDeadlineWithoutAStopReportUnlessTheRunIsConverted(
+      boolean isConverted, StopReason expected) {
     var round =
         new Round(
             "run",
             1,
-            iteration,
+            5,
             true,
             0,
             new long[0],
@@ -39,11 +36,13 @@ class RunStatusTest {
             8,
             0,
             1,
-            health,
+            TreeHealth.UNKNOWN,
             Optional.of(round),
+            0,
             1,
             2,
-            RunGrid.NONE);
+            RunGrid.NONE,
+            isConverted);
 
     assertThat(run.findStopReport().map(StopReport::reason))
         .isEqualTo(Optional.ofNullable(expected));

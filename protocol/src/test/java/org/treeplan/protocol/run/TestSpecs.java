@@ -31,6 +31,6 @@ public final class TestSpecs {
             SearchSettings.create(Objective.of("peak")));
     Roster roster =
         new Roster(List.of(new Roster.Range(0, AGENT_COUNT, 0, AGENTS_PER_HOST)), new BitSet());
-    return new RunSpec(1, 1, "2027-01-12-1", false, 0, request, roster, RunGrid.NONE);
+    return new RunSpec(1, 1, "2027-01-12-1", 0, request, roster, RunGrid.NONE);
   }
 }

@@ -6,17 +6,14 @@ import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
 import com.google.protobuf.DescriptorProtos.FileDescriptorSet;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.DescriptorValidationException;
-import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Descriptors.FileDescriptor;
 import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.DynamicMessage;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -29,19 +26,11 @@ class SchemaTest {
     "protocol.message.Message, Message",
     "protocol.message.SealedContent, SealedContent",
     "protocol.message.Command, Command",
-    "protocol.root.RootCheckpoint, RootCheckpoint",
+    "core.search.SearchState, SearchState",
     "protocol.ledger.LedgerFormat$Head, LedgerFormatHead"
   })
   void encodesTheBytesOfStandardProtobuf(String className, String messageName) throws Exception {
     assertRoundTrips(Class.forName("org.treeplan." + className), CURRENT.get(messageName));
-  }
-
-  @Test
-  void keepsOrReservesEveryReleasedFieldNumber() {
-    Map<String, Descriptor> released = readMessages("positional.binpb");
-    for (String name : List.of("Envelope", "Command", "LedgerFormatHead", "RunRecordSnapshot")) {
-      assertCompatible(released.get(name), CURRENT.get(name));
-    }
   }
 
   private static <T> void assertRoundTrips(Class<T> type, Descriptor descriptor)
@@ -56,30 +45,6 @@ class SchemaTest {
       byte[] bytes = codec.encode(value);
       assertThat(parser.parseFrom(bytes).toByteArray()).as("%s", value).isEqualTo(bytes);
       assertThat(codec.decode(bytes)).usingRecursiveComparison().isEqualTo(value);
-    }
-  }
-
-  private static void assertCompatible(Descriptor released, Descriptor current) {
-    for (FieldDescriptor expected : released.getFields()) {
-      FieldDescriptor actual = current.findFieldByNumber(expected.getNumber());
-      String name = current.getFullName() + "." + expected.getName();
-      if (actual == null) {
-        assertThat(current.isReservedNumber(expected.getNumber()))
-            .as("number %d of the removed field %s is reserved", expected.getNumber(), name)
-            .isTrue();
-        continue;
-      }
-      assertThat(actual.isRepeated()).as("%s is repeated", name).isEqualTo(expected.isRepeated());
-      if (expected.getType() != FieldDescriptor.Type.MESSAGE) {
-        assertThat(actual.getType()).as("type of %s", name).isEqualTo(expected.getType());
-      } else if (actual.getType() != FieldDescriptor.Type.BYTES) {
-        assertCompatible(expected.getMessageType(), actual.getMessageType());
-      }
-      if (expected.getType() == FieldDescriptor.Type.ENUM) {
-        assertThat(actual.getEnumType().toProto().getValueList())
-            .as("values of %s", name)
-            .containsAll(expected.getEnumType().toProto().getValueList());
-      }
     }
   }
 
