@@ -50,7 +50,6 @@ final class HealthReporter {
         status.iterationCount(),
         status.isIdle(),
         run.attendance.streamFaulty().map(run::getAgentNumber).toArray(),
-        true,
         run.attendance.hasUncoveredChanges());
   }
 }

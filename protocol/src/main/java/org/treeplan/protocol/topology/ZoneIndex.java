@@ -47,7 +47,7 @@ public final class ZoneIndex {
     return agents.length == 0 ? agent : Arrays.binarySearch(agents[getZone(agent)], agent);
   }
 
-  int getAgent(int zone, int rank) {
+  public int getAgent(int zone, int rank) {
     return agents.length == 0 ? rank : agents[zone][rank];
   }
 }
