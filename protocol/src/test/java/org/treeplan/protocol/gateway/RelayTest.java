@@ -3,12 +3,10 @@ package org.treeplan.protocol.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.treeplan.core.optimize.ZoneSignal;
-import org.treeplan.protocol.admission.Offer;
 import org.treeplan.protocol.authority.DropCounter;
 import org.treeplan.protocol.authority.DropReason;
 import org.treeplan.protocol.authority.Grant;
@@ -16,12 +14,15 @@ import org.treeplan.protocol.authority.SignedGrant;
 import org.treeplan.protocol.crypto.Keys;
 import org.treeplan.protocol.message.CohortPoll;
 import org.treeplan.protocol.message.IterationKind;
+import org.treeplan.protocol.message.LookaheadMode;
 import org.treeplan.protocol.message.MaskedReply;
+import org.treeplan.protocol.message.MemberReport;
 import org.treeplan.protocol.message.MemberStatus;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.Party;
 import org.treeplan.protocol.message.Poll;
 import org.treeplan.protocol.message.ReplyLayout;
+import org.treeplan.protocol.privacy.Change;
 import org.treeplan.protocol.runtime.ManualScheduler;
 import org.treeplan.protocol.runtime.RecordingNetwork;
 import org.treeplan.protocol.timing.Timeouts;
@@ -34,9 +35,8 @@ class RelayTest {
   private static final int AGENT = 3;
   private static final int HOST = 5;
   private static final int SLOT_COUNT = 2;
-  private static final long DIGEST = 11;
-  private static final long REVISED_DIGEST = 12;
-  private static final Token BASE_TOKEN = new Token(1, (byte) 0, DIGEST, 0);
+  private static final Token BASE_TOKEN = new Token(1, 11, 0);
+  private static final Change CHANGE = new Change(3, 3, false);
   private static final SignedGrant GRANT =
       new SignedGrant(new Grant(RUN, 0, 0, new byte[0], 0, false), new byte[0]);
 
@@ -44,6 +44,8 @@ class RelayTest {
   private final RecordingNetwork network = new RecordingNetwork();
   private final DropCounter drops = new DropCounter();
   private final Relay relay = new Relay(scheduler, network, host -> true, drops);
+  private int seenCount;
+  private Change statedChange = CHANGE;
 
   @Test
   void sumsALateReplyOnceInTheNextPoll() {
@@ -74,57 +76,60 @@ class RelayTest {
   @Test
   void dropsAnAnswerForTheAgentOfAnotherHost() {
     startPoll(2, IterationKind.MOVE, BASE_TOKEN);
-    relay.receiveAnswer(HOST + 1, createAnswer(2, MemberStatus.ACTIVE, DIGEST, 100));
-    relay.receiveAnswer(HOST, createAnswer(2, MemberStatus.ACTIVE, DIGEST, 200));
+    relay.receiveAnswer(HOST + 1, createAnswer(2, IterationKind.MOVE, 100));
+    relay.receiveAnswer(HOST, createAnswer(2, IterationKind.MOVE, 200));
 
     assertThat(awaitSummedWatts()).containsExactly(200L);
     assertThat(drops.getCount(DropReason.WRONG_SENDER)).isOne();
   }
 
   @Test
-  void keepsAnOffsetThroughMovesUntilTheBatch() {
-    startPoll(2, IterationKind.MOVE, BASE_TOKEN);
-    relay.receiveAnswer(HOST, createOffset(2, 200));
-    assertThat(awaitSummedWatts()).isEmpty();
+  void dropsALateReplyFromBeforeASeenTotal() {
+    answerMoveLate();
 
-    startPoll(3, IterationKind.JOIN, BASE_TOKEN.withShift(2, (byte) 1, REVISED_DIGEST));
-    assertThat(awaitSummedWatts()).containsExactly(200L);
+    seenCount++;
+    startPoll(3, IterationKind.MOVE, BASE_TOKEN);
+
+    assertThat(awaitSummedWatts()).isEmpty();
   }
 
   @Test
-  void sumsNoLateMoveInABatch() {
+  void reportsNoStatusForAnotherToken() {
     answerMoveLate();
-    startPoll(3, IterationKind.JOIN, BASE_TOKEN);
-    relay.receiveAnswer(HOST, createOffset(3, 200));
-    assertThat(awaitSummedWatts()).containsExactly(200L);
+
+    startPoll(3, IterationKind.ROLL_CALL, new Token(2, 11, 0));
+
+    assertThat(awaitReply().answers())
+        .extracting(Message.AnswerGroup::report)
+        .containsExactly(MemberReport.STALE);
   }
 
-  private static Message.MemberAnswer createOffset(long iteration, long offsetWatts) {
-    Message.MemberAnswer move =
-        createAnswer(iteration, MemberStatus.ACTIVE, REVISED_DIGEST, offsetWatts);
-    MaskedReply reply = move.reply().orElseThrow();
-    long basis =
-        MaskedReply.computeOffsetBasis(
-            createCohort(BASE_TOKEN).computeHolderSetId(0),
-            AGENT,
-            BASE_TOKEN,
-            new Poll(
-                GRANT, iteration, IterationKind.JOIN, 0, true, Optional.empty(), new BitSet()));
-    return new Message.MemberAnswer(
-        RUN,
-        iteration,
-        move.member(),
-        move.status(),
-        Optional.of(new MaskedReply(basis, reply.words(), reply.token(), new long[0], new long[0])),
-        false,
-        Optional.of(new Offer(1, DIGEST, (byte) Offer.CHANGES_ENERGY, true)));
+  @Test
+  void sumsNoLateMoveInAnUpdate() {
+    answerMoveLate();
+
+    startPoll(3, IterationKind.UPDATE, BASE_TOKEN);
+    relay.receiveAnswer(HOST, createAnswer(3, IterationKind.UPDATE, 200));
+
+    assertThat(awaitSummedWatts()).containsExactly(200L);
+    assertThat(awaitReply().answers().get(0).report().update()).isEqualTo(CHANGE);
+  }
+
+  @Test
+  void sumsNoUpdateThatStatesAnotherChange() {
+    startPoll(2, IterationKind.UPDATE, BASE_TOKEN);
+
+    statedChange = Change.NONE;
+    relay.receiveAnswer(HOST, createAnswer(2, IterationKind.UPDATE, 200));
+
+    assertThat(awaitSummedWatts()).isEmpty();
   }
 
   /** Answers iteration 2 with a delta of 100 W after its poll has closed. */
   private Message.MemberAnswer answerMoveLate() {
     startPoll(2, IterationKind.MOVE, BASE_TOKEN);
     assertThat(awaitSummedWatts()).isEmpty();
-    Message.MemberAnswer answer = createAnswer(2, MemberStatus.ACTIVE, DIGEST, 100);
+    Message.MemberAnswer answer = createAnswer(2, IterationKind.MOVE, 100);
     relay.receiveAnswer(HOST, answer);
     return answer;
   }
@@ -133,45 +138,51 @@ class RelayTest {
     relay.startPoll(
         RecordingNetwork.REPLICA,
         new Message.RelayPoll(
-            new Poll(GRANT, iteration, kind, 0, true, Optional.empty(), new BitSet()),
+            createPoll(iteration, kind),
             0,
             List.of(createCohort(token)),
             new int[] {HOST},
             new int[] {Party.computeKeyId(Keys.computePublicKey(new byte[Keys.KEY_BYTES]))},
-            new Message.RelayRules(SLOT_COUNT, 0, 0, 1, 0)));
+            new Message.RelayRules(SLOT_COUNT, 0, 1, 0)));
   }
 
   /** Lets the poll close, and returns the first slot of each of its sums. */
   private List<Long> awaitSummedWatts() {
+    return awaitReply().sums().stream().map(sum -> sum.words()[0]).toList();
+  }
+
+  private Poll createPoll(long iteration, IterationKind kind) {
+    return new Poll(GRANT, iteration, kind, 0, true, Optional.empty(), 1, seenCount);
+  }
+
+  private Message.RelayReply awaitReply() {
     scheduler.runFor(Duration.ofNanos(Timeouts.MAX_LATENCY_NANOS));
     List<Message.RelayReply> replies =
         network.listMessages(RecordingNetwork.REPLICA, Message.RelayReply.class);
-    return replies.get(replies.size() - 1).sums().stream().map(sum -> sum.words()[0]).toList();
+    return replies.get(replies.size() - 1);
   }
 
   private static CohortPoll createCohort(Token token) {
     TokenTable tokens = TokenTable.create(1);
     tokens.set(0, token);
     return new CohortPoll(
-        0, List.of(), new long[0], new int[] {AGENT}, tokens, ZoneSignal.NONE, Optional.empty());
+        0, List.of(), new long[0], new int[] {AGENT}, tokens, ZoneSignal.NONE, Optional.empty(), LookaheadMode.FREE, Optional.empty());
   }
 
-  private static Message.MemberAnswer createAnswer(
-      long iteration, MemberStatus status, long digest, long deltaWatts) {
+  private Message.MemberAnswer createAnswer(long iteration, IterationKind kind, long deltaWatts) {
     long[] words = new long[ReplyLayout.getWidth(SLOT_COUNT)];
     words[0] = deltaWatts;
     Token token =
-        new Token(iteration, (byte) 0, digest, 0)
+        new Token(Token.computeNonce(RUN, iteration), 12, 0)
             .withBlindedChecksum(ReplyLayout.computeResidual(words));
     long basis =
-        MaskedReply.computeBasis(createCohort(BASE_TOKEN).computeHolderSetId(0), AGENT, BASE_TOKEN);
+        MaskedReply.computeBasis(createPoll(iteration, kind), createCohort(BASE_TOKEN).computeHolderSetId(0), LookaheadMode.FREE, AGENT, BASE_TOKEN);
+    long boundBasis = kind == IterationKind.UPDATE ? MaskedReply.bindChange(basis, CHANGE) : basis;
     return new Message.MemberAnswer(
         RUN,
         iteration,
         new Message.Announcement(AGENT, Keys.computePublicKey(new byte[Keys.KEY_BYTES]), 10_000, 0),
-        status,
-        Optional.of(new MaskedReply(basis, words, token, new long[0], new long[0])),
-        false,
-        Optional.empty());
+        MemberStatus.OPTED_OUT, Optional.of(new MaskedReply(boundBasis, words, token, new long[0], new long[0])),
+        false, statedChange, seenCount, true);
   }
 }

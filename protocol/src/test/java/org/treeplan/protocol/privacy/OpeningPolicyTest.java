@@ -14,38 +14,76 @@ class OpeningPolicyTest {
   @ParameterizedTest
   @CsvSource({"-1, 32", "31, 32", "64, 64", "384, 384"})
   void poolHasTheOrderedSizeButAtLeastMinMovers(int poolMoverCount, int expectedMoverCount) {
-    assertThat(
-            policy.formPools(Collections.nCopies(900, 1), Integer::intValue, poolMoverCount).get(0))
+    assertThat(formPools(Collections.nCopies(900, 1), poolMoverCount).get(0))
         .hasSize(expectedMoverCount);
   }
 
   @Test
   void formsPoolsWithoutLeavingARemainder() {
-    assertThat(policy.formPools(List.of(50, 46, 95, 1, 95), Integer::intValue, 96))
+    assertThat(formPools(List.of(50, 46, 95, 1, 95), 96))
         .containsExactly(List.of(50, 46), List.of(95, 1, 95));
-    assertThat(policy.formPools(List.of(16, 15), Integer::intValue, 384))
-        .containsExactly(List.of(16, 15));
-  }
-
-  @ParameterizedTest
-  @CsvSource({"32, 0, true", "31, 0, false", "40, 31, false", "40, 32, true"})
-  void opensADeltaOnlyWithEnoughMovers(int moverCount, int lookaheadCount, boolean expected) {
-    SumSize size = new SumSize(1000, moverCount, 0, lookaheadCount, 0);
-    assertThat(policy.canOpenMoves(size)).isEqualTo(expected);
-    assertThat(policy.canOpenOffsets(size)).isEqualTo(expected);
+    assertThat(formPools(List.of(16, 15), 384)).containsExactly(List.of(16, 15));
   }
 
   @Test
-  void opensFewOffsetsOnlyIfAllAreOfExposedSites() {
-    assertThat(policy.canOpenOffsets(new SumSize(2, 2, 2, 0, 0))).isTrue();
-    assertThat(policy.canOpenOffsets(new SumSize(3, 3, 2, 0, 0))).isFalse();
-    assertThat(policy.canOpenMoves(new SumSize(2, 2, 2, 0, 0))).isFalse();
+  void poolGrowsUntilItsMoversAreAnonymous() {
+    assertThat(policy.formPools(List.of(20, 11, 1, 32), count -> createMoves(40, count, 0, 0), 0))
+        .containsExactly(List.of(20, 11, 1), List.of(32));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "32, 32, 0, 0, true",
+    "0, 32, 0, 0, false",
+    "31, 99, 0, 0, false",
+    "99, 31, 0, 0, false",
+    "99, 99, 0, 5, true",
+    "99, 99, 31, 99, false",
+    "99, 99, 99, 31, false",
+    "99, 99, 32, 32, true"
+  })
+  void opensMovesOnlyWithEnoughMoversAndAnonymityInEachPart(
+      int movers, int anonymous, int lookaheadMovers, int lookaheadAnonymous, boolean expected) {
+    assertThat(
+            policy.canOpenDelta(
+                createMoves(movers, anonymous, lookaheadMovers, lookaheadAnonymous)))
+        .isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "0, 0, 0, true",
+    "31, 0, 0, false",
+    "32, 0, 0, true",
+    "40, 31, 0, false",
+    "40, 32, 31, false",
+    "40, 32, 32, true"
+  })
+  void opensAnUpdateOnlyWithNoneOrEnoughMoversInEachPart(
+      int load, int energy, int lookahead, boolean expected) {
+    assertThat(policy.canOpenDelta(new SumSize(load + 1, 0, 0, load, 0, energy, lookahead, 0)))
+        .isEqualTo(expected);
+  }
+
+  @Test
+  void aClassicMoveNeedsNoAnonymity() {
+    assertThat(new OpeningPolicy(1).canOpenDelta(createMoves(1, 0, 1, 0))).isTrue();
   }
 
   @ParameterizedTest
   @CsvSource({"68, true", "69, false"})
   void lateRepliesNeedMinMoversPunctualOnes(int lateCount, boolean expected) {
-    assertThat(policy.canOpenStatistics(new SumSize(100, 100, 0, 0, lateCount)))
+    assertThat(policy.canOpenStatistics(new SumSize(100, lateCount, 100, 100, 100, 0, 0, 0)))
         .isEqualTo(expected);
+  }
+
+  private List<List<Integer>> formPools(List<Integer> moverCounts, int poolMoverCount) {
+    return policy.formPools(moverCounts, count -> createMoves(count, count, 0, 0), poolMoverCount);
+  }
+
+  /** One of the moves changes its energy, which is exempt. */
+  private static SumSize createMoves(
+      int movers, int anonymous, int lookaheadMovers, int lookaheadAnonymous) {
+    return new SumSize(1000, 0, 1000, movers, anonymous, 1, lookaheadMovers, lookaheadAnonymous);
   }
 }

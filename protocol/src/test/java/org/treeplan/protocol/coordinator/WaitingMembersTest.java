@@ -1,0 +1,75 @@
+package org.treeplan.protocol.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.treeplan.protocol.message.MemberStatus;
+import org.treeplan.protocol.token.Token;
+import org.treeplan.protocol.token.TokenTable;
+
+/** Member 0 has reported that it waits, and the root has added its update to the working tokens. */
+class WaitingMembersTest {
+  private final TestCoordinator coordinator = new TestCoordinator();
+  private final WaitingMembers members = coordinator.run.waitingMembers;
+  private final TokenTable committed = coordinator.committed;
+  private final TokenTable updated = committed.copy();
+
+  WaitingMembersTest() {
+    coordinator.deliverAnnouncement(0, 1, 0);
+    coordinator.deliverReport(0, MemberStatus.WAITING, true, committed);
+    assertThat(members.streamCandidates()).containsExactly(0);
+    updated.set(0, new Token(-1, 1, 1));
+    members.recordUpdate(0);
+  }
+
+  @Test
+  void aSilentMemberWaitsUntilARoundHasItsUpdate() {
+    assertThat(members.isWaitingIn(committed, 0)).isTrue();
+    assertThat(members.isWaitingIn(updated, 0)).isFalse();
+  }
+
+  @Test
+  void aMemberThatRevisesAgainWaitsInTheRoundOfItsUpdate() {
+    coordinator.deliverReport(0, MemberStatus.WAITING, true, updated);
+
+    assertThat(members.isWaitingIn(updated, 0)).isTrue();
+  }
+
+  @Test
+  void aMemberThatWithdrawsItsRevisionWaitsOnlyOnceThatIsCommitted() {
+    coordinator.deliverReport(0, MemberStatus.WAITING, false, updated);
+
+    assertThat(members.isWaitingIn(committed, 0)).isFalse();
+    assertThat(members.isWaitingIn(updated, 0)).isTrue();
+  }
+
+  @Test
+  void aRevertedMemberWaitsAndIsPolledAgain() {
+    coordinator.deliverReport(0, MemberStatus.ACTIVE, true, updated);
+
+    members.recordReset(committed);
+
+    assertThat(coordinator.run.attendance.getStatus(0)).isEqualTo(MemberStatus.WAITING);
+    assertThat(coordinator.run.attendance.isSettled(0)).isFalse();
+  }
+
+  @Test
+  void aRevertedChangeIsOfferedAgainOnlyWithNewPlans() {
+    members.recordReset(committed);
+    coordinator.deliverAnnouncement(0, 2, 0);
+    assertThat(members.streamCandidates()).as("after a restart").isEmpty();
+
+    coordinator.deliverAnnouncement(0, 2, 1);
+
+    assertThat(members.streamCandidates()).containsExactly(0);
+  }
+
+  @Test
+  void aNewRootIsOfferedARevertedChange() {
+    members.recordReset(committed);
+
+    members.recordNewRoot();
+
+    assertThat(members.streamCandidates()).containsExactly(0);
+  }
+}
