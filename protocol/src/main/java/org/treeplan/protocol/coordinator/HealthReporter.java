@@ -50,6 +50,8 @@ final class HealthReporter {
         status.iterationCount(),
         status.isIdle(),
         run.attendance.streamFaulty().map(run::getAgentNumber).toArray(),
-        run.attendance.hasUncoveredChanges());
+        run.attendance.hasUncoveredChanges(),
+ run.waitingMembers.countReverted(),
+ run.lookaheadPolicy.hasOnlyLongPlans());
   }
 }

@@ -19,6 +19,8 @@ final class LookaheadPolicy {
   private final CoordinatedRun run;
   private final BitSet longPlanAgents = new BitSet();
 
+  private final BitSet shortPlanAgents = new BitSet();
+
   /** The members whose long default plan only repeats its morning, and so hides no other one. */
   private final BitSet repeatingAgents = new BitSet();
 
@@ -39,20 +41,28 @@ final class LookaheadPolicy {
 
   void recordReports(Message.AnswerGroup group) {
     MemberReport report = group.report();
-    if (report.hasLongPlans() || !longPlanAgents.isEmpty()) {
-      for (int agent : group.agents()) {
-        longPlanAgents.set(agent, report.hasLongPlans());
-        if (report.status().canUpdate() && lookaheadZones.get(run.zones.getZone(agent))) {
-          repeatingAgents.set(agent, !report.update().changes(Part.LOOKAHEAD));
-        }
+    if (!isOffered()) {
+      return;
+    }
+    boolean canUpdate = report.status().canUpdate();
+    boolean hasShortPlans = !report.hasLongPlans() && (canUpdate || report.status().canMove());
+    for (int agent : group.agents()) {
+      longPlanAgents.set(agent, report.hasLongPlans());
+      shortPlanAgents.set(agent, hasShortPlans);
+      if (canUpdate && lookaheadZones.get(run.zones.getZone(agent))) {
+        repeatingAgents.set(agent, !report.update().changes(Part.LOOKAHEAD));
       }
     }
+  }
+
+  boolean hasOnlyLongPlans() {
+    return !longPlanAgents.isEmpty() && shortPlanAgents.isEmpty();
   }
 
   /** Returns the zones in which round 0 can include the lookahead without leaving a home out. */
   BitSet selectZones() {
     BitSet zones = new BitSet();
-    if (run.spec.request().lookahead().filter(offered -> offered.slotCount() > 0).isPresent()) {
+    if (isOffered()) {
       int[] agents =
           run.waitingMembers
               .streamCandidates()
@@ -89,6 +99,10 @@ final class LookaheadPolicy {
 
   boolean hasLongPlans(int agent) {
     return longPlanAgents.get(agent) && run.rosterPolicy.countsTowardMinMovers(agent);
+  }
+
+  private boolean isOffered() {
+    return run.spec.request().lookahead().filter(offered -> offered.slotCount() > 0).isPresent();
   }
 
   private boolean isExposed(int agent) {

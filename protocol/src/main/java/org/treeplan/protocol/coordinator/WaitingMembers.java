@@ -80,6 +80,12 @@ final class WaitingMembers {
                     && run.attendance.isReachable(agent, nowNanos));
   }
 
+  /** Returns how many members wait because their update has not fitted. */
+  int countReverted() {
+    return (int)
+        openedAgents.stream().filter(agent -> run.attendance.getStatus(agent).canUpdate()).count();
+  }
+
   /**
    * Returns the latest statement of a candidate. One that lacks seen totals cannot know its novelty
    * and sends no reply, so it is taken to be novel until its next poll has brought them.
