@@ -43,14 +43,16 @@ final class BoundedSync {
 
   /** Returns when a flush that started after this call has ended, or the disk has stalled. */
   void syncChanges() {
-    synchronized (this) {
-      hasTimedOut &= !lastFlush.isDone();
-      if (!isQueued) {
-        isQueued = true;
-        lastFlush = lastFlush.handleAsync((result, failure) -> runFlush(), THREADS);
-      }
-    }
+    requestFlush();
     awaitFlush();
+  }
+
+  synchronized void requestFlush() {
+    hasTimedOut &= !lastFlush.isDone();
+    if (!isQueued) {
+      isQueued = true;
+      lastFlush = lastFlush.handleAsync((result, failure) -> runFlush(), THREADS);
+    }
   }
 
   /** Waits like {@link #syncChanges} for the flushes that have been requested. */

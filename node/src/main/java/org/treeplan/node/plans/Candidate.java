@@ -8,7 +8,6 @@ import java.util.stream.IntStream;
 import org.treeplan.core.calendar.Horizon;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.node.series.InputErrors;
-import org.treeplan.protocol.runtime.RefusedException;
 
 /**
  * One parsed plan.
@@ -33,7 +32,24 @@ record Candidate(
       throw InputErrors.createError(
           "id has " + idLength + " characters, expected at most " + MAX_ID_LENGTH);
     }
-    checkPayloadSize("payload", annotation.payload());
+    int slotSeconds = series.day().slotSeconds();
+    var curve = new PlanCurve(StepSeries.ofSlots(watts, slotSeconds), annotation.setpoints());
+    int byteCount =
+        Payloads.formatPayload(
+                annotation.payload(),
+                PlanCurve.EMPTY.splice(series.getStartSecond(), curve).fillGaps(curve),
+                slotSeconds)
+            .orElse("")
+            .getBytes(StandardCharsets.UTF_8)
+            .length;
+    if (byteCount > MAX_PAYLOAD_BYTES) {
+      throw InputErrors.createError(
+          "payload%s has %s bytes, expected at most %s"
+              .formatted(
+                  curve.setpoints().isEmpty() ? "" : " with its setpoints from midnight",
+                  byteCount,
+                  MAX_PAYLOAD_BYTES));
+    }
   }
 
   Candidate(
@@ -58,56 +74,60 @@ record Candidate(
     }
     int defaultIndex = defaults.length == 0 ? 0 : defaults[0];
     var check = new OutsideEnergyCheck(horizon, candidates.get(defaultIndex));
-    for (int index = 0; index < candidates.size(); index++) {
-      Candidate candidate = candidates.get(index);
-      try {
-        if (index != defaultIndex) {
-          check.checkCandidate(candidate.series());
-        }
-      } catch (RefusedException e) {
-        throw InputErrors.addLocation(
-            describePlan(index, candidate.annotation().id().orElse("")), e);
-      }
-    }
     int slotCount =
         candidates.stream().mapToInt(candidate -> candidate.watts().length).max().orElseThrow();
     int[] daySlots =
         new Horizon(horizon.day(), slotCount - horizon.day().getSlotCount()).mapToDaySlots();
+    int[] followedWatts = followed.curve().power().computeSlotMeans(horizon.day().slotSeconds());
     return new Submission(
         new PlanSet(
             candidates.stream()
-                .map(
-                    candidate ->
-                        Horizon.fitValues(
-                            followed.fillSlots(candidate.watts(), candidate.series().firstSlot()),
-                            daySlots))
+                .map(candidate -> Horizon.fitValues(candidate.fillSlots(followedWatts), daySlots))
                 .toArray(int[][]::new),
             candidates.stream().mapToLong(Candidate::localCost).toArray(),
             defaultIndex,
             beta),
         IntStream.range(0, candidates.size())
-            .mapToObj(index -> candidates.get(index).fillAnnotation(index, followed))
-            .toList(),
-        candidates.stream().mapToInt(candidate -> candidate.series().firstSlot()).max().orElse(0),
-        candidates.stream().allMatch(candidate -> candidate.series().startsInCurrentStep()));
+            .mapToObj(
+                index -> {
+                  Candidate candidate = candidates.get(index);
+                  return InputErrors.parseAt(
+                      describePlan(index, candidate.annotation().id().orElse("")),
+                      () ->
+                          candidate.completeAnnotation(
+                              index == defaultIndex
+                                  ? Optional.empty()
+                                  : check.findViolation(candidate.series())));
+                })
+            .toList());
   }
 
-  private Submission.Annotation fillAnnotation(int index, FollowedPlan followed) {
-    Optional<String> payload =
-        Setpoints.fillPayload(annotation.payload(), followed, series.firstSlot(), watts.length);
-    checkPayloadSize(
-        describePlan(index, annotation.id().orElse(""))
-            + ": payload with its setpoints from midnight",
-        payload);
-    return new Submission.Annotation(annotation.id(), payload);
+  /** The extension of a shorter plan repeats these slots. */
+  private int[] fillSlots(int[] followedWatts) {
+    int omittedCount = series.getStartSecond() / series.day().slotSeconds();
+    System.arraycopy(
+        followedWatts,
+        0,
+        watts,
+        0,
+        Math.min(omittedCount, Math.min(watts.length, followedWatts.length)));
+    return watts;
   }
 
-  private static void checkPayloadSize(String name, Optional<String> payload) {
-    int byteCount = payload.orElse("").getBytes(StandardCharsets.UTF_8).length;
-    if (byteCount > MAX_PAYLOAD_BYTES) {
-      throw InputErrors.createError(
-          name + " has " + byteCount + " bytes, expected at most " + MAX_PAYLOAD_BYTES);
-    }
+  private Submission.Annotation completeAnnotation(Optional<String> exclusion) {
+    int slotSeconds = series.day().slotSeconds();
+    int stepSeconds = series.computeStepSeconds();
+    StepSeries power =
+        stepSeconds < slotSeconds ? series.readSteps(series.wattsReader()) : StepSeries.EMPTY;
+    return new Submission.Annotation(
+            annotation.id(),
+            annotation.payload(),
+            List.of(),
+            Optional.empty(),
+            series.getStartSecond(),
+            stepSeconds,
+            exclusion)
+        .withCurve(new PlanCurve(power, annotation.setpoints()), slotSeconds);
   }
 
   /** Names a plan in an error message. */

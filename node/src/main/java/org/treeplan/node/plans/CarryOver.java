@@ -1,275 +1,133 @@
 package org.treeplan.node.plans;
 
-import java.util.Arrays;
-import java.util.List;
 import java.util.Optional;
-import java.util.function.BiPredicate;
-import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
- * The change of the previous day's instruction after midnight since a day's plans were submitted.
- * All arrays start with the first slot of that day.
+ * What the previous date's {@link Night} adds to the plans of a date. The submitted power includes
+ * that night as it was instructed then, so only its exact later changes are added.
  *
- * @param includedWatts the previous day's instruction at the submission, which the plans include
- * @param addedWatts the change that applies to all plans; empty while that instruction is unchanged
- * @param hasInstruction whether that instruction existed, even if it ended at midnight
- * @param includedDeviceWatts the part of {@code includedWatts} that is no base load
- * @param includedLoads the power setpoints of that instruction; empty if they are unknown
- * @param mayRemoveLoads false for first plans that precede the day and its result, which are taken
- *     to include those loads
- * @param repeatedChanges what single plans already have of {@code addedWatts}
- * @param precedesInstruction whether the plans are only assumed to include {@code includedWatts}.
- *     They cannot have removed its loads
- * @param addsMissingLoads whether such a plan gets the power of each load that it lacks. False for
- *     plans of release 25b67d8, which keep the digest that a run has counted
+ * @param included the night's setpoints at the submission
+ * @param night the latest one; empty while the previous date has had no instruction
+ * @param addedWatts the changes of the night's power that no setpoint accounts for
  */
 public record CarryOver(
-    int[] includedWatts,
-    int[] addedWatts,
-    int powerLimitWatts,
-    boolean hasInstruction,
-    int[] includedDeviceWatts,
-    Optional<String> includedLoads,
-    boolean mayRemoveLoads,
-    Optional<RepeatedChanges> repeatedChanges,
-    boolean precedesInstruction,
-    boolean addsMissingLoads) {
-  public CarryOver(
-      int[] includedWatts,
-      int[] addedWatts,
-      int powerLimitWatts,
-      boolean hasInstruction,
-      int[] includedDeviceWatts,
-      Optional<String> includedLoads,
-      boolean mayRemoveLoads) {
-    this(
-        includedWatts,
-        addedWatts,
-        powerLimitWatts,
-        hasInstruction,
-        includedDeviceWatts,
-        includedLoads,
-        mayRemoveLoads,
-        Optional.empty(),
-        false,
-        false);
-  }
-
-  /** Returns the carry-over of plans whose previous day has no instruction yet. */
-  public static CarryOver createWithoutInstruction(int powerLimitWatts, boolean mayRemoveLoads) {
+    PlanCurve included, Optional<Night> night, StepSeries addedWatts, int powerLimitWatts) {
+  /** Returns the carry-over of plans that are submitted while {@code night} is instructed. */
+  public static CarryOver create(Optional<Night> night, int powerLimitWatts) {
     return new CarryOver(
-        new int[0],
-        new int[0],
-        powerLimitWatts,
-        false,
-        new int[0],
-        Optional.empty(),
-        mayRemoveLoads,
-        Optional.empty(),
-        true,
-        true);
-  }
-
-  /** Returns whether the plans were submitted before the previous day had an instruction. */
-  public boolean lacksInstruction() {
-    return !hasInstruction && includedWatts.length == 0;
+        new PlanCurve(StepSeries.EMPTY, getCurve(night).setpoints()),
+        night.map(Night::asEarlier),
+        StepSeries.EMPTY,
+        powerLimitWatts);
   }
 
   /**
-   * Returns the carry-over of plans that are taken to include the previous day's default plan.
+   * Returns the carry-over after the previous date's instruction has become {@code next}. Two
+   * candidates of one submission differ only by loads. A revision may also have a new forecast,
+   * which is not carried.
    *
-   * @param deviceWatts the part of {@code instructedWatts} that is no base load
+   * @param getDefaultNight of the submission of {@code next}
    */
-  public CarryOver withDefaultPlan(
-      int[] defaultWatts, Optional<String> defaultLoads, int[] instructedWatts, int[] deviceWatts) {
-    int[] included =
-        Arrays.copyOf(defaultWatts, Math.min(defaultWatts.length, instructedWatts.length));
-    int[] devices = new int[included.length];
-    Arrays.setAll(
-        devices, slot -> Math.max(0, deviceWatts[slot] + included[slot] - instructedWatts[slot]));
-    return new CarryOver(
-        included,
-        addedWatts,
-        powerLimitWatts,
-        true,
-        devices,
-        defaultLoads,
-        mayRemoveLoads,
-        Optional.empty(),
-        true,
-        addsMissingLoads);
-  }
-
-  /**
-   * Returns the change to {@code instructedWatts} for the plans of {@code version}. In slots that
-   * only one of the two instructions has, the plans keep their base load, and only {@code
-   * deviceWatts} come or go.
-   *
-   * @param includesDevices by slot: whether the submitted plans already have the power of {@code
-   *     deviceWatts}
-   */
-  public CarryOver withInstruction(
-      PlanVersion version,
-      int daySlotCount,
-      int[] instructedWatts,
-      Setpoints instructed,
-      int[] deviceWatts,
-      IntPredicate includesDevices) {
-    Optional<String> instructedLoads = instructed.formatLoads();
-    Setpoints included = Setpoints.parseSeries(includedLoads);
-    Submission submitted = version.getSubmitted();
-    Setpoints own = submitted.parseSetpoints(submitted.plans().getDefaultIndex(), daySlotCount);
-    // The plans' own battery and curtailment setpoints replace those of the previous day.
-    Setpoints replaced = included.retainNames(own);
-    boolean keepsLastChange =
-        !included.namesLoads() && hasMovedUnknownLoad(included.omitSupply(includedWatts, own));
-    int[] added =
-        Arrays.copyOf(
-            addedWatts,
-            Math.max(
-                addedWatts.length, Math.max(instructedWatts.length, includedDeviceWatts.length)));
-    for (int slot = 0; slot < added.length; slot++) {
-      if (slot >= instructedWatts.length) {
-        if (!keepsLastChange) {
-          added[slot] =
-              slot < includedDeviceWatts.length
-                  ? -includedDeviceWatts[slot]
-                  : Math.min(0, added[slot]);
-        }
-      } else if (slot < includedWatts.length) {
-        added[slot] =
-            instructedWatts[slot] - includedWatts[slot] + instructed.subtractSupply(replaced, slot);
-      } else {
-        added[slot] = includesDevices.test(slot) ? 0 : deviceWatts[slot];
-      }
-    }
-    // Plans of release 25b67d8 lack hasInstruction, and keep the digest that a run has counted.
-    if (hasInstruction && Arrays.stream(added).anyMatch(watts -> watts != 0)) {
-      int[] common = Arrays.copyOf(added, Math.min(includedWatts.length, instructedWatts.length));
-      RepeatedForecast.create(includedWatts, common, included, instructed, submitted.plans(), own)
-          .subtractFrom(added);
-    }
-    int length = added.length;
-    while (length > 0 && added[length - 1] == 0) {
-      length--;
-    }
-    boolean hasSameWatts = Arrays.equals(addedWatts, 0, addedWatts.length, added, 0, length);
-    boolean mayLackLoads = addsMissingLoads && included.namesLoads() && repeatedChanges.isEmpty();
-    if (hasSameWatts
-        && !mayLackLoads
-        && (instructedLoads.isEmpty()
-            || (includedLoads.isEmpty() && includedWatts.length > 0)
-            || instructedLoads.equals(
-                repeatedChanges.map(RepeatedChanges::instructedLoads).orElse(includedLoads)))) {
+  public CarryOver withNight(Night next, Supplier<PlanCurve> getDefaultNight) {
+    if (night.equals(Optional.of(next))) {
       return this;
     }
+    Night last = night.orElseGet(() -> next.withCurve(getDefaultNight.get()));
+    boolean isExact = last.submissionDigest() == next.submissionDigest() || next.continuesPower();
+    StepSeries change =
+        isExact
+            ? next.curve().subtractLoads().combine(last.curve().subtractLoads(), (a, b) -> a - b)
+            : StepSeries.EMPTY;
     return new CarryOver(
-        includedWatts,
-        Arrays.copyOf(added, length),
-        powerLimitWatts,
-        hasInstruction,
-        includedDeviceWatts,
-        includedLoads,
-        mayRemoveLoads,
-        Optional.of(
-            new RepeatedChangeFinder(this, added, instructed, instructedWatts.length)
-                .findChanges(version, daySlotCount)),
-        precedesInstruction,
-        addsMissingLoads);
+        included, Optional.of(next), addedWatts.addScaled(change, 1), powerLimitWatts);
+  }
+
+  PlanCurve getNightCurve() {
+    return getCurve(night);
   }
 
   /**
-   * Returns whether {@link #addedWatts} removes a load that {@link #includedDeviceWatts} lacks. A
-   * shorter instruction would otherwise return it to its old time. A decrease of {@code oldWatts}
-   * below 0 is solar power.
-   */
-  private boolean hasMovedUnknownLoad(int[] oldWatts) {
-    int[] devices = Arrays.copyOf(includedDeviceWatts, addedWatts.length);
-    int maxRiseWatts = Arrays.stream(addedWatts).reduce(0, Math::max);
-    int maxDeviceWatts = Arrays.stream(includedDeviceWatts).reduce(0, Math::max);
-    return IntStream.range(0, Math.min(addedWatts.length, includedWatts.length))
-        .filter(slot -> oldWatts[slot] + addedWatts[slot] >= 0)
-        .anyMatch(
-            slot -> -addedWatts[slot] - devices[slot] > Math.max(maxRiseWatts, maxDeviceWatts) / 2);
-  }
-
-  /**
-   * Returns the carry-over of plans from before their day's result that lack {@code missingWatts}
-   * of the instruction in {@link #includedWatts}.
-   */
-  public CarryOver withMissingWatts(int[] missingWatts) {
-    int[] included = new int[includedWatts.length];
-    int[] missing = Arrays.copyOf(missingWatts, included.length);
-    Arrays.setAll(included, slot -> includedWatts[slot] - missing[slot]);
-    int[] devices = new int[includedDeviceWatts.length];
-    Arrays.setAll(devices, slot -> Math.max(0, includedDeviceWatts[slot] - missing[slot]));
-    return new CarryOver(
-        included,
-        missingWatts,
-        powerLimitWatts,
-        hasInstruction,
-        devices,
-        includedLoads.filter(unused -> Arrays.equals(included, includedWatts)),
-        false);
-  }
-
-  /** Returns by device and slot whether a plan's power may have a load of the previous day. */
-  BiPredicate<String, Integer> createLoadFilter() {
-    Setpoints included = Setpoints.parseSeries(includedLoads);
-    return (name, slot) ->
-        included.getValue(name, slot) != 0 || (slot < addedWatts.length && addedWatts[slot] > 0);
-  }
-
-  /**
-   * Compares a plan as it was submitted with the instruction of that time, so that no later change
-   * of the previous day counts as a removal.
-   */
-  public BiPredicate<String, Integer> findRemovedLoads(Setpoints setpoints, int[] submittedWatts) {
-    return new CarriedLoads(
-            Setpoints.parseSeries(includedLoads), includedWatts, setpoints, submittedWatts)
-        .findRemovedLoads(mayRemoveLoads);
-  }
-
-  /**
-   * Returns {@code instructed} without the changes of devices for which a plan keeps its own time.
+   * Returns {@code plan} with the night's setpoints and changes from {@code startSecond} on.
    *
-   * @param isRemoved the result of {@link #findRemovedLoads} for that plan
+   * @param overlap of the plan's submission
    */
-  public Setpoints omitRepeatedMoves(Setpoints instructed, BiPredicate<String, Integer> isRemoved) {
-    List<String> names =
-        repeatedChanges.stream()
-            .flatMap(changes -> changes.movedLoads().stream())
-            .filter(name -> RepeatedChangeFinder.removesLoad(isRemoved, name, includedWatts.length))
-            .toList();
-    return names.isEmpty()
-        ? instructed
-        : instructed.copySeries(Setpoints.parseSeries(includedLoads), names);
-  }
-
-  /** Returns what the submitted plan {@code planIndex} lacks. */
-  int[] getAddedWatts(int planIndex) {
-    return repeatedChanges
-        .map(changes -> changes.subtractFrom(addedWatts, planIndex))
-        .orElse(addedWatts);
-  }
-
-  boolean changesPlans() {
-    return addedWatts.length > 0
-        || repeatedChanges.filter(changes -> !changes.powers().isEmpty()).isPresent();
-  }
-
-  /** Adds the change to {@code plan} within the power limit, and returns {@code plan}. */
-  int[] addTo(int[] plan, int planIndex) {
-    return addWatts(plan, getAddedWatts(planIndex));
-  }
-
-  /** Like {@link #addTo}, for the power {@code added}. */
-  int[] addWatts(int[] plan, int[] added) {
-    for (int slot = 0; slot < Math.min(plan.length, added.length); slot++) {
-      long watts = (long) plan[slot] + added[slot];
-      plan[slot] = (int) Math.max(-powerLimitWatts, Math.min(powerLimitWatts, watts));
+  PlanCurve applyTo(PlanCurve plan, int startSecond, Overlap overlap) {
+    PlanCurve current = getNightCurve();
+    if (current.setpoints().isEmpty() && included.setpoints().isEmpty() && addedWatts.isEmpty()) {
+      return plan;
     }
-    return plan;
+    int endSecond = plan.getEndSecond();
+    PlanCurve contained =
+        mapSetpoints(
+            plan,
+            name ->
+                takesDevice(plan, name, overlap == Overlap.REPLACE)
+                    ? plan.getSeries(name)
+                    : overlayRuns(plan.getSeries(name), included.getSeries(name)));
+    PlanCurve merged = mapSetpoints(plan, name -> mergeSeries(plan, name, startSecond, overlap));
+    StepSeries change =
+        merged.sumLoads().addScaled(contained.sumLoads(), -1).addScaled(addedWatts, 1);
+    StepSeries power = plan.power().combine(change, this::addWithinLimit);
+    return plan.splice(startSecond, new PlanCurve(power, merged.setpoints()).crop(0, endSecond));
+  }
+
+  /**
+   * Returns the setpoint {@code name} of {@code plan} without the runs that it has repeated from
+   * the night, which belong to the previous date.
+   */
+  StepSeries getOwnSeries(PlanCurve plan, String name, int startSecond) {
+    StepSeries own = plan.getSeries(name).crop(startSecond, Integer.MAX_VALUE);
+    StepSeries repeated = included.getSeries(name).crop(startSecond, Integer.MAX_VALUE);
+    int nightEnd = repeated.getEndSecond();
+    return own.crop(0, nightEnd).removeRuns(repeated).splice(nightEnd, own);
+  }
+
+  private StepSeries mergeSeries(PlanCurve plan, String name, int startSecond, Overlap overlap) {
+    StepSeries carried = getNightCurve().getSeries(name);
+    boolean isNightLater = night.filter(Night::isLater).isPresent();
+    StepSeries own =
+        Setpoint.isDeferrable(name) ? getOwnSeries(plan, name, startSecond) : plan.getSeries(name);
+    StepSeries merged;
+    if (night.filter(Night::replacesNextDate).isPresent()) {
+      merged = carried.fillGaps(own);
+    } else if (takesDevice(plan, name, overlap == Overlap.REPLACE && !isNightLater)) {
+      merged = plan.getSeries(name);
+    } else {
+      merged = overlayRuns(own, carried);
+    }
+    return Setpoint.isDeferrable(name) && plan.getSeries(name).isEmpty()
+        ? merged.padWithZeros(0, plan.getEndSecond())
+        : merged;
+  }
+
+  /** Only a deferrable load has runs. Any other device is planned anew from midnight. */
+  private static boolean takesDevice(PlanCurve plan, String name, boolean replaces) {
+    return !plan.getSeries(name).isEmpty() && (replaces || !Setpoint.isDeferrable(name));
+  }
+
+  private PlanCurve mapSetpoints(PlanCurve plan, Function<String, StepSeries> getSeries) {
+    return PlanCurve.create(
+        StepSeries.EMPTY,
+        Stream.of(plan, included, getNightCurve()).flatMap(PlanCurve::streamNames),
+        getSeries);
+  }
+
+  private double addWithinLimit(double watts, double change) {
+    return StepSeries.isRunning(change)
+        ? Math.max(-powerLimitWatts, Math.min(powerLimitWatts, watts + change))
+        : watts;
+  }
+
+  /** Equal runs count once. */
+  private static StepSeries overlayRuns(StepSeries own, StepSeries carried) {
+    return own.combine(
+        carried, (value, other) -> StepSeries.isRunning(value) || Double.isNaN(other) ? value : other);
+  }
+
+  private static PlanCurve getCurve(Optional<Night> night) {
+    return night.map(Night::curve).orElse(PlanCurve.EMPTY);
   }
 }

@@ -34,7 +34,7 @@ import org.treeplan.protocol.runtime.RefusedException;
  *
  * <p>A version is <em>pinned</em> once its agent has offered it to a run. Versions of an earlier
  * process are pinned too, because their history is unknown. A new version replaces only unpinned
- * versions and versions with the same plans, and none that an earlier run must use in its stead.
+ * versions and versions with the same plans, and a reserved version replaces only a reserved one.
  *
  * <p>An empty file {@code AGENT.opt-out-1}, where 1 is its format version, is a persistent opt-out.
  * It applies while the agent's latest version is missing or damaged.
@@ -42,8 +42,7 @@ import org.treeplan.protocol.runtime.RefusedException;
 final class DateStore {
   /**
    * Bounds an agent's pinned versions per date, at thousands of typical size. A later version is
-   * stored and followed, but no run counts it. Opt-outs and unpinned versions each have the same
-   * budget again.
+   * stored and followed, but no run counts it.
    */
   static final long BUDGET_BYTES = 16 << 20;
 
@@ -56,9 +55,6 @@ final class DateStore {
 
   /** Those whose write is in progress or has failed. Their files may exist, but are never read. */
   private final Set<SegmentName> unconfirmedSegments = new HashSet<>();
-
-  /** By agent: the time of its first request to this process. */
-  private final Map<Integer, Long> firstRequestMillis = new HashMap<>();
 
   private final Set<Path> damagedFiles = ConcurrentHashMap.newKeySet();
   private final List<SegmentName> damagedSegments = new ArrayList<>();
@@ -125,88 +121,57 @@ final class DateStore {
   }
 
   private List<VersionEntry> findPinnable(int agent, PlanSet plans) {
-    return getEntries(agent).stream()
+    List<VersionEntry> entries = getEntries(agent);
+    long pinnedBytes =
+        entries.stream().filter(entry -> entry.isPinned).mapToLong(entry -> entry.byteCount).sum();
+    return entries.stream()
+        .filter(entry -> !entry.isReserved && (entry.isPinned || pinnedBytes < BUDGET_BYTES))
         .filter(entry -> entry.hasPlans(plans))
-        .filter(entry -> entry.isPinned || countPinnedBytes(agent, entry.isOptedOut) < BUDGET_BYTES)
         .toList();
   }
 
-  private long countPinnedBytes(int agent, boolean isOptedOut) {
-    return countBytes(getEntries(agent), entry -> entry.isPinned && entry.isOptedOut == isOptedOut);
-  }
-
-  private static long countBytes(List<VersionEntry> entries, Predicate<VersionEntry> isCounted) {
-    return entries.stream().filter(isCounted).mapToLong(entry -> entry.byteCount).sum();
-  }
-
   /**
-   * Returns the agent's newest version for a run that opened at {@code openedAtMillis}, unless a
-   * damaged segment may hold a newer one.
+   * Returns the agent's reserved version, if it has one, and its current version. Omits those that
+   * a damaged segment may have replaced.
    */
-  synchronized Optional<PlanVersion> findLatestVersion(int agent, long openedAtMillis) {
-    return listEligibleEntries(agent, openedAtMillis).stream()
-        .findFirst()
-        .map(VersionEntry::getVersion);
-  }
-
-  /** Returns {@link #findLatestVersion}, and then that of each earlier time at which it differs. */
-  synchronized List<PlanVersion> listEligibleVersions(int agent, long openedAtMillis) {
-    return createView(listEligibleEntries(agent, openedAtMillis), version -> version);
-  }
-
-  private List<VersionEntry> listEligibleEntries(int agent, long openedAtMillis) {
-    var eligible = new ArrayList<VersionEntry>(1);
-    long endMillis = openedAtMillis;
+  synchronized List<PlanVersion> listLatest(int agent) {
+    var latest = new ArrayList<PlanVersion>(1);
     for (VersionEntry entry : getEntries(agent)) {
-      if (entry.reservedAfterMillis < endMillis
-          && damagedSegments.stream()
-              .noneMatch(
-                  damaged ->
-                      damaged.mayHoldAgent(agent)
-                          && damaged.sequence() > entry.segment.sequence())) {
-        eligible.add(entry);
-        endMillis = entry.reservedAfterMillis;
+      if (damagedSegments.stream()
+          .anyMatch(
+              damaged ->
+                  damaged.mayHoldAgent(agent) && damaged.sequence() > entry.segment.sequence())) {
+        break;
+      }
+      latest.add(entry.getVersion());
+      if (!entry.isReserved) {
+        break;
       }
     }
-    return eligible;
-  }
-
-  /** See {@link PlanStore#getRequestMillis}. */
-  synchronized long getRequestMillis(int agent, long openedAtMillis) {
-    long millis =
-        listEligibleEntries(agent, openedAtMillis).stream()
-            .mapToLong(entry -> entry.requestMillis)
-            .findFirst()
-            .orElse(0);
-    return millis >= firstRequestMillis.getOrDefault(agent, Long.MAX_VALUE)
-        ? Long.MAX_VALUE
-        : millis;
+    return latest;
   }
 
   /** Returns the plans of the agent's versions, newest first. */
   synchronized List<PlanSet> listPlans(int agent) {
-    return createView(getEntries(agent), PlanVersion::getPlans);
+    return createView(getEntries(agent));
   }
 
-  /**
-   * Returns the newest version with {@code plans}, preferably of a run that opened at {@code
-   * openedAtMillis}.
-   */
-  synchronized Optional<PlanVersion> findVersion(int agent, PlanSet plans, long openedAtMillis) {
+  /** Returns the newest version with {@code plans}, preferably one that is not reserved. */
+  synchronized Optional<PlanVersion> findVersion(int agent, PlanSet plans) {
     return getEntries(agent).stream()
-        .sorted(Comparator.comparing(entry -> entry.reservedAfterMillis >= openedAtMillis))
+        .sorted(Comparator.comparing(entry -> entry.isReserved))
         .filter(entry -> entry.hasPlans(plans))
         .findFirst()
         .map(VersionEntry::getVersion);
   }
 
   /** The view reads an evicted version only when its element is accessed. */
-  private <T> List<T> createView(List<VersionEntry> entries, Function<PlanVersion, T> convert) {
+  private List<PlanSet> createView(List<VersionEntry> entries) {
     return new AbstractList<>() {
       @Override
-      public T get(int index) {
+      public PlanSet get(int index) {
         synchronized (DateStore.this) {
-          return convert.apply(entries.get(index).getVersion());
+          return entries.get(index).getVersion().getPlans();
         }
       }
 
@@ -265,11 +230,6 @@ final class DateStore {
       for (var version : versions) {
         List<VersionEntry> earlier = index.getOrDefault(version.getKey(), List.of());
         earlier.forEach(entry -> obsolete.add(entry.segment));
-        long requestMillis = version.getValue().getAdjustments().requestMillis();
-        if (requestMillis != 0
-            && earlier.stream().noneMatch(entry -> entry.requestMillis == requestMillis)) {
-          firstRequestMillis.merge(version.getKey(), requestMillis, Math::min);
-        }
         addEntry(
             index, version.getKey(), new VersionEntry(version.getValue(), segment, file, isPinned));
       }
@@ -400,14 +360,11 @@ final class DateStore {
     PlanVersion version = added.getVersion();
     var retained = new ArrayList<>(List.of(added));
     List<VersionEntry> earlier = index.getOrDefault(agent, List.of());
-    // Without the ledger, each submission for the next run has another reservation.
-    boolean isFull = countBytes(earlier, entry -> !entry.isPinned) >= BUDGET_BYTES;
     for (VersionEntry entry : earlier) {
-      boolean isEvicted = isFull && !entry.isPinned && entry.equals(earlier.get(0));
-      if (entry.isRetainedBeside(version) && !isEvicted) {
+      if (entry.isRetainedBeside(version)) {
         retained.add(entry);
       } else {
-        added.isPinned |= entry.isPinned;
+        added.isPinned |= entry.isPinned && !entry.isReserved;
       }
     }
     retained.stream().skip(1).forEach(VersionEntry::permitEviction);

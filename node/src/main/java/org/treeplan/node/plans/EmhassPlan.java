@@ -213,18 +213,17 @@ record EmhassPlan(
                         parser.applyAsDouble(requireCell(cells.get(slot), column)), maxWatts)));
   }
 
-  /** Returns the device setpoints that realize this plan, as a JSON object of flat arrays. */
-  String createPayload(FollowedPlan followed) {
-    var setpoints = new TreeMap<String, int[]>();
-    for (String column : rows.get(0).keySet()) {
-      if (SETPOINT_COLUMN.matcher(column).matches()) {
-        setpoints.put(
-            column,
-            InputErrors.parseAt(
-                column, () -> readColumn(column, followed, PlanSet.MAX_WATTS).alignWatts()));
-      }
-    }
-    return Json.format(setpoints);
+  /** Returns the device setpoints that realize this plan, in whole watts. */
+  List<Setpoint> readSetpoints(FollowedPlan followed) {
+    return rows.get(0).keySet().stream()
+        .filter(SETPOINT_COLUMN.asMatchPredicate())
+        .map(column -> InputErrors.parseAt(column, () -> readSetpoint(column, followed)))
+        .toList();
+  }
+
+  private Setpoint readSetpoint(String column, FollowedPlan followed) {
+    PlanSeries series = readColumn(column, followed, PlanSet.MAX_WATTS);
+    return new Setpoint(column, series.readSteps(series.wattsReader()).mapValues(Math::rint));
   }
 
   private static void checkResponse(JsonNode response) {

@@ -156,7 +156,8 @@ public final class JsonPlans {
     if (!plan.isObject()) {
       throw InputErrors.createError("expected a JSON object with start, duration, unit and values");
     }
-    Optional<String> payload = findField(plan, "payload").map(Json::format);
+    Optional<JsonNode> payload = findField(plan, "payload");
+    var setpoints = new ArrayList<Setpoint>();
     PlanSeries series;
     if (plan.has("plan")) {
       for (String name : List.of("values", "unit", "sign-convention")) {
@@ -166,13 +167,14 @@ public final class JsonPlans {
       }
       EmhassPlan emhass = EmhassPlan.fromResponse(plan);
       series = emhass.readColumn(EmhassPlan.GRID_COLUMN, followed, maxWatts);
-      payload =
-          Setpoints.resamplePayload(payload, series)
-              .or(() -> Optional.of(emhass.createPayload(followed)));
+      if (payload.isEmpty()) {
+        setpoints.addAll(emhass.readSetpoints(followed));
+        payload = Optional.of(Json.MAPPER.createObjectNode());
+      }
     } else {
       series = parseSchedule(plan);
-      payload = Setpoints.resamplePayload(payload, series);
-    }
+      }
+    payload.ifPresent(json -> setpoints.addAll(Payloads.extractSetpoints(json, series)));
     String isDefault = findText(plan, "default").orElse("false");
     if (!isDefault.matches("true|false")) {
       throw InputErrors.createError(
@@ -182,7 +184,7 @@ public final class JsonPlans {
         series,
         PlanValues.parseLocalCost(findText(plan, "cost").orElse("0")),
         isDefault.equals("true"),
-        new Submission.Annotation(findText(plan, "id"), payload));
+        new Submission.Annotation(findText(plan, "id"), payload.map(Json::format), setpoints));
   }
 
   private PlanSeries parseSchedule(JsonNode plan) {

@@ -26,7 +26,7 @@ import org.treeplan.protocol.schema.Codec;
  */
 final class MessageFile {
   private static final Logger LOG = LoggerFactory.getLogger(MessageFile.class);
-  private static final int MAGIC_AND_VERSION = 0x54505201;
+  private static final int MAGIC_AND_VERSION = 0x54505206;
   private static final int HEADER_BYTES = 8;
 
   private MessageFile() {}

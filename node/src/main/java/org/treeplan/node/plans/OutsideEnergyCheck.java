@@ -1,5 +1,6 @@
 package org.treeplan.node.plans;
 
+import java.util.Optional;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.ZoneId;
@@ -11,7 +12,7 @@ import org.treeplan.core.plan.EnergyTolerance;
 import org.treeplan.node.series.InputErrors;
 import org.treeplan.node.series.Timeline;
 
-/** Refuses a candidate that moves energy to before or after the horizon, where no run counts it. */
+/** Finds a candidate that moves energy to before or after the horizon, where no run counts it. */
 final class OutsideEnergyCheck {
   private final Horizon horizon;
   private final Candidate defaultPlan;
@@ -26,29 +27,32 @@ final class OutsideEnergyCheck {
   }
 
   /** Compares the periods that both {@code candidate} and the default plan cover. */
-  void checkCandidate(PlanSeries candidate) {
+  Optional<String> findViolation(PlanSeries candidate) {
     Timeline own = candidate.timeline();
     Timeline other = defaultPlan.series().timeline();
-    checkPeriod(
-        candidate,
-        Collections.max(List.of(own.getStart(), other.getStart())),
-        horizon.day().getStart(),
-        "before the delivery day");
-    checkPeriod(
-        candidate,
-        horizon.getEnd(),
-        Collections.min(List.of(own.getEnd(), other.getEnd())),
-        "after the delivery day and its lookahead");
+    return comparePeriod(
+            candidate,
+            Collections.max(List.of(own.getStart(), other.getStart())),
+            horizon.day().getStart(),
+            "before the delivery day")
+        .or(
+            () ->
+                comparePeriod(
+                    candidate,
+                    horizon.getEnd(),
+                    Collections.min(List.of(own.getEnd(), other.getEnd())),
+                    "after the delivery day and its lookahead"));
   }
 
-  private void checkPeriod(PlanSeries candidate, Instant from, Instant to, String description) {
+  private Optional<String> comparePeriod(
+      PlanSeries candidate, Instant from, Instant to, String description) {
     double difference =
         candidate.computeWattHours(from, to)
             - InputErrors.parseAt(
                 "the default plan", () -> defaultPlan.series().computeWattHours(from, to));
     if (Math.abs(difference) > toleranceWattHours) {
       ZoneId zone = horizon.day().timeZone();
-      throw InputErrors.createError(
+      return Optional.of(
           String.format(
               Locale.ROOT,
               "uses %.2f kWh %s than the default plan from %s to %s, which is %s; expected a difference of at most %.2f kWh, because the run does not count that period",
@@ -59,5 +63,6 @@ final class OutsideEnergyCheck {
               description,
               toleranceWattHours / 1000));
     }
+    return Optional.empty();
   }
 }

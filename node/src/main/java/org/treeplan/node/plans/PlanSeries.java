@@ -3,7 +3,9 @@ package org.treeplan.node.plans;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.Optional;
 import java.util.function.IntPredicate;
+import java.util.function.IntToDoubleFunction;
 import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.core.calendar.Horizon;
 import org.treeplan.core.plan.PlanSet;
@@ -11,19 +13,13 @@ import org.treeplan.node.series.Resampling;
 import org.treeplan.node.series.Timeline;
 
 /**
- * The power of one plan over its whole period, which includes the delivery day from {@code
- * firstSlot} on.
+ * The power of one plan over its whole period.
  *
- * @param rowCount the submitted rows, including those that {@code timeline} omits
- * @param startsInCurrentStep whether the first step has one elapsed slot and the current one
+ * @param timeline has steps with row index -1 where the plan omits the start of {@code day}
+ * @param rows the submitted steps, including those that {@code timeline} omits
  */
 record PlanSeries(
-    DeliveryDay day,
-    Timeline timeline,
-    Timeline.ValueReader wattsReader,
-    int firstSlot,
-    int rowCount,
-    boolean startsInCurrentStep) {
+    DeliveryDay day, Timeline timeline, Timeline.ValueReader wattsReader, Timeline rows) {
   /**
    * Refuses rows that do not cover the day, except at a start that {@code followed} can fill.
    * Outside it, a gap or a row without a value ends the plan.
@@ -34,25 +30,22 @@ record PlanSeries(
       IntPredicate hasValue,
       Timeline.ValueReader wattsReader) {
     DeliveryDay day = followed.day();
-    int firstSlot =
-        (int)
-            Math.ceil(
-                (double) Duration.between(day.getStart(), rows.getStart()).toSeconds()
-                    / day.slotSeconds());
+    long startSecond = Duration.between(day.getStart(), rows.getStart()).toSeconds();
     Timeline padded =
-        firstSlot > 0 && followed.canFillSlots(firstSlot) ? rows.padSteps(day.getStart()) : rows;
+        startSecond > 0 && followed.canStartAt(startSecond) ? rows.padSteps(day.getStart()) : rows;
     Timeline.ValueReader reader =
         (row, stepSeconds) -> row < 0 ? 0 : wattsReader.readValue(row, stepSeconds);
     padded.resampleValues(day, Resampling.MEAN, reader);
-    int elapsedCount = followed.elapsedSlotCount().orElse(0);
-    Instant currentSlotStart = day.getStart().plusSeconds((long) elapsedCount * day.slotSeconds());
     return new PlanSeries(
-        day,
-        padded.selectContiguousSteps(day, hasValue),
-        reader,
-        Math.max(0, firstSlot),
-        rows.getStepCount(),
-        firstSlot == elapsedCount - 1 && rows.getFirstStepEnd().isAfter(currentSlotStart));
+        day, padded.selectContiguousSteps(day, row -> row < 0 || hasValue.test(row)), reader, rows);
+  }
+
+  /** Returns a plan of 0 W in {@code slotCount} slots from the start of {@code day}. */
+  static PlanSeries ofSlots(DeliveryDay day, int slotCount) {
+    Timeline slots =
+        Timeline.divideEvenly(
+            day.getStart(), Duration.ofSeconds((long) slotCount * day.slotSeconds()), slotCount);
+    return new PlanSeries(day, slots, (row, stepSeconds) -> 0, slots);
   }
 
   /**
@@ -60,21 +53,79 @@ record PlanSeries(
    * rounds it.
    */
   int[] alignWatts() {
-    return Arrays.stream(resampleValues(wattsReader))
+    return Arrays.stream(timeline.resampleValues(getHorizon(), Resampling.MEAN, wattsReader))
         .mapToInt(watts -> PlanValues.roundWatts(watts, PlanSet.MAX_WATTS))
         .toArray();
   }
 
-  double[] resampleValues(Timeline.ValueReader reader) {
-    long lookaheadSeconds =
-        Math.min(
-            Duration.between(new Horizon(day, 0).getEnd(), timeline.getEnd()).toSeconds(),
-            DeliveryDay.computeDaySeconds(day.date().plusDays(1), day.timeZone()));
-    return timeline.resampleValues(
-        Horizon.ofSeconds(day, lookaheadSeconds), Resampling.MEAN, reader);
+  int getStartSecond() {
+    return toSecond(rows.getStart());
+  }
+
+  /** Returns the longest step that divides a slot and each step of the plan. */
+  int computeStepSeconds() {
+    return timeline.listSteps().stream()
+        .mapToInt(step -> toSecond(step.start()))
+        .reduce(day.slotSeconds(), PlanCurve::computeGcd);
+  }
+
+  /** Returns the values of {@code reader} in the plan's own steps. */
+  StepSeries readSteps(Timeline.ValueReader reader) {
+    var builder = new StepSeries.Builder();
+    int planEnd = getEndSecond();
+    for (Timeline.Step step : timeline.listSteps()) {
+      int start = toSecond(step.start());
+      int end = Math.min(toSecond(step.end()), planEnd);
+      if (start < end && step.rowIndex() >= 0) {
+        double stepSeconds = (double) Duration.between(step.start(), step.end()).toSeconds();
+        builder.addStep(start, reader.readValue(step.rowIndex(), stepSeconds));
+        builder.addStep(end, Double.NaN);
+      }
+    }
+    return builder.build();
+  }
+
+  /**
+   * Reads an array of the payload as a setpoint if it has one value per slot, from the plan's start
+   * through the day. A power setpoint may have one per step instead. In a plan that is shorter than
+   * a day, any other array can have such a length by chance.
+   */
+  Optional<StepSeries> readSetpoint(boolean isPower, int length, IntToDoubleFunction getValue) {
+    if (isPower && length == rows.getStepCount()) {
+      return Optional.of(readSteps((row, stepSeconds) -> getValue.applyAsDouble(row)));
+    }
+    Instant dayEnd = new Horizon(day, 0).getEnd();
+    Instant end = rows.getStart().plusSeconds((long) length * day.slotSeconds());
+    long planSeconds = Duration.between(rows.getStart(), rows.getEnd()).toSeconds();
+    long startSecond = Duration.between(day.getStart(), rows.getStart()).toSeconds();
+    if (end.isBefore(dayEnd)
+        || end.isAfter(rows.getEnd())
+        || (!isPower && planSeconds < FollowedPlan.getDaySeconds(day))) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        StepSeries.ofSteps(Math.toIntExact(startSecond), day.slotSeconds(), length, getValue)
+            .crop(0, getEndSecond()));
   }
 
   double computeWattHours(Instant from, Instant to) {
     return timeline.integrateValues(from, to, wattsReader);
+  }
+
+  private Horizon getHorizon() {
+    long lookaheadSeconds =
+        Math.min(
+            Duration.between(new Horizon(day, 0).getEnd(), timeline.getEnd()).toSeconds(),
+            DeliveryDay.computeDaySeconds(day.date().plusDays(1), day.timeZone()));
+    return Horizon.ofSeconds(day, lookaheadSeconds);
+  }
+
+  private int getEndSecond() {
+    return getHorizon().getSlotCount() * day.slotSeconds();
+  }
+
+  private int toSecond(Instant instant) {
+    long second = Duration.between(day.getStart(), instant).toSeconds();
+    return (int) Math.max(0, Math.min(second, Integer.MAX_VALUE));
   }
 }

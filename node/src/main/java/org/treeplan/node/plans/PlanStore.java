@@ -1,5 +1,6 @@
 package org.treeplan.node.plans;
 
+import java.util.Set;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,7 +31,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.treeplan.core.plan.FixedLoad;
 import org.treeplan.core.plan.PlanSet;
-import org.treeplan.node.plans.PlanVersion.OptOut;
+import org.treeplan.node.plans.VersionTerms.OptOut;
 import org.treeplan.node.storage.DurableFiles;
 import org.treeplan.protocol.member.PlanSetpoints;
 import org.treeplan.protocol.member.PlanSource;
@@ -40,7 +41,7 @@ import org.treeplan.protocol.runtime.RefusedException;
  * The durable plan sets of a host's agents, in one subdirectory per date. A version is synced to
  * disk before it is visible. Thread-safe.
  */
-public final class PlanStore implements PlanSource {
+public final class PlanStore {
 
   static final int MAX_DATE_COUNT = 128;
   private static final int UNLIMITED_DAYS_AHEAD = 7;
@@ -62,6 +63,7 @@ public final class PlanStore implements PlanSource {
   private final Path directory;
   private final Map<String, DateStore> dates = new ConcurrentHashMap<>();
   private final Object[] agentLocks = Stream.generate(Object::new).limit(64).toArray();
+  private final Set<Map.Entry<Integer, String>> requestedDates = ConcurrentHashMap.newKeySet();
   private volatile String latestJoinDate = "";
   private volatile ToIntFunction<String> countElapsedSlots = date -> 0;
 
@@ -87,7 +89,6 @@ public final class PlanStore implements PlanSource {
     countElapsedSlots = counter;
   }
 
-  @Override
   public CompletableFuture<?> loadDate(String date, Executor scheduler) {
     DateStore store = dates.get(date);
     if (store == null || store.retainIfPreloaded()) {
@@ -96,7 +97,6 @@ public final class PlanStore implements PlanSource {
     return runOnLoader(store::preloadVersions, scheduler);
   }
 
-  @Override
   public CompletableFuture<?> scanDateAsync(String date, Runnable reader, Executor scheduler) {
     return runOnLoader(
         () ->
@@ -109,7 +109,8 @@ public final class PlanStore implements PlanSource {
         scheduler);
   }
 
-  private CompletableFuture<?> runOnLoader(Runnable task, Executor scheduler) {
+  /** Runs {@code task} after all earlier loads. The result completes on {@code scheduler}. */
+  public CompletableFuture<?> runOnLoader(Runnable task, Executor scheduler) {
     var loaded = new CompletableFuture<Boolean>();
     loader.execute(
         () -> {
@@ -124,73 +125,11 @@ public final class PlanStore implements PlanSource {
     return loaded;
   }
 
-  @Override
   public List<PlanSet> getVersions(int agent, String date) {
     DateStore store = dates.get(date);
     return store == null ? List.of() : store.listPlans(agent);
   }
 
-  @Override
-  public Optional<PlanSet> findLatestVersion(int agent, String date, long openedAtMillis) {
-
-    return findLatest(agent, date, openedAtMillis).map(PlanVersion::getPlans);
-  }
-
-  @Override
-  public long getReservedAfterMillis(int agent, String date, long openedAtMillis) {
-    return findLatest(agent, date, openedAtMillis)
-        .map(PlanVersion::getReservedAfterMillis)
-        .orElse(0L);
-  }
-
-  @Override
-  public PlanSetpoints getSetpoints(
-      int agent, String date, PlanSet plans, long openedAtMillis, int daySlotCount) {
-    return findVersion(agent, date, plans, openedAtMillis)
-        .filter(version -> !version.getSubmitted().annotations().isEmpty())
-        .<PlanSetpoints>map(version -> new VersionSetpoints(version, daySlotCount))
-        .orElse(PlanSetpoints.NONE);
-  }
-
-  @Override
-  public long getRequestMillis(int agent, String date, long openedAtMillis) {
-    DateStore store = dates.get(date);
-    return store == null ? 0 : store.getRequestMillis(agent, openedAtMillis);
-  }
-
-  @Override
-  public PlanSet getSubmittedPlans(int agent, String date, PlanSet plans) {
-    return findVersion(agent, date, plans)
-        .map(version -> version.getSubmitted().plans())
-        .orElse(plans);
-  }
-
-  @Override
-  public FixedLoad getFixedLoad(int agent, String date, PlanSet plans) {
-    return findVersion(agent, date, plans).map(PlanVersion::getFixedLoad).orElse(FixedLoad.NONE);
-  }
-
-  @Override
-  public int[] getCarriedWatts(int agent, String date, PlanSet plans) {
-    return findVersion(agent, date, plans)
-        .flatMap(
-            version ->
-                version
-                    .findCarryOver()
-                    .map(
-                        change ->
-                            change.getAddedWatts(version.getSubmitted().plans().getDefaultIndex())))
-        .orElse(new int[0]);
-  }
-
-  @Override
-  public Optional<PlanSet> findFormat4Plans(int agent, String date, PlanSet plans) {
-    return findVersion(agent, date, plans)
-        .filter(version -> version.getAdjustments().isFromFormat4())
-        .map(version -> version.getSubmitted().plans());
-  }
-
-  @Override
   public boolean pinVersion(int agent, String date, PlanSet plans) {
     if (date.compareTo(latestJoinDate) > 0) {
       latestJoinDate = date;
@@ -219,43 +158,32 @@ public final class PlanStore implements PlanSource {
     }
   }
 
-  private Optional<PlanVersion> findLatest(int agent, String date, long openedAtMillis) {
-    return Optional.ofNullable(dates.get(date))
-        .flatMap(store -> store.findLatestVersion(agent, openedAtMillis));
-  }
-
-  /** Returns the version of the agent's last submission, unless it is lost. */
+  /** Returns the version of the agent's last submission, unless it is lost. It may be reserved. */
   public Optional<PlanVersion> findLatest(int agent, String date) {
-    return findLatest(agent, date, Long.MAX_VALUE);
+    return listLatest(agent, date).stream().findFirst();
   }
 
-  /** Returns the latest version of each run, newest first. Reservations make them differ. */
+  /** Returns the version that the agent follows, unless it is lost. */
+  public Optional<PlanVersion> findCurrent(int agent, String date) {
+    return listLatest(agent, date).stream().filter(version -> !version.isReserved()).findFirst();
+  }
+
+  /** Returns the agent's reserved version, if it has one, and its current version. */
   public List<PlanVersion> listLatest(int agent, String date) {
-    return listLatest(agent, date, Long.MAX_VALUE);
-  }
-
-  private List<PlanVersion> listLatest(int agent, String date, long openedAtMillis) {
     DateStore store = dates.get(date);
-    return store == null ? List.of() : store.listEligibleVersions(agent, openedAtMillis);
+    return store == null ? List.of() : store.listLatest(agent);
   }
 
-  /** Returns whether the agent's latest version has other plans than {@code plans}. */
+  /** Returns whether the agent's last submission has other plans than {@code plans}. */
   public boolean hasNewerPlans(int agent, String date, PlanSet plans) {
-    // Plan store format 4 put an aligned copy before the latest submission, which it stands for.
-    return findLatest(agent, date).filter(latest -> !latest.hasPlans(plans)).isPresent()
-        && !getVersions(agent, date).get(0).hasSameContent(plans);
+    return findLatest(agent, date)
+        .filter(latest -> !latest.isRestored() && !latest.hasPlans(plans))
+        .isPresent();
   }
 
   /** Returns the newest version that has {@code plans}. */
   public Optional<PlanVersion> findVersion(int agent, String date, PlanSet plans) {
-    return findVersion(agent, date, plans, Long.MAX_VALUE);
-  }
-
-  /** Prefers the versions that the run which opened at {@code openedAtMillis} may use. */
-  public Optional<PlanVersion> findVersion(
-      int agent, String date, PlanSet plans, long openedAtMillis) {
-    return Optional.ofNullable(dates.get(date))
-        .flatMap(store -> store.findVersion(agent, plans, openedAtMillis));
+    return Optional.ofNullable(dates.get(date)).flatMap(store -> store.findVersion(agent, plans));
   }
 
   /** Returns whether {@link #pinVersion} would succeed. */
@@ -264,44 +192,11 @@ public final class PlanStore implements PlanSource {
     return store != null && store.canPin(agent, plans);
   }
 
-  /** Stores {@code received} without adjustments. */
+  /** Stores {@code received} as it is, and applies a persistent opt-out to it. */
   public PlanVersion submitPlans(int agent, String date, Submission received) throws IOException {
-    return submitPlans(agent, date, 0, latest -> PlanVersion.of(received));
-  }
-
-  /**
-   * Durably stores what {@code createVersion} returns for the agent's latest version, and applies a
-   * persistent opt-out to it. Repeating the latest version writes nothing, and a failure leaves the
-   * earlier versions in place.
-   */
-  public PlanVersion submitPlans(
-      int agent,
-      String date,
-      long reservedAfterMillis,
-      Function<Optional<PlanVersion>, PlanVersion> createVersion)
-      throws IOException {
-    synchronized (getLock(agent)) {
-      Optional<PlanVersion> latest = findLatest(agent, date);
-      return addVersions(
-              agent,
-              date,
-              latest.stream().toList(),
-              () ->
-                  List.of(
-                      createVersion
-                          .apply(latest)
-                          .withOptOut(
-                              hasPersistentOptOut(agent, date) ? OptOut.PERSISTENT : OptOut.NONE)
-                          .withReservation(reservedAfterMillis)))
-          .get(0);
-    }
-  }
-
-  @Override
-  public boolean isOptedOut(int agent, String date) {
-    return findLatest(agent, date)
-        .map(PlanVersion::isOptedOut)
-        .orElseGet(() -> hasPersistentOptOut(agent, date));
+    OptOut optOut = hasPersistentOptOut(agent, date) ? OptOut.PERSISTENT : OptOut.NONE;
+    var version = new PlanVersion(received, VersionTerms.NONE.withRequest(0, optOut));
+    return updateVersions(agent, date, latest -> List.of(version)).get(0);
   }
 
   /**
@@ -310,87 +205,87 @@ public final class PlanStore implements PlanSource {
   public boolean hasPersistentOptOut(int agent, String date) {
     DateStore store = dates.get(date);
     return findLatest(agent, date)
-        .map(latest -> latest.getOptOut() == OptOut.PERSISTENT)
+        .map(latest -> latest.getTerms().optOut() == OptOut.PERSISTENT)
         .orElseGet(() -> store != null && store.hasOptOutFile(agent));
   }
 
   /**
-   * Durably starts a persistent opt-out, or ends any opt-out. Returns the {@code revision} of the
-   * latest version with that change, or empty if the change awaits the first submission.
+   * Durably records a persistent opt-out, or its end, for the time in which the agent has no
+   * readable version.
    */
-  public Optional<PlanVersion> setOptOut(
-      int agent, String date, boolean isOptedOut, UnaryOperator<PlanVersion> revision)
-      throws IOException {
-    OptOut optOut = isOptedOut ? OptOut.PERSISTENT : OptOut.NONE;
-    synchronized (getLock(agent)) {
-      Optional<PlanVersion> stored =
-          revisePlans(agent, date, latest -> revision.apply(latest).withOptOut(optOut));
-      try {
-        if (isOptedOut || dates.containsKey(date)) {
-          openDate(date).setOptOutFile(agent, isOptedOut);
-        }
-      } catch (IOException e) {
-        if (stored.isEmpty()) {
-          throw e;
-        }
-        LOG.warn("Cannot update the second copy of an opt-out for {}: {}", date, e.toString());
-      }
-      return stored;
+  public void storeOptOut(int agent, String date, boolean isOptedOut) throws IOException {
+    if (isOptedOut || dates.containsKey(date)) {
+      openDate(date).setOptOutFile(agent, isOptedOut);
     }
   }
 
-  /**
-   * Durably stores the {@code revision} of each of {@link #listLatest}, atomically, and returns the
-   * newest. Empty without one.
-   */
-  public Optional<PlanVersion> revisePlans(
-      int agent, String date, UnaryOperator<PlanVersion> revision) throws IOException {
-    synchronized (getLock(agent)) {
-      List<PlanVersion> latest = listLatest(agent, date);
-      return addVersions(agent, date, latest, () -> latest.stream().map(revision).toList()).stream()
-          .findFirst();
-    }
-  }
-
-  private Object getLock(int agent) {
+  /** Serializes the writes of an agent, for all dates. Readers do not need it. */
+  public Object getLock(int agent) {
     return agentLocks[Math.floorMod(agent, agentLocks.length)];
   }
 
   /**
-   * Writes and returns the result of {@code createVersions}, unless it repeats {@code latest}. Both
-   * are newest first. The earlier versions are served until the sync ends, so the new ones must
-   * continue the slots that have elapsed by then.
+   * Durably and atomically replaces {@link #listLatest} by the result of {@code update}, which has
+   * the same form, and returns that. A failure leaves the earlier versions in place. Those are
+   * served until the sync ends, so the update is repeated if a slot has ended by then.
    */
-  private List<PlanVersion> addVersions(
-      int agent, String date, List<PlanVersion> latest, Supplier<List<PlanVersion>> createVersions)
-      throws IOException {
-    for (int attempt = 0; attempt < MAX_WRITE_ATTEMPTS; attempt++) {
-      int elapsedCount = countElapsedSlots.applyAsInt(date);
-      List<PlanVersion> added = createVersions.get();
-      if (latest.size() == added.size()
-          && IntStream.range(0, added.size())
-              .allMatch(index -> isRepetition(agent, date, latest.get(index), added.get(index)))) {
-        return added;
-      }
-      var entries = new ArrayList<Map.Entry<Integer, PlanVersion>>();
-      added.forEach(version -> entries.add(0, Map.entry(agent, version)));
-      if (openDate(date)
-          .writeSegment(entries, false, () -> countElapsedSlots.applyAsInt(date) == elapsedCount)) {
-        return added;
+  public List<PlanVersion> updateVersions(
+      int agent, String date, UnaryOperator<List<PlanVersion>> update) throws IOException {
+    synchronized (getLock(agent)) {
+      List<PlanVersion> latest = listLatest(agent, date);
+      for (int attempt = 0; attempt < MAX_WRITE_ATTEMPTS; attempt++) {
+        int elapsedCount = countElapsedSlots.applyAsInt(date);
+        List<PlanVersion> added = update.apply(latest);
+        if (isRepetition(agent, date, latest, added)) {
+          return latest;
+        }
+        var entries = new ArrayList<Map.Entry<Integer, PlanVersion>>();
+        added.forEach(version -> entries.add(0, Map.entry(agent, version)));
+        if (openDate(date)
+            .writeSegment(
+                entries, false, () -> countElapsedSlots.applyAsInt(date) == elapsedCount)) {
+          if (getRequestMillis(added) != getRequestMillis(latest)) {
+            requestedDates.add(Map.entry(agent, date));
+          }
+          return added;
+        }
       }
     }
     throw new IOException("a slot ended during each of " + MAX_WRITE_ATTEMPTS + " syncs");
   }
 
+  /** Returns whether this process has stored a new request number for the agent and date. */
+  public boolean hasStoredRequest(int agent, String date) {
+    return requestedDates.contains(Map.entry(agent, date));
+  }
+
   /**
    * A request that repeats one to an earlier process is stored again, because this disk may be old.
    */
-  private boolean isRepetition(int agent, String date, PlanVersion latest, PlanVersion added) {
-    return latest.isEquivalentTo(added)
-        && !openDate(date).hasFailedWrite(agent)
-        && (latest.getAdjustments().requestMillis() == added.getAdjustments().requestMillis()
-            || getRequestMillis(agent, date, latest.getReservedAfterMillis() + 1)
-                == Long.MAX_VALUE);
+  private boolean isRepetition(
+      int agent, String date, List<PlanVersion> latest, List<PlanVersion> added) {
+    return latest.size() == added.size()
+        && IntStream.range(0, added.size())
+            .allMatch(index -> latest.get(index).isEquivalentTo(added.get(index)))
+        && (added.isEmpty() || !openDate(date).hasFailedWrite(agent))
+        && (getRequestMillis(latest) == getRequestMillis(added) || hasStoredRequest(agent, date));
+  }
+
+  /** Returns the number of the latest request among {@code versions}, or 0. */
+  public static long getRequestMillis(List<PlanVersion> versions) {
+    return versions.stream().mapToLong(each -> each.getTerms().requestMillis()).max().orElse(0);
+  }
+
+  /**
+   * Stores versions of an earlier format in one synced file, and pins them.
+   *
+   * @param versions by agent; each agent's oldest first
+   */
+  public void importVersions(String date, List<Map.Entry<Integer, PlanVersion>> versions)
+      throws IOException {
+    if (!versions.isEmpty()) {
+      openDate(date).writeSegment(versions, true, () -> true);
+    }
   }
 
   /**
@@ -406,9 +301,7 @@ public final class PlanStore implements PlanSource {
             missing.put(agent, PlanVersion.of(new Submission(plans, List.of())));
           }
         });
-    if (!missing.isEmpty()) {
-      openDate(date).writeSegment(List.copyOf(missing.entrySet()), true, () -> true);
-    }
+    importVersions(date, List.copyOf(missing.entrySet()));
   }
 
   /**
@@ -444,6 +337,7 @@ public final class PlanStore implements PlanSource {
       Path path = directory.resolve(date);
       if (isExpired(path, now)) {
         dates.remove(date);
+        requestedDates.removeIf(request -> request.getValue().equals(date));
         DurableFiles.deleteRecursively(path);
       }
     }

@@ -28,7 +28,7 @@ import org.treeplan.node.storage.DurableFiles;
 import org.treeplan.protocol.host.EnrolledKeys;
 import org.treeplan.protocol.host.KnownRounds;
 import org.treeplan.protocol.host.RoundStore;
-import org.treeplan.protocol.member.ServedPlan;
+
 import org.treeplan.protocol.runtime.RefusedException;
 import org.treeplan.protocol.schema.Codec;
 
@@ -125,10 +125,7 @@ public final class RoundFiles implements RoundStore, AutoCloseable {
         .toList();
   }
 
-  @Override
-  public ServedPlan getServedPlan(int agent, String date) {
-    return served.getPlan(agent, date);
-  }
+  
 
   public HostClock getClock() {
     return clock;

@@ -16,7 +16,7 @@ import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.zip.CRC32C;
 import org.treeplan.core.plan.PlanSet;
-import org.treeplan.node.plans.PlanVersion.OptOut;
+
 import org.treeplan.node.storage.DurableFiles;
 import org.treeplan.protocol.schema.Codec;
 
@@ -28,21 +28,17 @@ import org.treeplan.protocol.schema.Codec;
  * <pre>
  * frame: | "TPS" (3) | format version (1) | entry length (4) | CRC-32C of entry (4) | entry |
  * entry: | entries in file (4) | agent (4) | plan count (4) | slot count (4) | default index (4) |
- *        | beta (8; NaN if absent) | reserved after (8; not in version 2) |
- *        | opt-out (1; from version 4; 0: none, 1: until the next submission, 2: persistent) |
- *        | per plan: local cost (8), watts (4 each) |
- *        | length (4) and message of the {@link Adjustments} (from version 5) | annotations, if any |
- * annotation: | id length (4; -1 if absent) | UTF-8 id | payload length (4) | UTF-8 payload |
+ *        | beta (8; NaN if absent) | per plan: local cost (8), watts (4 each) |
+ *        | message of the {@link VersionDetails}; absent for imported plans without an opt-out |
  * </pre>
  */
 final class SegmentFile {
   private static final int MAGIC = 0x545053;
-  private static final int OLDEST_VERSION = 2;
-  private static final int VERSION = 5;
-  private static final Codec<Adjustments> ADJUSTMENTS = Codec.of(Adjustments.class);
+  private static final int VERSION = 6;
+  private static final Codec<VersionDetails> DETAILS = Codec.of(VersionDetails.class);
   private static final int HEADER_BYTES = 12;
-  private static final List<OptOut> OPT_OUTS =
-      List.of(OptOut.NONE, OptOut.UNTIL_NEXT_SUBMISSION, OptOut.PERSISTENT);
+
+  record VersionDetails(List<Submission.Annotation> annotations, VersionTerms terms) {}
 
   private SegmentFile() {}
 
@@ -77,12 +73,11 @@ final class SegmentFile {
             offset++;
             continue;
           }
-          int version = content.get(offset + 3);
           int start = offset + HEADER_BYTES;
           offset = start + content.getInt(offset + 4);
           ByteBuffer entry = content.slice(start, offset - start);
           expectedCount = entry.getInt();
-          consumer.accept(entry.getInt(), decodeVersion(entry, version));
+          consumer.accept(entry.getInt(), decodeVersion(entry));
           readCount++;
         }
       }
@@ -117,8 +112,6 @@ final class SegmentFile {
       output.writeInt(field);
     }
     output.writeDouble(plans.getBeta().orElse(Double.NaN));
-    output.writeLong(version.getReservedAfterMillis());
-    output.writeByte(OPT_OUTS.indexOf(version.getOptOut()));
     byte[] row = new byte[Long.BYTES + Integer.BYTES * plans.getSlotCount()];
     for (int plan = 0; plan < plans.getPlanCount(); plan++) {
       ByteBuffer.wrap(row)
@@ -127,22 +120,17 @@ final class SegmentFile {
           .put(plans.getWatts(plan));
       output.write(row);
     }
-    byte[] adjustments = ADJUSTMENTS.encode(version.getAdjustments());
-    output.writeInt(adjustments.length);
-    output.write(adjustments);
-    for (Submission.Annotation annotation : version.getSubmitted().annotations()) {
-      writeText(output, annotation.id());
-      writeText(output, annotation.payload());
+    var details = new VersionDetails(version.getSubmitted().annotations(), version.getTerms());
+    if (!details.annotations().isEmpty() || !details.terms().equals(VersionTerms.NONE)) {
+      output.write(DETAILS.encode(details));
     }
     return bytes.toByteArray();
   }
 
-  private static PlanVersion decodeVersion(ByteBuffer entry, int version) {
+  private static PlanVersion decodeVersion(ByteBuffer entry) {
     int[][] watts = new int[entry.getInt()][entry.getInt()];
     int defaultIndex = entry.getInt();
     Optional<Double> beta = Optional.of(entry.getDouble()).filter(value -> !value.isNaN());
-    long reservedAfterMillis = version >= 3 ? entry.getLong() : 0;
-    int optOut = version >= 4 ? entry.get() : 0;
     long[] localCosts = new long[watts.length];
     for (int plan = 0; plan < watts.length; plan++) {
       localCosts[plan] = entry.getLong();
@@ -150,46 +138,18 @@ final class SegmentFile {
       entry.position(entry.position() + Integer.BYTES * watts[plan].length);
     }
     var plans = new PlanSet(watts, localCosts, defaultIndex, beta);
-    Adjustments adjustments =
-        version >= 5
-            ? ADJUSTMENTS.decode(readBytes(entry, entry.getInt()))
-            : Adjustments.createNeutral(plans, version == 4);
-    var annotations = new ArrayList<Submission.Annotation>();
-    while (entry.hasRemaining()) {
-      annotations.add(new Submission.Annotation(readText(entry), readText(entry)));
+    if (!entry.hasRemaining()) {
+      return PlanVersion.of(new Submission(plans, List.of()));
     }
-    return new PlanVersion(
-        new Submission(plans, List.copyOf(annotations)),
-        reservedAfterMillis,
-        OPT_OUTS.get(optOut),
-        adjustments);
-  }
-
-  private static void writeText(DataOutputStream output, Optional<String> text) throws IOException {
-    byte[] bytes = text.orElse("").getBytes(StandardCharsets.UTF_8);
-    output.writeInt(text.isPresent() ? bytes.length : -1);
-    output.write(bytes);
-  }
-
-  private static Optional<String> readText(ByteBuffer entry) {
-    int length = entry.getInt();
-    return length < 0
-        ? Optional.empty()
-        : Optional.of(new String(readBytes(entry, length), StandardCharsets.UTF_8));
-  }
-
-  private static byte[] readBytes(ByteBuffer entry, int length) {
-    byte[] bytes = new byte[length];
-    entry.get(bytes);
-    return bytes;
+    byte[] message = new byte[entry.remaining()];
+    entry.get(message);
+    VersionDetails details = DETAILS.decode(message);
+    return new PlanVersion(new Submission(plans, details.annotations()), details.terms());
   }
 
   private static boolean isIntactFrame(ByteBuffer content, int offset) {
     int length = content.getInt(offset + 4);
-    int version = content.get(offset + 3);
-    return content.getInt(offset) >>> Byte.SIZE == MAGIC
-        && version >= OLDEST_VERSION
-        && version <= VERSION
+    return content.getInt(offset) == (MAGIC << Byte.SIZE | VERSION)
         && length > 0
         && length <= content.limit() - offset - HEADER_BYTES
         && content.getInt(offset + 8)

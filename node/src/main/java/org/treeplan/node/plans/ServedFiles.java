@@ -1,5 +1,6 @@
 package org.treeplan.node.plans;
 
+import java.util.Optional;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -16,7 +17,7 @@ import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.treeplan.node.storage.DurableFiles;
-import org.treeplan.protocol.member.ServedPlan;
+
 import org.treeplan.protocol.runtime.RefusedException;
 import org.treeplan.protocol.schema.Codec;
 
@@ -44,7 +45,6 @@ public final class ServedFiles {
 
   private final Path directory;
   private final Map<String, Map<Integer, Shard>> shardsByDate = new ConcurrentHashMap<>();
-  private final Map<String, Integer> firstSlotsByDate = new ConcurrentHashMap<>();
   private final Set<Shard> changedShards = ConcurrentHashMap.newKeySet();
   private final Object[] agentLocks = Stream.generate(Object::new).limit(16).toArray();
   private final BoundedSync sync = new BoundedSync(this::writeChanges);
@@ -58,10 +58,11 @@ public final class ServedFiles {
     return agentLocks[Math.floorMod(agent, agentLocks.length)];
   }
 
-  public ServedPlan getPlan(int agent, String date) {
-    return getShard(agent, date, shardsByDate.size() < RoundFiles.MAX_CACHED_DATE_COUNT)
-        .plans
-        .getOrDefault(agent, ServedPlan.NONE);
+  public Optional<ServedPlan> findPlan(int agent, String date) {
+    return Optional.ofNullable(
+        getShard(agent, date, shardsByDate.size() < RoundFiles.MAX_CACHED_DATE_COUNT)
+            .plans
+            .get(agent));
   }
 
   private Shard getShard(int agent, String date, boolean cachesDate) {
@@ -77,23 +78,17 @@ public final class ServedFiles {
   /** A plan whose values have changed must not be served before {@link #syncChanges} returns. */
   public void putPlan(String date, ServedPlan plan) {
     Shard shard = getShard(plan.agent(), date, true);
-    ServedPlan earlier =
-        Objects.requireNonNullElse(shard.plans.put(plan.agent(), plan), ServedPlan.NONE);
-    if (!Arrays.equals(earlier.watts(), plan.watts())
-        || !earlier.setpoints().equals(plan.setpoints())
-        || earlier.run() != plan.run()
-        || earlier.round() != plan.round()
-        || earlier.continuesBackup() != plan.continuesBackup()
-        || earlier.versionMillis() != plan.versionMillis()) {
+    ServedPlan earlier = shard.plans.put(plan.agent(), plan);
+    if (earlier == null || !earlier.withElapsedSecond(plan.elapsedSecond()).equals(plan)) {
       changedShards.add(shard);
     }
   }
 
-  /**
-   * Records that this process serves {@code date} in {@code slot}, and returns the first such slot.
-   */
-  public int recordServedSlot(String date, int slot) {
-    return firstSlotsByDate.merge(date, slot, Math::min);
+  /** Starts to write the changed dates, without waiting. */
+  public void requestSync() {
+    if (!changedShards.isEmpty()) {
+      sync.requestFlush();
+    }
   }
 
   /**
@@ -109,7 +104,7 @@ public final class ServedFiles {
   }
 
   /**
-   * Like {@link #syncChanges}, but writes {@code date} even if only its elapsed slot counts have
+   * Like {@link #syncChanges}, but writes {@code date} even if only its elapsed seconds have
    * changed.
    */
   public void syncDate(String date) {
@@ -156,7 +151,7 @@ public final class ServedFiles {
       if (PlanStore.isExpired(directory.resolve(date), now)) {
         DurableFiles.deleteRecursively(directory.resolve(date));
         shardsByDate.remove(date);
-        firstSlotsByDate.remove(date);
+        
       }
     }
   }

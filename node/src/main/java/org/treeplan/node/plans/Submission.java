@@ -1,46 +1,149 @@
 package org.treeplan.node.plans;
 
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.treeplan.core.plan.PlanSet;
+import org.treeplan.protocol.schema.Codec;
 
 /**
  * A plan set as its owner has sent it.
  *
- * @param annotations one per plan, or empty if the input format has none
- * @param filledSlotCount the first slots, which a plan of the request has omitted
- * @param startsInCurrentStep whether each plan of the request starts with a step that has partly
- *     elapsed, so that it cannot omit the elapsed slots. It is not stored
+ * @param plans the mean power of each slot
+ * @param annotations one per plan, or empty for imported plans
  */
-public record Submission(
-    PlanSet plans, List<Annotation> annotations, int filledSlotCount, boolean startsInCurrentStep) {
-  public Submission(PlanSet plans, List<Annotation> annotations) {
-    this(plans, annotations, 0, false);
-  }
+public record Submission(PlanSet plans, List<Annotation> annotations) {
+  private static final Codec<Annotation> CODEC = Codec.of(Annotation.class);
 
   /**
-   * Client data that is returned with the selected plan.
+   * What a plan has besides its slot means.
    *
-   * @param payload JSON text
+   * @param payload JSON text, with null in place of each of the {@code setpoints}
+   * @param power present if the power changes within a slot
+   * @param startSecond the plan has omitted the time before it
+   * @param stepSeconds divides the plan's steps and a slot; 0 stands for a slot
+   * @param exclusion why no run may select the plan
    */
-  public record Annotation(Optional<String> id, Optional<String> payload) {
+  public record Annotation(
+      Optional<String> id,
+      Optional<String> payload,
+      List<Setpoint> setpoints,
+      Optional<StepSeries> power,
+      int startSecond,
+      int stepSeconds,
+      Optional<String> exclusion) {
     public static final Annotation NONE = new Annotation(Optional.empty(), Optional.empty());
+
+    public Annotation(Optional<String> id, Optional<String> payload) {
+      this(id, payload, List.of());
+    }
+
+    public Annotation(Optional<String> id, Optional<String> payload, List<Setpoint> setpoints) {
+      this(id, payload, setpoints, Optional.empty(), 0, 0, Optional.empty());
+    }
+
+    /** Returns the start of the plan's step that contains {@code second}, within its slot. */
+    int findStepStart(int second, int slotSeconds) {
+      return second - Math.floorMod(second, stepSeconds == 0 ? slotSeconds : stepSeconds);
+    }
+
+    Annotation withCurve(PlanCurve curve, int slotSeconds) {
+      return new Annotation(
+          id,
+          payload,
+          curve.setpoints(),
+          Optional.of(curve.power())
+              .filter(series -> series.streamStarts().anyMatch(start -> start % slotSeconds != 0)),
+          startSecond,
+          stepSeconds,
+          exclusion);
+    }
   }
 
   public Annotation getAnnotation(int planIndex) {
     return annotations.isEmpty() ? Annotation.NONE : annotations.get(planIndex);
   }
 
-  /** Returns the approximate size on disk and on the heap. */
-  long countBytes() {
-    return (long) Integer.BYTES * plans.getPlanCount() * plans.getSlotCount()
-        + annotations.stream()
-            .mapToLong(annotation -> annotation.payload().orElse("").length())
-            .sum();
+  public PlanCurve getCurve(int planIndex, int slotSeconds) {
+    Annotation annotation = getAnnotation(planIndex);
+    StepSeries means = StepSeries.ofSlots(plans.getWatts(planIndex), slotSeconds);
+    return new PlanCurve(
+        annotation.power().map(power -> power.fillGaps(means)).orElse(means),
+        annotation.setpoints());
   }
 
-  public Setpoints parseSetpoints(int planIndex, int daySlotCount) {
-    return Setpoints.parsePayload(
-        getAnnotation(planIndex).payload(), daySlotCount, plans.getSlotCount());
+  /** Returns whether a plan omits the start of the day. */
+  public boolean isPartial() {
+    return annotations.stream().anyMatch(annotation -> annotation.startSecond() > 0);
+  }
+
+  /** Returns this submission with {@code instruction} in the time that each plan has omitted. */
+  Submission fillOmittedTime(PlanCurve instruction, int slotSeconds) {
+    if (!isPartial()) {
+      return this;
+    }
+    List<PlanCurve> curves =
+        IntStream.range(0, plans.getPlanCount())
+            .mapToObj(
+                index -> {
+                  int start = getAnnotation(index).startSecond();
+                  return new PlanCurve(
+                          instruction.power().padWithZeros(0, start), instruction.setpoints())
+                      .splice(start, getCurve(index, slotSeconds));
+                })
+            .toList();
+    return new Submission(
+        plans.withWatts(index -> curves.get(index).power().computeSlotMeans(slotSeconds)),
+        IntStream.range(0, curves.size())
+            .mapToObj(index -> getAnnotation(index).withCurve(curves.get(index), slotSeconds))
+            .toList());
+  }
+
+  /** Identifies the values, whichever part of the day the request has omitted. */
+  long computeDigest(int slotSeconds) {
+    MessageDigest digest;
+    try {
+      digest = MessageDigest.getInstance("SHA-256");
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("SHA-256 is not available", e);
+    }
+    for (int index = 0; index < plans.getPlanCount(); index++) {
+      Annotation annotation = getAnnotation(index);
+      PlanCurve curve = getCurve(index, slotSeconds);
+      digest.update(
+          CODEC.encode(
+              new Annotation(
+                  annotation.id(),
+                  Payloads.formatPayload(annotation.payload(), curve, curve.getEndSecond()),
+                  curve.setpoints(),
+                  Optional.of(curve.power()),
+                  0,
+                  0,
+                  Optional.empty())));
+      digest.update(
+          ByteBuffer.allocate(20)
+              .putLong(plans.getLocalCost(index))
+              .putInt(plans.getDefaultIndex())
+              .putDouble(plans.getBeta().orElse(-1.0))
+              .array());
+    }
+    return ByteBuffer.wrap(digest.digest()).getLong();
+  }
+
+  /** Returns the approximate size on disk and on the heap. */
+  long countBytes() {
+    long stepCount = 0;
+    long byteCount = (long) Integer.BYTES * plans.getPlanCount() * plans.getSlotCount();
+    for (Annotation annotation : annotations) {
+      byteCount += annotation.payload().orElse("").length();
+      stepCount += annotation.power().orElse(StepSeries.EMPTY).values().length;
+      for (Setpoint setpoint : annotation.setpoints()) {
+        stepCount += setpoint.series().values().length;
+      }
+    }
+    return byteCount + stepCount * (Integer.BYTES + Double.BYTES);
   }
 }

@@ -21,9 +21,7 @@ final class VersionEntry {
   private static final long MAX_RETAINED_BYTES = 32 << 10;
 
   final SegmentName segment;
-  final long reservedAfterMillis;
-  final long requestMillis;
-  final boolean isOptedOut;
+  final boolean isReserved;
   final long byteCount;
   boolean isPinned;
 
@@ -36,9 +34,7 @@ final class VersionEntry {
     this.segment = segment;
     this.file = file;
     this.isPinned = isPinned;
-    reservedAfterMillis = version.getReservedAfterMillis();
-    requestMillis = version.getAdjustments().requestMillis();
-    isOptedOut = version.isOptedOut();
+    isReserved = version.isReserved();
     byteCount = version.getSubmitted().countBytes();
     boolean isShared = segment.agent().isEmpty();
     plansHash = isShared ? 0 : hashPlans(version.getPlans());
@@ -58,8 +54,7 @@ final class VersionEntry {
   }
 
   boolean isRetainedBeside(PlanVersion newer) {
-    return reservedAfterMillis < newer.getReservedAfterMillis()
-        || (isPinned && !hasPlans(newer.getPlans()));
+    return !isReserved && (newer.isReserved() || (isPinned && !hasPlans(newer.getPlans())));
   }
 
   /** Throws a {@link RefusedException} if an evicted version cannot be read. */
@@ -72,14 +67,14 @@ final class VersionEntry {
     return version;
   }
 
-  /** An agent's versions in one segment differ in their reservations. */
+  /** A segment has at most an agent's current and its reserved version. */
   private PlanVersion readVersion() {
     var matches = new ArrayList<PlanVersion>();
     try {
       SegmentFile.readEntries(
           file,
           (agent, version) -> {
-            if (version.getReservedAfterMillis() == reservedAfterMillis) {
+            if (version.isReserved() == isReserved) {
               matches.add(version);
             }
           });

@@ -28,7 +28,8 @@ public final class Timeline {
     double readValue(int rowIndex, double stepSeconds);
   }
 
-  record Step(int rowIndex, Instant start, Instant end) {
+  /** A {@code rowIndex} of -1 marks a step of {@link #padSteps}. */
+  public record Step(int rowIndex, Instant start, Instant end) {
     Duration getLength() {
       return Duration.between(start, end);
     }
@@ -233,13 +234,15 @@ public final class Timeline {
   }
 
   public RefusedException createMismatchError(String cause, DeliveryDay day) {
+    List<Step> rows = steps.stream().filter(step -> step.rowIndex >= 0).toList();
     return InputErrors.createError(
-        "%s values of %s from %s %s; %s in %s has %s slots of %s from %s"
+        "%s values of %s from %s %s; they end at %s, and %s in %s has %s slots of %s from %s"
             .formatted(
-                steps.size(),
-                steps.get(0).getLength(),
-                OffsetDateTime.ofInstant(getStart(), day.timeZone()),
+                rows.size(),
+                rows.get(0).getLength(),
+                OffsetDateTime.ofInstant(rows.get(0).start, day.timeZone()),
                 cause,
+                OffsetDateTime.ofInstant(getEnd(), day.timeZone()),
                 day.date(),
                 day.timeZone(),
                 day.getSlotCount(),
@@ -274,8 +277,8 @@ public final class Timeline {
     return steps.size();
   }
 
-  public Instant getFirstStepEnd() {
-    return steps.get(0).end;
+  public List<Step> listSteps() {
+    return steps;
   }
 
   public Instant getEnd() {

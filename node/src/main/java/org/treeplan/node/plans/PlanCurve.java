@@ -1,0 +1,186 @@
+package org.treeplan.node.plans;
+
+import java.math.BigInteger;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * The power at the grid connection and the setpoints of one plan, in the planner's own steps.
+ * Immutable.
+ *
+ * @param setpoints sorted by name
+ */
+public record PlanCurve(StepSeries power, List<Setpoint> setpoints) {
+  public static final PlanCurve EMPTY = new PlanCurve(StepSeries.EMPTY, List.of());
+
+  /** The first instant at which two curves differ, in the power or in the setpoint {@code name}. */
+  record Difference(int second, String name, double value, double otherValue) {}
+
+  public PlanCurve {
+    setpoints =
+        setpoints.stream()
+            .filter(setpoint -> !setpoint.series().isEmpty())
+            .sorted(Comparator.comparing(Setpoint::name))
+            .toList();
+  }
+
+  public int getEndSecond() {
+    return power.getEndSecond();
+  }
+
+  /** Returns an empty series if the curve has no setpoint {@code name}. */
+  public StepSeries getSeries(String name) {
+    return setpoints.stream()
+        .filter(setpoint -> setpoint.name().equals(name))
+        .map(Setpoint::series)
+        .findFirst()
+        .orElse(StepSeries.EMPTY);
+  }
+
+  Stream<String> streamNames() {
+    return setpoints.stream().map(Setpoint::name);
+  }
+
+  boolean hasNamedLoads() {
+    return streamNames().anyMatch(Setpoint::isNamedLoad);
+  }
+
+  /** Returns the part of {@code power} that the setpoints account for. */
+  StepSeries sumLoads() {
+    StepSeries sum = StepSeries.EMPTY;
+    for (Setpoint setpoint : setpoints) {
+      String name = setpoint.name();
+      String sumName = name.replaceFirst("_\\d+$", "");
+      if (Setpoint.getGridFactor(name) != 0
+          && (sumName.equals(name) || getSeries(sumName).isEmpty())) {
+        sum = sum.addScaled(setpoint.series(), Setpoint.getGridFactor(name));
+      }
+    }
+    return sum;
+  }
+
+  /** Returns the rest of {@code power}: the forecast, and loads without a name. */
+  StepSeries subtractLoads() {
+    return power.addScaled(sumLoads(), -1).crop(0, getEndSecond());
+  }
+
+  /**
+   * Returns this curve before {@code second}, and {@code later} from then on. A power setpoint is 0
+   * before its first value, and a deferrable load that {@code later} lacks is switched off.
+   */
+  public PlanCurve splice(int second, PlanCurve later) {
+    if (second <= 0) {
+      return later;
+    }
+    return create(
+        power.splice(second, later.power),
+        Stream.concat(streamNames(), later.streamNames()),
+        name -> {
+          StepSeries earlier = getSeries(name);
+          StepSeries continued = later.getSeries(name);
+          int end = Math.min(second, later.getEndSecond());
+          return (Setpoint.isPower(name) && !continued.isEmpty()
+                  ? earlier.padWithZeros(0, end)
+                  : earlier)
+              .splice(
+                  second,
+                  Setpoint.isDeferrable(name) && continued.isEmpty()
+                      ? continued.padWithZeros(second, later.getEndSecond())
+                      : continued);
+        });
+  }
+
+  /** Returns this curve with the values of {@code other} wherever it has none. */
+  public PlanCurve fillGaps(PlanCurve other) {
+    return create(
+        power.fillGaps(other.power),
+        Stream.concat(streamNames(), other.streamNames()),
+        name -> getSeries(name).fillGaps(other.getSeries(name)));
+  }
+
+  public PlanCurve crop(int fromSecond, int toSecond) {
+    return mapSeries(series -> series.crop(fromSecond, toSecond));
+  }
+
+  /** Returns the part of a period, with its start as second 0. */
+  public PlanCurve extractPeriod(int fromSecond, int toSecond) {
+    return mapSeries(series -> series.crop(fromSecond, toSecond).shift(-fromSecond));
+  }
+
+  /**
+   * Compares this curve with {@code other} in a period: by its named loads if both have some, and
+   * otherwise by the power. A named load that {@code other} lacks is off there.
+   */
+  Optional<Difference> findDifference(PlanCurve other, int fromSecond, int toSecond) {
+    if (fromSecond >= toSecond) {
+      return Optional.empty();
+    }
+    if (!hasNamedLoads() || !other.hasNamedLoads()) {
+      return findDifference("the power", power, other.power, fromSecond, toSecond);
+    }
+    return streamNames()
+        .filter(Setpoint::isNamedLoad)
+        .flatMap(
+            name ->
+                findDifference(
+                    name,
+                    getSeries(name),
+                    other.getSeries(name).padWithZeros(0, other.getEndSecond()),
+                    fromSecond,
+                    toSecond)
+                    .stream())
+        .min(Comparator.comparingInt(Difference::second));
+  }
+
+  /** Like {@link #findDifference}, but also compares the named loads that this curve lacks. */
+  Optional<Difference> findMutualDifference(PlanCurve other, int fromSecond, int toSecond) {
+    return findDifference(other, fromSecond, toSecond)
+        .or(
+            () ->
+                other
+                    .findDifference(this, fromSecond, toSecond)
+                    .map(
+                        found ->
+                            new Difference(found.second, found.name, found.otherValue, found.value)));
+  }
+
+  /** Returns the longest step that divides a slot, and within which no value changes. */
+  public int computeStepSeconds(int slotSeconds) {
+    return IntStream.concat(power.streamStarts(), streamSetpointStarts())
+        .reduce(slotSeconds, PlanCurve::computeGcd);
+  }
+
+  /** Returns the seconds at which a setpoint changes. */
+  public IntStream streamSetpointStarts() {
+    return setpoints.stream().flatMapToInt(setpoint -> setpoint.series().streamStarts());
+  }
+
+  static int computeGcd(int step, int second) {
+    return second % step == 0
+        ? step
+        : BigInteger.valueOf(step).gcd(BigInteger.valueOf(second)).intValue();
+  }
+
+  static PlanCurve create(
+      StepSeries power, Stream<String> names, Function<String, StepSeries> getSeries) {
+    return new PlanCurve(
+        power, names.distinct().map(name -> new Setpoint(name, getSeries.apply(name))).toList());
+  }
+
+  private PlanCurve mapSeries(UnaryOperator<StepSeries> operator) {
+    return create(operator.apply(power), streamNames(), name -> operator.apply(getSeries(name)));
+  }
+
+  private static Optional<Difference> findDifference(
+      String name, StepSeries series, StepSeries other, int fromSecond, int toSecond) {
+    return series.findDifference(other, fromSecond, toSecond).stream()
+        .mapToObj(
+            second -> new Difference(second, name, series.getValue(second), other.getValue(second)))
+        .findFirst();
+  }
+}

@@ -1,0 +1,55 @@
+package org.treeplan.node.plans;
+
+import java.util.Optional;
+
+/**
+ * The instruction that an agent was last given for a date.
+ *
+ * @param curve empty for imported plans, whose candidate has the same values
+ * @param submittedMillis identifies the submission that {@code planIndex} refers to
+ * @param planIndex -1 if the curve is of no stored candidate
+ * @param candidateHash of that candidate's curve, which changes with its carry-over
+ * @param run the key of the run that was in force, or 0
+ * @param elapsedSecond the host's time, which a slow clock must not lower
+ * @param backupMillis numbers the latest backup that this disk has written or read
+ */
+public record ServedPlan(
+    int agent,
+    Optional<PlanCurve> curve,
+    long submittedMillis,
+    int planIndex,
+    int candidateHash,
+    long run,
+    int round,
+    int elapsedSecond,
+    long backupMillis) {
+  /** Returns the record of an agent that has been given nothing. */
+  public static ServedPlan createEmpty(int agent) {
+    return new ServedPlan(agent, Optional.empty(), 0, -1, 0, 0, 0, 0, 0);
+  }
+
+  /** Returns whether {@code planIndex} is a candidate of {@code version}. */
+  public boolean follows(PlanVersion version) {
+    return planIndex >= 0
+        && planIndex < version.getPlans().getPlanCount()
+        && submittedMillis == version.getTerms().source().submittedMillis()
+        && version.getTerms().continuation().exclusions().stream()
+            .noneMatch(exclusion -> exclusion.planIndex() == planIndex);
+  }
+
+  public ServedPlan withElapsedSecond(int second) {
+    return new ServedPlan(
+        agent, curve, submittedMillis, planIndex, candidateHash, run, round, second, backupMillis);
+  }
+
+  public ServedPlan withBackupMillis(long millis) {
+    return new ServedPlan(
+        agent, curve, submittedMillis, planIndex, candidateHash, run, round, elapsedSecond, millis);
+  }
+
+  /** Returns this record with a curve that the next instruction continues. */
+  public ServedPlan withCurve(PlanCurve other, int index) {
+    return new ServedPlan(
+        agent, Optional.of(other), submittedMillis, index, 0, run, round, elapsedSecond, backupMillis);
+  }
+}

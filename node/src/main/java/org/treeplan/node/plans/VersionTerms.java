@@ -1,0 +1,90 @@
+package org.treeplan.node.plans;
+
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * How the host derives a {@link PlanVersion} from its submission. Instants are epoch milliseconds.
+ *
+ * @param requestMillis numbers the home's latest request for the date; it rises with each
+ * @param reservedAfterMillis the version waits for a run that opens after it; 0 if it is current
+ * @param carryOver empty for imported plans
+ */
+public record VersionTerms(
+    Source source,
+    Continuation continuation,
+    long requestMillis,
+    long reservedAfterMillis,
+    OptOut optOut,
+    Optional<CarryOver> carryOver) {
+  /** The terms of imported plans. */
+  public static final VersionTerms NONE =
+      new VersionTerms(
+          new Source(0, 0, 0, Overlap.UNSTATED, false, false),
+          Continuation.NONE,
+          0,
+          0,
+          OptOut.NONE,
+          Optional.empty());
+
+  /** Whether the home follows its default plan. */
+  public enum OptOut {
+    NONE,
+    UNTIL_NEXT_SUBMISSION,
+    /** Also applies to the date's later submissions. */
+    PERSISTENT
+  }
+
+  /**
+   * The submission's identity and meaning.
+   *
+   * @param submittedMillis identifies the submission, and orders it with those of adjacent dates
+   * @param slotSeconds 0 for imported plans, which need not have the calendar's slots
+   * @param continuesPower whether the whole difference from the previous instruction's power after
+   *     midnight is a change of loads
+   * @param isRestored whether the only plan is the instruction of a backup
+   */
+  public record Source(
+      long submittedMillis,
+      long digest,
+      int slotSeconds,
+      Overlap overlap,
+      boolean continuesPower,
+      boolean isRestored) {}
+
+  /**
+   * How the plans continue the instruction that they have replaced.
+   *
+   * @param acceptedMillis the host's time at the check
+   * @param fixedSecond the plans apply from their step that contains it
+   * @param instruction applies until then; empty for a date's first plans
+   */
+  public record Continuation(
+      long acceptedMillis,
+      int fixedSecond,
+      Optional<PlanCurve> instruction,
+      List<Exclusion> exclusions) {
+    public static final Continuation NONE = new Continuation(0, 0, Optional.empty(), List.of());
+  }
+
+  /** Why a candidate is not eligible. */
+  public record Exclusion(int planIndex, String reason) {}
+
+  public VersionTerms withRequest(long millis, OptOut other) {
+    return new VersionTerms(source, continuation, millis, reservedAfterMillis, other, carryOver);
+  }
+
+  public VersionTerms withReservation(long afterMillis) {
+    return new VersionTerms(source, continuation, requestMillis, afterMillis, optOut, carryOver);
+  }
+
+  public VersionTerms withCarryOver(CarryOver other) {
+    return new VersionTerms(
+        source, continuation, requestMillis, reservedAfterMillis, optOut, Optional.of(other));
+  }
+
+  public VersionTerms withSource(Source otherSource, Continuation otherContinuation) {
+    return new VersionTerms(
+        otherSource, otherContinuation, requestMillis, reservedAfterMillis, optOut, carryOver);
+  }
+}
