@@ -1,5 +1,7 @@
 package org.treeplan.node.hostapi;
 
+import org.treeplan.node.plans.VersionTerms;
+import org.treeplan.protocol.member.Candidates;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.io.IOException;
 import java.time.Instant;
@@ -68,98 +70,105 @@ final class DayViews {
   record Listing(List<Summary> days) {}
 
   private final InstructionReader instructions;
+  private final HomeSchedule schedule;
   private final PlanStore store;
 
-  DayViews(InstructionReader instructions, PlanStore store) {
+  DayViews(InstructionReader instructions, HomeSchedule schedule) {
     this.instructions = instructions;
-    this.store = store;
+    this.schedule = schedule;
+    store = schedule.store();
   }
 
   Day describeDay(AgentConfig agent, String date) {
     Resolved resolved = instructions.requireInstruction(agent, date);
-    Optional<PlanVersion> version = resolved.version();
-    DeliveryDay day = instructions.parseDay(date);
-    Optional<RunRequest> request = resolved.round().map(KnownRound::request);
+    DayPlan plan = resolved.plan();
+    Optional<PlanVersion> version = findSubmission(plan);
+    Optional<RunRequest> request = plan.round().map(KnownRound::request);
     return new Day(
         resolved.view(),
-        isOptedOut(resolved, date),
+        isOptedOut(plan),
         version
-            .map(stored -> PlanView.listPlans(stored.getSubmitted(), day).plans())
+            .map(stored -> PlanView.listSlotMeans(stored.getSubmitted(), plan.getDay()))
             .orElse(List.of()),
-        version
-            .map(stored -> stored.toSubmittedIndex(resolved.selection().planIndex()))
-            .orElse(null),
-        resolved
-            .findPrevious()
-            .map(previous -> computePreviousValues(resolved, previous.watts()))
-            .orElse(null),
-        findLastChange(resolved).orElse(null),
-        version.map(DayViews::computeDefaultValues).orElse(null),
-        resolved.dayPlan().streamSlots().toList(),
+        version.map(unused -> plan.planIndex()).orElse(null),
+        plan.round().flatMap(round -> findPreviousValues(agent, plan, round)).orElse(null),
+        findLastChange(agent, plan).orElse(null),
+        version.map(stored -> computeDefaultValues(stored, plan.getSlotSeconds())).orElse(null),
+        plan.streamSlots().toList(),
         request.map(RunRequest::cutoffMillis).map(Instant::ofEpochMilli).orElse(null),
         request.map(known -> known.search().objective().name()).orElse(null),
-        computePrices(resolved.round(), KnownRound::initialTotalWatts),
-        computePrices(resolved.round(), KnownRound::totalWatts));
+        computePrices(plan.round(), KnownRound::initialTotalWatts),
+        computePrices(plan.round(), KnownRound::totalWatts));
   }
 
-  /** An earlier version stands in for a damaged one, and lacks its opt-out. */
-  private boolean isOptedOut(Resolved resolved, String date) {
-    return resolved
-        .version()
-        .filter(
-            version -> version.isOptedOut() || store.isOptedOut(resolved.selection().agent(), date))
-        .isPresent();
+  private static Optional<PlanVersion> findSubmission(DayPlan plan) {
+    return Optional.of(plan.getVersion()).filter(version -> !version.isRestored());
+  }
+
+  /** A damaged version has lost its opt-out, of which the store has a second copy. */
+  private boolean isOptedOut(DayPlan plan) {
+    return plan.getVersion().isOptedOut()
+        || store.hasPersistentOptOut(plan.agent(), plan.getDay().date().toString());
   }
 
   /** Skips the amendments that kept the agent's plan. Empty if no round counts the instruction. */
-  private static Optional<Change> findLastChange(Resolved resolved) {
-    InstructionFinder finder = resolved.finder();
-    int[] watts = resolved.selection().watts();
+  private Optional<Change> findLastChange(AgentConfig agent, DayPlan plan) {
+    int[] watts = plan.computeWatts();
     Optional<KnownRound> round =
-        resolved.round().filter(unused -> resolved.view().source().equals("selection"));
-    while (round.isPresent()) {
-      RunRequest request = round.get().request();
-      int[] previousWatts =
-          finder.findAmendedInstruction(request).map(before -> before.plan().watts()).orElse(watts);
-      if (!Arrays.equals(previousWatts, watts)) {
-        return Optional.of(
-            new Change(
-                Instant.ofEpochMilli(
-                    round
-                        .get()
-                        .confirmation()
-                        .map(KnownRound.Confirmation::timeMillis)
-                        .orElse(request.cutoffMillis())),
-                computePreviousValues(resolved, previousWatts)));
+        plan.round().filter(unused -> CandidateChooser.isSelection(plan.instruction()));
+    for (; round.isPresent(); round = findBase(round.get())) {
+      int[] previous = findPreviousValues(agent, plan, round.get()).orElse(watts);
+      if (!Arrays.equals(previous, watts)) {
+        long changedMillis =
+            round
+                .get()
+                .confirmation()
+                .map(KnownRound.Confirmation::timeMillis)
+                .orElse(round.get().request().cutoffMillis());
+        return Optional.of(new Change(Instant.ofEpochMilli(changedMillis), previous));
       }
-      round =
-          request
-              .findBase()
-              .flatMap(
-                  base ->
-                      finder.rounds().rounds().stream()
-                          .filter(known -> known.run() == base.run())
-                          .findFirst());
     }
     return Optional.empty();
   }
 
-  private static int[] computeDefaultValues(PlanVersion version) {
-    PlanVersion submitted = PlanVersion.of(version.getSubmitted());
-    PlanSet plans =
-        version.findCarryOver().map(submitted::withCarryOver).orElse(submitted).getPlans();
-    return plans.getWatts(plans.getDefaultIndex());
+  /** Returns the instruction with the candidate of the result that {@code amendment} replaces. */
+  private Optional<int[]> findPreviousValues(AgentConfig agent, DayPlan plan, KnownRound amendment) {
+    PlanSet plans = plan.getVersion().getPlans();
+    return findBase(amendment)
+        .flatMap(
+            base ->
+                schedule
+                    .createFinder(agent, plan.getDay())
+                    .findInstruction(Optional.of(base), Optional.of(Candidates.of(plans))))
+        .map(
+            previous -> {
+              int[] candidate = plans.getWatts(previous.plan().planIndex());
+              int[] values = plan.computeWatts();
+              int end = Math.min(values.length, candidate.length);
+              for (int slot = amendment.request().getFrozenSlotCount(); slot < end; slot++) {
+                values[slot] += candidate[slot] - plans.getWatts(plan.planIndex())[slot];
+              }
+              return values;
+            });
   }
 
-  /** Keeps the previous day's carry-over, which the instruction has and a selection does not. */
-  private static int[] computePreviousValues(Resolved resolved, int[] previousWatts) {
-    int[] values = resolved.view().plan().values().clone();
-    int[] currentWatts = resolved.selection().watts();
-    int slotCount = Math.min(values.length, Math.min(previousWatts.length, currentWatts.length));
-    for (int slot = 0; slot < slotCount; slot++) {
-      values[slot] += previousWatts[slot] - currentWatts[slot];
-    }
-    return values;
+  private Optional<KnownRound> findBase(KnownRound amendment) {
+    return amendment
+        .request()
+        .findBase()
+        .flatMap(
+            base ->
+                schedule.rounds().getRounds(amendment.request().date()).rounds().stream()
+                    .filter(known -> known.run() == base)
+                    .findFirst());
+  }
+
+  private static int[] computeDefaultValues(PlanVersion version, int slotSeconds) {
+    return version
+        .withTerms(terms -> terms.withSource(terms.source(), VersionTerms.Continuation.NONE))
+        .getCurve(version.getPlans().getDefaultIndex(), slotSeconds)
+        .power()
+        .computeSlotMeans(slotSeconds);
   }
 
   private static double[] computePrices(
@@ -198,22 +207,17 @@ final class DayViews {
 
   private Summary summarizeDay(Resolved resolved, String date) {
     InstructionView view = resolved.view();
-    Selection selection = resolved.selection();
+    DayPlan plan = resolved.plan();
     return new Summary(
         date,
         view.source(),
         view.isFinal(),
-        isOptedOut(resolved, date),
+        isOptedOut(plan),
         view.plan().planIndex(),
         view.plan().id(),
         view.plan().isDefault(),
-        resolved
-            .version()
-            .map(
-                stored ->
-                    Burden.computeBurden(
-                        stored.getSubmitted().plans(),
-                        stored.toSubmittedIndex(selection.planIndex())))
+        findSubmission(plan)
+            .map(stored -> Burden.computeBurden(stored.getPlans(), plan.planIndex()))
             .orElse(null));
   }
 }

@@ -39,33 +39,30 @@ public final class HostApi implements HttpApi {
   private final HostHealth health;
   private final SignInRoute signIn;
   private final PlanningViews planning;
-  private final List<AgentConfig> agents;
-  private final PlanEditor editor;
-  private final ClockWatcher clock;
+  private final HomePlans homePlans;
   private final PlanRoutes plans;
   private final OptOutRoutes optOuts;
   private final SelectionRoutes selections;
   private final InstructionReader instructions;
 
   public HostApi(
-      HostConfig config, HostQueries host, PlanStore store, RoundFiles rounds, SignInRoute signIn) {
+      HostConfig config, HostQueries host, HomePlans homePlans, SignInRoute signIn) {
     this.host = host;
     this.signIn = signIn;
-    this.store = store;
-    this.rounds = rounds;
+    this.homePlans = homePlans;
+    store = homePlans.getStore();
+    rounds = homePlans.getRounds();
     access = new HostAccess(config);
     health = new HostHealth(config.agents(), host, store, rounds);
-    var schedule = new HomeSchedule(config.cluster(), host, store, rounds);
-    var writes = new PlanWrites(host, store);
-    agents = config.agents();
-    editor = new PlanEditor(schedule, host, store);
-    clock = new ClockWatcher(editor, agents);
+    PlanEditor editor = homePlans.connectHost(host);
+    HomeSchedule schedule = editor.schedule();
+    var writes = new PlanWrites(schedule, homePlans::restorePendingBackups);
     plans = new PlanRoutes(schedule, editor, writes);
     optOuts = new OptOutRoutes(schedule, editor, writes);
     selections = new SelectionRoutes(config.agents(), host, store);
     instructions = new InstructionReader(schedule);
     planning = new PlanningViews(schedule);
-    editor.followRounds(agents);
+    
     store.verifyDates(instructions.getCurrentTime().toLocalDate().minusDays(1));
   }
 
@@ -82,7 +79,7 @@ public final class HostApi implements HttpApi {
         context ->
             context.json(
                 health.describeStatus(access.listAgents(context), instructions.getCurrentTime())));
-    var days = new DayViews(instructions, store);
+    var days = new DayViews(instructions, planning.schedule());
     routes.get(
         "/v1/agents/{agent}/days",
         context -> context.json(days.listDays(access.authorizeAgent(context))));
@@ -180,19 +177,17 @@ public final class HostApi implements HttpApi {
     health.registerMetrics(registry);
   }
 
-  /** Runs the {@link ClockWatcher}. May block on disk I/O; call it every second, on one thread. */
+  /** Protects instructions from a wrong clock. May block on disk I/O; call it every second, on one thread. */
   public void checkTime() {
-    clock.checkTime();
+    homePlans.checkTime();
   }
 
   /** Unloads idle dates and deletes expired ones. Blocks on disk I/O; call it every few minutes. */
   public void runMaintenance() {
     store.unloadIdleDates();
     rounds.retryWrites();
-    // Repeats an update that a crash or a full disk has prevented.
+    homePlans.repeatUpdates();
     LocalDate today = instructions.getCurrentTime().toLocalDate();
-    editor.updateAdjacentDays(agents, today);
-    editor.schedule().recordElapsedSlots(agents, today);
     rounds.getServed().unloadDatesBefore(today.minusDays(1));
     // Both clocks must agree that a date has expired, so one wrong clock deletes nothing.
     // A revoked host never learns the ledger's time again.

@@ -37,26 +37,8 @@ public final class InstructionReader {
       @Nullable String countedAs,
       @JsonUnwrapped SelectedPlan plan) {}
 
-  /**
-   * An instruction with what it was derived from.
-   *
-   * @param version empty if the host has lost the plans
-   * @param finder derives the instruction under any other known round
-   */
-  record Resolved(
-      InstructionView view,
-      Selection selection,
-      Optional<KnownRound> round,
-      Optional<PlanVersion> version,
-      InstructionFinder finder,
-      DayPlan dayPlan) {
-    /** Returns the instruction under the result that {@code round} amends. */
-    Optional<Selection> findPrevious() {
-      return round
-          .flatMap(known -> finder.findAmendedInstruction(known.request()))
-          .map(Instruction::plan);
-    }
-  }
+  /** An instruction with what it was derived from. */
+  record Resolved(InstructionView view, DayPlan plan) {}
 
   private final HomeSchedule schedule;
 
@@ -110,15 +92,7 @@ public final class InstructionReader {
     checkSecret(agent, day.date());
     return schedule
         .findPlan(agent, day)
-        .map(
-            plan ->
-                new Resolved(
-                    describeInstruction(agent, plan),
-                    plan.instruction().plan(),
-                    plan.round(),
-                    plan.version(),
-                    schedule.createFinder(agent, day),
-                    plan));
+        .map(plan -> new Resolved(describeInstruction(agent, plan), plan));
   }
 
   private void checkSecret(AgentConfig agent, LocalDate date) {
@@ -141,7 +115,7 @@ public final class InstructionReader {
     Optional<Confirmation> confirmation = round.flatMap(KnownRound::confirmation);
     return new InstructionView(
         agent.id(),
-        plan.getSource().name().toLowerCase(Locale.ROOT),
+        instruction.source().name().toLowerCase(Locale.ROOT),
         confirmation.map(Confirmation::timeMillis).map(Instant::ofEpochMilli).orElse(null),
         round.map(KnownRound::runId).orElse(null),
         round.flatMap(known -> known.findRoundNumber(agent.number())).orElse(null),

@@ -4,515 +4,392 @@ import java.io.IOException;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalInt;
-import java.util.function.Predicate;
-import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.node.config.AgentConfig;
+import org.treeplan.node.plans.Acceptance;
 import org.treeplan.node.plans.CarryOver;
 import org.treeplan.node.plans.FollowedPlan;
-import org.treeplan.node.plans.OmittedLoadCheck;
+import org.treeplan.node.plans.Overlap;
+import org.treeplan.node.plans.PlanCurve;
 import org.treeplan.node.plans.PlanStore;
 import org.treeplan.node.plans.PlanVersion;
 import org.treeplan.node.plans.Submission;
+import org.treeplan.node.plans.VersionTerms;
+import org.treeplan.node.plans.VersionTerms.OptOut;
 import org.treeplan.protocol.host.HostQueries;
 import org.treeplan.protocol.host.KnownRound;
+import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.runtime.RefusedException;
+import org.treeplan.protocol.runtime.RefusedException.Reason;
 
 /**
- * Stores each change of a home's plans as a version that continues its instruction, and carries a
- * changed load after midnight into the next day's plans. Thread-safe.
+ * The lifecycle of a home's plans for one date. A date has a current version, and may have a
+ * reserved one that waits for the next run. Thread-safe.
+ *
+ * <pre>
+ * event                          new versions                         checked by {@link Acceptance}
+ * submission                     current; drops the reserved one      yes
+ * submission for the next run    reserved                             yes
+ * a later run opens              the reserved one becomes current     again, through the run's freeze
+ * an opt-out starts or ends      both                                 no; the candidates are the same
+ * the previous night changes     both                                 no; the change is exact
+ * the ledger corrects the clock  current                              again
+ * a newer backup arrives         current; see {@link HomeBackups}     again
+ * </pre>
  */
 record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
   private static final Logger LOG = LoggerFactory.getLogger(PlanEditor.class);
 
   /**
-   * Refuses a plan that cannot continue the instruction.
+   * The query parameters of a submission.
    *
-   * @param reservedAfterMillis ignored if the agent would have no plan for the current run
+   * @param reservedAfterMillis ignored if the agent would have no plans for the current run
    */
-  PlanVersion submitPlans(
-      AgentConfig agent, DeliveryDay day, Submission received, long reservedAfterMillis)
-      throws IOException {
-    return changePlans(
-        agent,
-        day,
-        () ->
-            store.submitPlans(
-                agent.number(),
-                day.date().toString(),
-                hasPlansOrBackup(agent, day) ? reservedAfterMillis : 0,
-                latest ->
-                    markRequested(
-                        latest
-                            .filter(
-                                known ->
-                                    known.getSubmitted().plans().hasSameContent(received.plans()))
-                            .map(known -> repeatVersion(agent, day, known, received))
-                            .orElseGet(() -> createVersion(agent, day, received)))));
+  record Options(boolean ignoresElapsed, Overlap overlap, long reservedAfterMillis) {
+    Options withReservation(long afterMillis) {
+      return new Options(ignoresElapsed, overlap, afterMillis);
+    }
   }
 
-  /** See {@link PlanStore#setOptOut}. */
+  /** Returns the stored version, or throws a {@link RefusedException} that names the remedy. */
+  PlanVersion submitPlans(AgentConfig agent, DeliveryDay day, Submission received, Options options)
+      throws IOException {
+    Reason.CONFLICT.require(
+        !received.isPartial()
+            || host.hasReadBackups()
+            || schedule.findPlan(agent, day).isPresent()
+            || schedule.findPreviousPlan(agent, day).isPresent(),
+        "this host has no plans for %s, and has not yet read its backup from the ledger; submit plans from midnight, or retry once it is connected",
+        day.date());
+    return changeVersions(
+            agent,
+            day,
+            latest -> {
+              List<PlanVersion> kept =
+                  latest.stream()
+                      .filter(version -> options.reservedAfterMillis() > 0 && !version.isReserved())
+                      .toList();
+              long afterMillis = kept.isEmpty() ? 0 : options.reservedAfterMillis();
+              PlanVersion added =
+                  createVersion(agent, day, received, options, latest, afterMillis > 0)
+                      .withTerms(terms -> terms.withReservation(afterMillis));
+              return Stream.concat(Stream.of(added), kept.stream()).toList();
+            })
+        .get(0);
+  }
+
+  /**
+   * Starts a persistent opt-out, or ends any opt-out. Returns the latest version, or empty if the
+   * change awaits the first submission.
+   */
   Optional<PlanVersion> setOptOut(AgentConfig agent, DeliveryDay day, boolean isOptedOut)
       throws IOException {
-    schedule.requireCurrentPlans(agent, day);
-    return changePlans(
-        agent,
-        day,
-        () ->
-            store.setOptOut(
-                agent.number(),
-                day.date().toString(),
-                isOptedOut,
-                latest -> markRequested(prepareOptOut(agent, day, latest, isOptedOut))));
+    synchronized (store.getLock(agent.number())) {
+      Optional<PlanVersion> stored =
+          changeOptOut(agent, day, unused -> isOptedOut ? OptOut.PERSISTENT : OptOut.NONE);
+      try {
+        store.storeOptOut(agent.number(), day.date().toString(), isOptedOut);
+      } catch (IOException e) {
+        if (stored.isEmpty()) {
+          throw e;
+        }
+        LOG.warn("Cannot update the second copy of an opt-out for {}: {}", day.date(), e.toString());
+      }
+      return stored;
+    }
   }
 
   /** Opts out until the agent's next submission. Empty without plans. */
   Optional<PlanVersion> withdrawPlans(AgentConfig agent, DeliveryDay day) throws IOException {
-    schedule.requireCurrentPlans(agent, day);
-    return changePlans(
+    return changeOptOut(
+        agent, day, optOut -> optOut == OptOut.NONE ? OptOut.UNTIL_NEXT_SUBMISSION : optOut);
+  }
+
+  /** Makes the reserved plans current if they pass the checks of a submission until the freeze. */
+  void activateReservedPlans(AgentConfig agent, RunRequest request, long openedAtMillis)
+      throws IOException {
+    if (store
+        .findLatest(agent.number(), request.date())
+        .filter(latest -> isReservedFor(latest, openedAtMillis))
+        .isEmpty()) {
+      return;
+    }
+    DeliveryDay day = schedule.parseDay(request.date());
+    changeVersions(
         agent,
         day,
-        () ->
-            store.revisePlans(
-                agent.number(),
-                day.date().toString(),
-                latest ->
-                    markRequested(
-                        latest.isOptedOut()
-                            ? latest
-                            : prepareOptOut(agent, day, latest, true)
-                                .withOptOut(PlanVersion.OptOut.UNTIL_NEXT_SUBMISSION))));
+        latest -> {
+          PlanVersion reserved = latest.get(0);
+          if (!isReservedFor(reserved, openedAtMillis)) {
+            return latest;
+          }
+          int frozenCount = request.getFrozenSlotCount();
+          Acceptance.Result result =
+              createAcceptance(
+                      agent,
+                      day,
+                      frozenCount == 0 ? -1 : frozenCount * request.slotSeconds(),
+                      reserved.getTerms().continuation().fixedSecond())
+                  .checkSubmission(reserved.getSubmitted(), reserved.getTerms().withReservation(0));
+          Optional<String> refusal = result.findRefusal();
+          refusal.ifPresent(
+              reason -> LOG.warn("This run skips the next_run plans for {}: {}", day.date(), reason));
+          return refusal.isPresent() ? latest : List.of(result.version());
+        });
   }
 
-  /**
-   * Makes each update of the rounds also update the instructions and the plans of {@code agents},
-   * and gives the store the time.
-   */
-  void followRounds(List<AgentConfig> agents) {
-    store.setElapsedSlotCounter(
-        date ->
-            HomeSchedule.countElapsedSlots(
-                schedule.createDay(LocalDate.parse(date)), schedule.getNow()));
-    schedule
-        .rounds()
-        .setInterceptor(
-            (dateText, update) -> {
-              LocalDate date = LocalDate.parse(dateText);
-              List<KnownRound> earlier = schedule.rounds().getRounds(dateText).rounds();
-              try {
-                schedule.recordPlans(agents, date);
-              } finally {
-                update.run();
-              }
-              schedule.recordPlans(agents, date);
-              updateAdjacentDays(agents, date);
-              restoreCarryOvers(agents, date, earlier);
-            });
-  }
-
-  /** Applies the instruction and the result of {@code date} to the plans of the adjacent days. */
-  void updateAdjacentDays(List<AgentConfig> agents, LocalDate date) {
-    DeliveryDay previous = schedule.createDay(date.minusDays(1));
-    DeliveryDay next = schedule.createDay(date.plusDays(1));
-    for (AgentConfig agent : agents) {
-      try {
-        if (!schedule.isFinal(date)
-            && !schedule.rounds().getRounds(date.toString()).lostRounds().isEmpty()) {
-          reviseOutdatedPlans(agent, previous, PlanVersion::freezesNextDay);
-          updateCarryOver(agent, schedule.createDay(date));
-        }
-        updateCarryOver(agent, next);
-        if (schedule.isFinal(date)) {
-          alignReservedPlans(agent, previous);
-        }
-        lowerReservations(agent, schedule.createDay(date));
-      } catch (IOException | RefusedException e) {
-        LOG.error(
-            "Cannot update the plans of the days next to {}; check the data directory's disk: {}",
-            date,
-            e.toString());
-      }
-    }
-  }
-
-  /**
-   * Applies each request again that a fast clock has kept out of slots that have yet to elapse.
-   * Returns false after a disk error.
-   */
-  boolean releaseFutureSlots(List<AgentConfig> agents) {
-    LocalDate today = LocalDate.ofInstant(schedule.getNow(), schedule.cluster().timeZone());
-    boolean hasSucceeded = true;
-    for (LocalDate date :
-        store.listDates().stream()
-            .map(LocalDate::parse)
-            .filter(stored -> !stored.isBefore(today.minusDays(1)))
-            .sorted()
-            .toList()) {
-      try {
-        for (AgentConfig agent : agents) {
-          releaseFutureSlots(agent, schedule.createDay(date));
-        }
-      } catch (IOException | RefusedException e) {
-        LOG.error(
-            "Cannot check the plans for {} against the ledger's time; check the data directory's disk: {}",
-            date,
-            e.toString());
-        hasSucceeded = false;
-      }
-    }
-    return hasSucceeded;
-  }
-
-  private void releaseFutureSlots(AgentConfig agent, DeliveryDay day) throws IOException {
-    String date = day.date().toString();
-    // The delay of the ledger's messages explains one slot.
-    int maxCount = HomeSchedule.countElapsedSlots(day, schedule.getNow()) + 1;
-    Predicate<PlanVersion> isAhead =
-        version -> version.getFixedLoad().elapsedSlotCount() > maxCount;
-    if (store.listLatest(agent.number(), date).stream().anyMatch(isAhead)
+  /** Stores the previous day's current night with the plans of {@code day}, for runs to count. */
+  void updateCarryOver(AgentConfig agent, DeliveryDay day) throws IOException {
+    List<PlanVersion> stored = store.listLatest(agent.number(), day.date().toString());
+    UnaryOperator<List<PlanVersion>> update =
+        latest ->
+            schedule
+                .findPreviousPlan(agent, day)
+                .map(
+                    previous ->
+                        latest.stream()
+                            .map(version -> HomeSchedule.addCarryOver(version, previous))
+                            .toList())
+                .orElse(latest);
+    if (!stored.stream().allMatch(PlanVersion::isImported)
         && host.hasEnrolledSecret(agent.number())
-        && !followsBackup(agent, day)) {
-      changePlans(
+        && !update.apply(stored).equals(stored)) {
+      changeVersions(agent, day, update);
+    }
+  }
+
+  /**
+   * Checks a submission again that a fast clock has kept out of slots that have yet to elapse, and
+   * lowers a reservation that it has made. Call it once the ledger's time is known.
+   */
+  void correctFastClock(AgentConfig agent, DeliveryDay day) throws IOException {
+    // The delay of the ledger's messages explains one slot.
+    long maxMillis = schedule.getNow().toEpochMilli() + 1000L * day.slotSeconds();
+    if (host.hasEnrolledSecret(agent.number())
+        && store.listLatest(agent.number(), day.date().toString()).stream()
+            .anyMatch(version -> version.getTerms().continuation().acceptedMillis() > maxMillis)) {
+      changeVersions(
           agent,
           day,
-          () ->
-              store.revisePlans(
-                  agent.number(),
-                  date,
-                  latest -> isAhead.test(latest) ? realignVersion(agent, day, latest) : latest));
+          latest ->
+              latest.stream()
+                  .map(
+                      version ->
+                          version.getTerms().continuation().acceptedMillis() > maxMillis
+                              ? repeatAcceptance(agent, day, version)
+                              : version)
+                  .toList());
     }
+  }
+
+  /** Returns a time by which every run for {@code day} has opened, even if the clock is slow. */
+  long estimateOpeningMillis(DeliveryDay day) {
+    return schedule.rounds().getRounds(day.date().toString()).rounds().stream()
+        .mapToLong(KnownRound::openedAtMillis)
+        .reduce(schedule.getNow().toEpochMilli(), Math::max);
+  }
+
+  /** Refuses to use the plans of an old disk, which the home has since replaced. */
+  void requireCurrentPlans(AgentConfig agent, DeliveryDay day) {
+    String date = day.date().toString();
+    Reason.CONFLICT.require(
+        store.findLatest(agent.number(), date).filter(PlanVersion::isRestored).isEmpty(),
+        "the data directory is new or an old copy, and lacks the latest plans for %s; submit them again",
+        date);
+  }
+
+  /**
+   * Records the instruction, stores the result of {@code update} and applies it to the adjacent
+   * dates. Throws nothing once it is stored, because the request is then in force.
+   */
+  List<PlanVersion> changeVersions(
+      AgentConfig agent, DeliveryDay day, UnaryOperator<List<PlanVersion>> update)
+      throws IOException {
+    String date = day.date().toString();
+    List<PlanVersion> stored;
+    synchronized (store.getLock(agent.number())) {
+      schedule.recordPlans(List.of(agent), day.date());
+      pinCountedVersion(agent, day);
+      stored = store.updateVersions(agent.number(), date, update);
+      schedule.recordPlans(List.of(agent), day.date());
+    }
+    host.notifyPlans(agent.number(), date);
+    try {
+      DeliveryDay previous = schedule.createDay(day.date().minusDays(1));
+      if (schedule.findVersion(agent, previous).isPresent()) {
+        // These plans decide which of that date's candidates are eligible.
+        host.notifyPlans(agent.number(), previous.date().toString());
+      }
+    } catch (RefusedException e) {
+      LOG.warn("Cannot read the plans that precede {}: {}", date, e.getMessage());
+    }
+    updateCarryOvers(List.of(agent), day.date().plusDays(1));
+    return stored;
+  }
+
+  /** Like {@link #updateCarryOver}, but logs a disk error. Instructions do not depend on it. */
+  void updateCarryOvers(List<AgentConfig> agents, LocalDate date) {
+    DeliveryDay day = schedule.createDay(date);
+    for (AgentConfig agent : schedule.hasEnded(day) ? List.<AgentConfig>of() : agents) {
+      try {
+        updateCarryOver(agent, day);
+      } catch (IOException | RefusedException e) {
+        LOG.error(
+            "Cannot update the plans for {}; check the data directory's disk: {}",
+            date,
+            e.toString());
+      }
+    }
+  }
+
+  private PlanVersion createVersion(
+      AgentConfig agent,
+      DeliveryDay day,
+      Submission received,
+      Options options,
+      List<PlanVersion> latest,
+      boolean isReserved) {
+    Submission filled =
+        received.fillOmittedTime(schedule.findFollowedPlan(agent, day).curve(), day.slotSeconds());
+    long digest = filled.computeDigest(day.slotSeconds());
+    long requestMillis = createRequestMillis(agent, day);
+    OptOut optOut =
+        store.hasPersistentOptOut(agent.number(), day.date().toString())
+            ? OptOut.PERSISTENT
+            : OptOut.NONE;
+    // Plans that are sent again have not been planned around the latest night.
+    Optional<PlanVersion> known =
+        latest.stream()
+            .filter(version -> options.overlap() != Overlap.REPLACE && !version.isImported())
+            .filter(version -> version.getTerms().source().digest() == digest)
+            .reduce((reserved, current) -> isReserved ? reserved : current);
+    if (known.isPresent() && isRepetition(known.get(), options, isReserved)) {
+      return known.get().withTerms(terms -> terms.withRequest(requestMillis, optOut));
+    }
+    Optional<DayPlan> previous = schedule.findPreviousPlan(agent, day);
+    CarryOver carryOver =
+        known
+            .map(version -> previous.map(plan -> HomeSchedule.addCarryOver(version, plan)).orElse(version))
+            .flatMap(version -> version.getTerms().carryOver())
+            .map(CarryOver::withLaterSubmission)
+            .orElseGet(
+                () ->
+                    CarryOver.create(
+                        previous.map(plan -> plan.getNight(Optional.empty())),
+                        agent.powerLimitWatts()));
+    var source =
+        new VersionTerms.Source(
+            requestMillis, digest, day.slotSeconds(), options.overlap(), false, Optional.empty());
+    Acceptance.Result result =
+        createAcceptance(agent, day, -1, options.ignoresElapsed() ? Acceptance.IGNORES_ELAPSED : 0)
+            .checkSubmission(
+                filled,
+                new VersionTerms(
+                    source,
+                    VersionTerms.Continuation.NONE,
+                    requestMillis,
+                    0,
+                    optOut,
+                    Optional.of(carryOver)));
+    // The adjacent dates can change before reserved plans become current.
+    Optional<String> refusal = isReserved ? result.elapsedRefusal() : result.findRefusal();
+    if (refusal.isPresent()) {
+      throw new RefusedException(Reason.CONFLICT, refusal.get());
+    }
+    return result.version();
+  }
+
+  private boolean isRepetition(PlanVersion known, Options options, boolean isReserved) {
+    return !known.isRestored()
+        && !known.isReserved()
+        && !isReserved
+        && known.getTerms().source().overlap() == options.overlap()
+        && known.getTerms().continuation().acceptedMillis() <= schedule.getNow().toEpochMilli();
   }
 
   /** A version that can no longer continue the instruction stays, so that no load is lost. */
-  private PlanVersion realignVersion(AgentConfig agent, DeliveryDay day, PlanVersion version) {
+  private PlanVersion repeatAcceptance(AgentConfig agent, DeliveryDay day, PlanVersion version) {
+    VersionTerms terms = version.getTerms();
+    Acceptance.Result result =
+        createAcceptance(agent, day, -1, 0)
+            .checkSubmission(
+                version.getSubmitted(),
+                terms.withReservation(
+                    Math.min(terms.reservedAfterMillis(), estimateOpeningMillis(day))));
+    Optional<String> refusal = version.isReserved() ? Optional.empty() : result.findRefusal();
+    refusal.ifPresent(
+        reason ->
+            LOG.warn(
+                "The plans for {} were submitted under a fast clock, and it is too late to correct them: {}",
+                day.date(),
+                reason));
+    return refusal.isPresent() ? version : result.version();
+  }
+
+  /** {@code frozenSecond} is -1 without a freeze. */
+  private Acceptance createAcceptance(
+      AgentConfig agent, DeliveryDay day, int frozenSecond, int comparedSecond) {
     FollowedPlan followed = schedule.findFollowedPlan(agent, day);
-    CarryOver carryOver = schedule.createCarryOver(agent, day);
-    if (version.getAlignedSlotCount() <= followed.elapsedSlotCount().orElse(0)) {
-      return version.clearFixedLoad().continueFrom(followed);
-    }
-    PlanVersion released = version.clearFixedLoad().clearAlignment(followed);
-    try {
-      checkNearestPlan(followed, released, version.getAlignedSlotCount(), false, carryOver);
-      return released.continueFrom(followed);
-    } catch (RefusedException conflict) {
-      LOG.warn(
-          "The plans for {} were submitted under a fast clock, and it is too late to correct them: {}",
-          day.date(),
-          conflict.getMessage());
-      return version;
-    }
+    Optional<PlanCurve> instruction =
+        schedule
+            .findPlan(agent, day)
+            .filter(plan -> plan.hasCalendarSlots() && !schedule.hasEnded(day))
+            .map(DayPlan::curve);
+    return new Acceptance(
+        schedule.findAdjacentDates(agent, day),
+        instruction,
+        Math.max(followed.nowSecond(), frozenSecond),
+        comparedSecond,
+        schedule.getNow().toEpochMilli());
   }
 
-  private static void checkNearestPlan(
-      FollowedPlan followed,
-      PlanVersion version,
-      int filledSlotCount,
-      boolean startsInCurrentStep,
-      CarryOver carryOver) {
-    followed.checkNearestPlan(
-        createSubmission(version, filledSlotCount, startsInCurrentStep), carryOver);
+  private Optional<PlanVersion> changeOptOut(
+      AgentConfig agent, DeliveryDay day, UnaryOperator<OptOut> change) throws IOException {
+    return changeVersions(
+            agent,
+            day,
+            latest -> {
+              long millis = createRequestMillis(agent, day);
+              return latest.stream()
+                  .map(
+                      version ->
+                          version.withTerms(
+                              terms -> terms.withRequest(millis, change.apply(terms.optOut()))))
+                  .toList();
+            })
+        .stream()
+        .findFirst();
   }
 
-  private static Submission createSubmission(
-      PlanVersion version, int filledSlotCount, boolean startsInCurrentStep) {
-    return new Submission(
-        version.withOptOut(PlanVersion.OptOut.NONE).getPlans(),
-        version.getSubmitted().annotations(),
-        filledSlotCount,
-        startsInCurrentStep);
-  }
-
-  /** Corrects the reservations that a disconnected host has made by a fast clock. */
-  private void lowerReservations(AgentConfig agent, DeliveryDay day) throws IOException {
-    if (host.getLedgerTimeMillis().isPresent()
-        && store
-            .findLatest(agent.number(), day.date().toString())
-            .filter(PlanVersion::isReserved)
-            .isPresent()) {
-      store.revisePlans(
-          agent.number(),
-          day.date().toString(),
-          latest -> latest.limitReservation(schedule.estimateOpeningMillis(day)));
-    }
-  }
-
-  /**
-   * Gives the plans that wait for an amendment of {@code day} the night of the final next day, as
-   * if they were submitted now. An amendment skips those that would be refused.
-   */
-  private void alignReservedPlans(AgentConfig agent, DeliveryDay day) throws IOException {
-    if (store.listLatest(agent.number(), day.date().toString()).size() > 1) {
-      revisePlans(
-          agent,
-          day,
-          version -> !version.isEquivalentTo(alignReservedVersion(agent, day, version)),
-          version -> alignReservedVersion(agent, day, version));
-    }
-  }
-
-  private PlanVersion alignReservedVersion(
-      AgentConfig agent, DeliveryDay day, PlanVersion version) {
-    if (!version.isReserved() || version.freezesNextDay() || !isForOtherRun(agent, day, version)) {
-      return version;
-    }
-    Submission offered = createSubmission(version, version.getAlignedSlotCount(), false);
-    // The amendment checks the elapsed slots, for which the plans must keep their own values.
-    FollowedPlan followed =
-        findFollowedPlans(agent, day, offered)
-            .withElapsedSlotCount(version.getFixedLoad().elapsedSlotCount());
-    if (!followed.canAlignNextDay(offered.plans())) {
-      return version;
-    }
-    try {
-      followed.checkNearestPlan(offered, schedule.createCarryOver(agent, day));
-      followed.checkAddedLoad(offered);
-      checkOmittedLoads(agent, day, offered);
-      return version.continueFrom(followed);
-    } catch (RefusedException conflict) {
-      return version;
-    }
-  }
-
-  private void updateCarryOver(AgentConfig agent, DeliveryDay day) throws IOException {
-    reviseOutdatedPlans(
-        agent, day, latest -> !latest.isEquivalentTo(schedule.addCarryOver(agent, day, latest)));
-  }
-
-  private void reviseOutdatedPlans(
-      AgentConfig agent, DeliveryDay day, Predicate<PlanVersion> isOutdated) throws IOException {
-    revisePlans(agent, day, isOutdated, latest -> updateVersion(agent, day, latest));
-  }
-
-  private void revisePlans(
-      AgentConfig agent,
-      DeliveryDay day,
-      Predicate<PlanVersion> isOutdated,
-      UnaryOperator<PlanVersion> revision)
-      throws IOException {
-    String date = day.date().toString();
-    if (store.listLatest(agent.number(), date).stream().anyMatch(isOutdated)
-        && host.hasEnrolledSecret(agent.number())
-        && !followsBackup(agent, day)) {
-      pinCountedVersions(agent, day);
-      store.revisePlans(agent.number(), date, revision);
-      host.notifyPlans(agent.number(), date);
-      schedule.recordPlans(List.of(agent), day.date());
-    }
-  }
-
-  /** Throws nothing once {@code writer} has returned, because the request is then in force. */
-  private <T> T changePlans(AgentConfig agent, DeliveryDay day, PlanWrites.PlanWriter<T> writer)
-      throws IOException {
-    schedule.recordPlans(List.of(agent), day.date());
-    boolean isFirst =
-        !schedule.getServedPlan(agent, day).isPresent()
-            && store.findLatest(agent.number(), day.date().toString()).isEmpty();
-    pinCountedVersions(agent, day);
-    T stored = writer.writePlans();
-    try {
-      if (isFirst) {
-        schedule.recordFirstPlan(agent, day);
-      }
-    } catch (RefusedException e) {
-      LOG.warn("Cannot record the first instruction for {}: {}", day.date(), e.getMessage());
-    }
-    host.notifyPlans(agent.number(), day.date().toString());
-    schedule.recordPlans(List.of(agent), day.date());
-    updateAdjacentDays(List.of(agent), day.date());
-    return stored;
+  /** Exceeds the numbers of this and the adjacent dates' requests, whatever the clock says. */
+  private long createRequestMillis(AgentConfig agent, DeliveryDay day) {
+    return LongStream.rangeClosed(-1, 1)
+        .mapToObj(offset -> store.listLatest(agent.number(), day.date().plusDays(offset).toString()))
+        .mapToLong(latest -> PlanStore.getRequestMillis(latest) + 1)
+        .reduce(schedule.getNow().toEpochMilli(), Math::max);
   }
 
   /**
    * No member has pinned plans that were submitted again after a loss. A disconnected host cannot
    * tell whether a date's first plans are such plans.
    */
-  private void pinCountedVersions(AgentConfig agent, DeliveryDay day) {
+  private void pinCountedVersion(AgentConfig agent, DeliveryDay day) {
     String date = day.date().toString();
     boolean mayBeCounted =
         !host.isConnected() && store.getVersions(agent.number(), date).size() == 1;
-    for (PlanVersion version : store.listLatest(agent.number(), date)) {
-      if (mayBeCounted || new VersionRestorer(schedule, agent, day).isCounted(version)) {
-        store.pinVersion(agent.number(), date, version.getPlans());
-      }
+    Optional<PlanVersion> current = schedule.findVersion(agent, day);
+    if (current.isPresent()
+        && (mayBeCounted || schedule.isCounted(agent, day, current.get().getPlans()))) {
+      store.pinVersion(agent.number(), date, current.get().getPlans());
     }
   }
 
-  private PlanVersion createVersion(AgentConfig agent, DeliveryDay day, Submission received) {
-    FollowedPlan followed = findFollowedPlans(agent, day, received);
-    CarryOver carryOver = schedule.createCarryOver(agent, day);
-    return new VersionRestorer(schedule, agent, day)
-        .findCountedVersion(received, carryOver, followed)
-        .orElseGet(
-            () -> {
-              PlanVersion version =
-                  followed.watts().length == 0
-                      ? PlanVersion.of(received).withCarryOver(carryOver)
-                      : PlanVersion.createAligned(received, followed, carryOver);
-              checkOmittedLoads(agent, day, received);
-              return version;
-            });
-  }
-
-  /** Returns the instruction that {@code received} must continue, with that of a final next day. */
-  private FollowedPlan findFollowedPlans(AgentConfig agent, DeliveryDay day, Submission received) {
-    FollowedPlan followed = schedule.findFollowedPlan(agent, day, received.plans().getSlotCount());
-    return followed.freezesNextDay()
-        ? findNextPlan(agent, day)
-            .map(next -> followed.withNextDay(next.toNextDay(0)))
-            .orElse(followed)
-        : followed;
-  }
-
-  private Optional<DayPlan> findNextPlan(AgentConfig agent, DeliveryDay day) {
-    return schedule
-        .findPlan(agent, schedule.createDay(day.date().plusDays(1)))
-        .filter(DayPlan::hasCalendarSlots);
-  }
-
-  private void checkOmittedLoads(AgentConfig agent, DeliveryDay day, Submission received) {
-    schedule
-        .findPlan(agent, day)
-        .filter(DayPlan::hasCalendarSlots)
-        .filter(plan -> plan.watts().length > received.plans().getSlotCount())
-        .ifPresent(plan -> checkOmittedLoads(agent, plan, received));
-  }
-
-  /** Checks a revision that ends before {@code current}. */
-  private void checkOmittedLoads(AgentConfig agent, DayPlan current, Submission received) {
-    DeliveryDay day = current.day();
-    boolean isNextDayFinal = schedule.isFinal(day.date().plusDays(1));
-    var followed =
-        new FollowedPlan(
-            day,
-            current.watts(),
-            current.setpoints().formatSeries(),
-            OptionalInt.of(HomeSchedule.countElapsedSlots(day, schedule.getNow())),
-            isNextDayFinal);
-    findNextPlan(agent, day)
-        .map(
-            next ->
-                isNextDayFinal
-                    ? next
-                    : next.continueFromCropped(current, received.plans().getSlotCount()))
-        .map(next -> next.toNextDay(0))
-        .or(
-            () ->
-                Optional.of(current.toNextDay(day.getSlotCount())).filter(unused -> isNextDayFinal))
-        .ifPresent(next -> new OmittedLoadCheck(followed, next).checkPlans(received));
-  }
-
-  private PlanVersion repeatVersion(
-      AgentConfig agent, DeliveryDay day, PlanVersion known, Submission received) {
-    FollowedPlan followed = findFollowedPlans(agent, day, received);
-    if (known.getAlignedSlotCount() > followed.elapsedSlotCount().orElse(0)
-        && schedule.getNow().isBefore(schedule.createDay(day.date().plusDays(1)).getStart())) {
-      // A fast clock has overwritten slots that have not elapsed.
-      return createVersion(agent, day, received);
-    }
-    PlanVersion carried = refreshVersion(agent, day, known.withAnnotations(received.annotations()));
-    if (isForOtherRun(agent, day, known)
-        || !received.annotations().equals(known.getSubmitted().annotations())) {
-      checkNearestPlan(
-          followed,
-          carried,
-          received.filledSlotCount(),
-          received.startsInCurrentStep(),
-          schedule.createCarryOver(agent, day));
-    }
-    return new VersionRestorer(schedule, agent, day)
-        .findCountedVersion(received, schedule.createCarryOver(agent, day), followed)
-        .orElseGet(() -> carried.keepRunningLoad(followed, false));
-  }
-
-  /** A version of another run keeps its own values, which show whether it can continue the day. */
-  private PlanVersion updateVersion(AgentConfig agent, DeliveryDay day, PlanVersion version) {
-    PlanVersion carried = refreshVersion(agent, day, version);
-    return isForOtherRun(agent, day, version)
-        ? carried
-        : carried.continueFrom(schedule.findFollowedPlan(agent, day));
-  }
-
-  /** Like {@link #updateVersion}, for a request that starts or ends an opt-out. */
-  private PlanVersion prepareOptOut(
-      AgentConfig agent, DeliveryDay day, PlanVersion version, boolean isOptedOut) {
-    PlanVersion carried = refreshVersion(agent, day, version);
-    return isForOtherRun(agent, day, version)
-        ? carried
-        : carried.keepRunningLoad(schedule.findFollowedPlan(agent, day), isOptedOut);
-  }
-
-  private PlanVersion refreshVersion(AgentConfig agent, DeliveryDay day, PlanVersion version) {
-    return schedule.addCarryOver(
-        agent, day, schedule.isFinal(day.date().plusDays(1)) ? version : version.releaseNextDay());
-  }
-
-  private boolean isForOtherRun(AgentConfig agent, DeliveryDay day, PlanVersion version) {
-    return (version.isReserved()
-            || store.listLatest(agent.number(), day.date().toString()).size() > 1)
-        && schedule
-            .findPlan(agent, day)
-            .flatMap(DayPlan::version)
-            .filter(version::hasSameReservation)
-            .isEmpty();
-  }
-
-  private PlanVersion markRequested(PlanVersion version) {
-    return version.withRequestMillis(schedule.getNow().toEpochMilli());
-  }
-
-  private boolean hasPlansOrBackup(AgentConfig agent, DeliveryDay day) {
-    return store.findLatest(agent.number(), day.date().toString()).isPresent()
-        || schedule
-            .createFinder(agent, day)
-            .findBackup()
-            .filter(backup -> backup.planIndex() >= 0)
-            .isPresent();
-  }
-
-  /**
-   * Corrects the plans of {@code date} and of the next day when a new or old disk learns a round
-   * that its home has followed.
-   *
-   * @param earlier the rounds of {@code date} before that update
-   */
-  private void restoreCarryOvers(
-      List<AgentConfig> agents, LocalDate date, List<KnownRound> earlier) {
-    List<KnownRound> current = schedule.rounds().getRounds(date.toString()).rounds();
-    for (AgentConfig agent : agents) {
-      ToLongFunction<List<KnownRound>> countFollowed =
-          rounds -> rounds.stream().filter(round -> round.wasFollowedBy(agent.number())).count();
-      try {
-        if (countFollowed.applyAsLong(current) > countFollowed.applyAsLong(earlier)) {
-          restoreCarryOver(agent, schedule.createDay(date));
-          restoreCarryOver(agent, schedule.createDay(date.plusDays(1)));
-        }
-      } catch (IOException | RefusedException e) {
-        LOG.error(
-            "Cannot restore the plans that follow {}; check the data directory's disk: {}",
-            date,
-            e.toString());
-      }
-    }
-  }
-
-  private void restoreCarryOver(AgentConfig agent, DeliveryDay day) throws IOException {
-    String date = day.date().toString();
-    var restorer = new VersionRestorer(schedule, agent, day);
-    if (store.listLatest(agent.number(), date).stream()
-        .anyMatch(latest -> restorer.findCountedCarryOver(latest).isPresent())) {
-      store.revisePlans(
-          agent.number(), date, latest -> restorer.findCountedCarryOver(latest).orElse(latest));
-      host.notifyPlans(agent.number(), date);
-      schedule.recordPlans(List.of(agent), day.date());
-    }
-  }
-
-  private boolean followsBackup(AgentConfig agent, DeliveryDay day) {
-    return schedule.findPlan(agent, day).filter(plan -> plan.version().isEmpty()).isPresent()
-        || schedule.hasOutdatedPlans(agent, day);
+  private static boolean isReservedFor(PlanVersion version, long openedAtMillis) {
+    return version.isReserved() && version.getTerms().reservedAfterMillis() < openedAtMillis;
   }
 }

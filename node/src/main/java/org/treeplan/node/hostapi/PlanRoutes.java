@@ -1,5 +1,8 @@
 package org.treeplan.node.hostapi;
 
+import java.util.List;
+import java.util.Locale;
+import org.treeplan.node.plans.Overlap;
 import io.javalin.http.Context;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -43,9 +46,15 @@ final class PlanRoutes {
     byte[] body = Requests.readBody(context, MAX_BODY_BYTES);
     int byteCount = body.length;
     boolean isForNextRun = QueryParameters.parseBoolean(context, "next_run");
+    var options =
+        new PlanEditor.Options(
+            QueryParameters.parseChoice(context, "elapsed", List.of("ignore")).isPresent(),
+            QueryParameters.parseChoice(context, "overlap", List.of("add", "replace"))
+                .map(name -> Overlap.valueOf(name.toUpperCase(Locale.ROOT)))
+                .orElse(Overlap.UNSTATED),
+            0);
     Submission submission =
-        parser.parseSubmission(
-            context, body, schedule.findScheduledPlan(agent, day), agent.powerLimitWatts());
+        parser.parseSubmission(context, body, schedule.findFollowedPlan(agent, day), agent.powerLimitWatts());
     context.future(
         () -> {
           if (!pendingBytes.tryAcquire(byteCount)) {
@@ -56,20 +65,20 @@ final class PlanRoutes {
                         + MAX_PENDING_BYTES
                         + " bytes; retry"));
           }
-          return submitPlans(context, agent, day, submission, isForNextRun, sequence)
+          return submitPlans(context, agent, day, submission, options, isForNextRun, sequence)
               .whenComplete((unused, failure) -> pendingBytes.release(byteCount));
         });
   }
 
   void getPlans(Context context, AgentConfig agent) {
     DeliveryDay day = schedule.parseDay(context.pathParam("date"));
-    schedule.requireCurrentPlans(agent, day);
+    editor.requireCurrentPlans(agent, day);
     PlanVersion latest =
         schedule
             .store()
             .findLatest(agent.number(), day.date().toString())
             .orElseThrow(() -> refuseMissingPlans(agent, day));
-    context.json(PlanView.listPlans(latest.getRemainingPlans(), day));
+    context.json(PlanView.listRemainingPlans(latest, writes.findKeptIndex(agent, day, latest), day));
   }
 
   static RefusedException refuseMissingPlans(AgentConfig agent, DeliveryDay day) {
@@ -85,6 +94,7 @@ final class PlanRoutes {
       AgentConfig agent,
       DeliveryDay day,
       Submission submission,
+      PlanEditor.Options options,
       boolean isForNextRun,
       long sequence) {
     String date = day.date().toString();
@@ -101,13 +111,13 @@ final class PlanRoutes {
             (openedAtMillis, failure) -> {
               // Without the ledger, any run that has opened by now may be the current one.
               long afterMillis =
-                  failure == null ? openedAtMillis : schedule.estimateOpeningMillis(day);
+                  failure == null ? openedAtMillis : editor.estimateOpeningMillis(day);
               return writes.storePlans(
                   agent,
                   day,
                   sequence,
                   Set.of(RequestOrder.Target.PLANS),
-                  () -> editor.submitPlans(agent, day, submission, afterMillis));
+                  () -> editor.submitPlans(agent, day, submission, options.withReservation(afterMillis)));
             },
             executor)
         .thenCompose(

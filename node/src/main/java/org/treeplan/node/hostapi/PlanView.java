@@ -1,5 +1,10 @@
 package org.treeplan.node.hostapi;
 
+import java.util.Objects;
+import org.treeplan.node.plans.Payloads;
+import org.treeplan.node.plans.PlanCurve;
+import org.treeplan.node.plans.PlanVersion;
+import org.treeplan.node.plans.StepSeries;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonRawValue;
@@ -22,29 +27,56 @@ record PlanView(
     OffsetDateTime start,
     String duration,
     String unit,
-    int[] values,
+    List<Number> values,
     @JsonRawValue @Nullable String payload) {
   /** The body of {@code GET /v1/agents/{agent}/plans/{date}}. */
   @JsonInclude(JsonInclude.Include.NON_NULL)
   record Listing(@Nullable Double beta, List<PlanView> plans) {}
 
-  static Listing listPlans(Submission submission, DeliveryDay day) {
+  /** Omits all plans but the one at {@code keptIndex} if the home has opted out. */
+  static Listing listRemainingPlans(PlanVersion version, int keptIndex, DeliveryDay day) {
+    Submission submission = version.getSubmitted();
     PlanSet plans = submission.plans();
     return new Listing(
         plans.getBeta().orElse(null),
-        IntStream.range(0, plans.getPlanCount())
+        version.isOptedOut()
+            ? List.of(describePlan(submission, keptIndex, true, day, true))
+            : IntStream.range(0, plans.getPlanCount())
+                .mapToObj(
+                    index ->
+                        describePlan(submission, index, index == plans.getDefaultIndex(), day, true))
+                .toList());
+  }
+
+  /** Returns all plans, with one value per slot. */
+  static List<PlanView> listSlotMeans(Submission submission, DeliveryDay day) {
+    PlanSet plans = submission.plans();
+    return IntStream.range(0, plans.getPlanCount())
+        .mapToObj(
+            index -> describePlan(submission, index, index == plans.getDefaultIndex(), day, false))
+        .toList();
+  }
+
+  private static PlanView describePlan(
+      Submission submission, int index, boolean isDefault, DeliveryDay day, boolean keepsSteps) {
+    PlanSet plans = submission.plans();
+    Submission.Annotation annotation = submission.getAnnotation(index);
+    PlanCurve curve = submission.getCurve(index, day.slotSeconds());
+    int stepSeconds = keepsSteps ? curve.computeStepSeconds(day.slotSeconds()) : day.slotSeconds();
+    StepSeries power =
+        keepsSteps ? curve.power() : StepSeries.ofSlots(plans.getWatts(index), stepSeconds);
+    return new PlanView(
+        annotation.id().orElse(null),
+        (double) plans.getLocalCost(index) / Aggregate.LOCAL_COST_SCALE,
+        isDefault,
+        OffsetDateTime.ofInstant(day.getStart(), day.timeZone()),
+        formatDuration(day, plans.getSlotCount()),
+        "W",
+        IntStream.range(0, curve.getEndSecond() / stepSeconds)
             .mapToObj(
-                index ->
-                    new PlanView(
-                        submission.getAnnotation(index).id().orElse(null),
-                        (double) plans.getLocalCost(index) / Aggregate.LOCAL_COST_SCALE,
-                        index == plans.getDefaultIndex(),
-                        OffsetDateTime.ofInstant(day.getStart(), day.timeZone()),
-                        formatDuration(day, plans.getSlotCount()),
-                        "W",
-                        plans.getWatts(index),
-                        submission.getAnnotation(index).payload().orElse(null)))
-            .toList());
+                step -> Objects.requireNonNull(Payloads.toNumber(power.getValue(step * stepSeconds))))
+            .toList(),
+        Payloads.formatPayload(annotation.payload(), curve, stepSeconds).orElse(null));
   }
 
   /** A submission cannot have {@code PT24H} on a day with a transition. */

@@ -1,5 +1,8 @@
 package org.treeplan.node.hostapi;
 
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
 import io.github.bucket4j.Bucket;
 import io.javalin.http.Context;
 import io.javalin.http.Header;
@@ -39,7 +42,8 @@ final class PlanWrites {
 
   /**
    * {@code nextRunOnly}: the date's newest run will not count the plans; null while that is
-   * undecided or unknown.
+   * undecided or unknown. {@code beforeGateClosure}: the plans came before that run's gate closed;
+   * null if that is unknown or does not matter.
    */
   record Receipt(
       String agentId,
@@ -49,20 +53,29 @@ final class PlanWrites {
       int defaultIndex,
       String admission,
       @Nullable Boolean nextRunOnly,
-      boolean optedOut) {}
+      @Nullable Boolean beforeGateClosure,
+      boolean optedOut,
+      List<IneligiblePlan> ineligible) {}
+
+  record IneligiblePlan(int planIndex, @Nullable String id, String reason) {}
 
   interface PlanWriter<T> {
     T writePlans() throws IOException;
   }
 
+  private final HomeSchedule schedule;
+  private final Runnable prepareWrite;
   private final HostQueries host;
   private final PlanStore store;
   private final RequestOrder order = new RequestOrder();
   private final Map<Integer, Bucket> rateLimits = new ConcurrentHashMap<>();
 
-  PlanWrites(HostQueries host, PlanStore store) {
-    this.host = host;
-    this.store = store;
+  /** {@code prepareWrite} runs before each change of plans. */
+  PlanWrites(HomeSchedule schedule, Runnable prepareWrite) {
+    this.schedule = schedule;
+    this.prepareWrite = prepareWrite;
+    host = schedule.host();
+    store = schedule.store();
   }
 
   /** Applies the rate limit, and returns the sequence number of the request. */
@@ -94,6 +107,7 @@ final class PlanWrites {
       long sequence,
       Set<RequestOrder.Target> targets,
       PlanWriter<T> writer) {
+    prepareWrite.run();
     return order.applyRequest(
         agent.number(), day.date(), sequence, targets, () -> storePlans(day, writer));
   }
@@ -123,10 +137,11 @@ final class PlanWrites {
       DeliveryDay day,
       PlanVersion stored,
       boolean queriesLedger) {
-    PlanSet plans = stored.getRemainingPlans().plans();
+    PlanSet plans = stored.getPlans();
+    List<IneligiblePlan> ineligible = listIneligible(agent, day, stored);
     CompletableFuture<Admission> query =
         queriesLedger
-            ? checkAdmission(agent, day.date().toString(), stored.getPlans())
+            ? checkAdmission(agent, day.date().toString(), stored)
             : CompletableFuture.completedFuture(Admission.UNKNOWN);
     return query.thenAcceptAsync(
         admission ->
@@ -134,23 +149,68 @@ final class PlanWrites {
                 new Receipt(
                     agent.id(),
                     day.date(),
-                    plans.getPlanCount(),
-                    stored.getPlans().getSlotCount(),
-                    plans.getDefaultIndex(),
-                    admission.name().toLowerCase(Locale.ROOT),
+                    stored.isOptedOut() ? 1 : plans.getPlanCount(),
+                    plans.getSlotCount(),
+                    stored.isOptedOut() ? 0 : plans.getDefaultIndex(),
+                    (admission == Admission.BEFORE_GATE ? Admission.IF_COST_ALLOWS : admission)
+                        .name()
+                        .toLowerCase(Locale.ROOT),
                     switch (admission) {
                       case AT_START, COUNTED -> false;
                       case NEXT_RUN -> true;
-                      case IF_COST_ALLOWS, UNKNOWN -> null;
+                      case BEFORE_GATE, IF_COST_ALLOWS, UNKNOWN -> null;
                     },
-                    stored.isOptedOut())),
+                    switch (admission) {
+                      case AT_START, BEFORE_GATE -> true;
+                      case IF_COST_ALLOWS, NEXT_RUN -> false;
+                      case COUNTED, UNKNOWN -> null;
+                    },
+                    stored.isOptedOut(),
+                    ineligible)),
         context.req().getAsyncContext()::start);
   }
 
+  /** Returns the candidate that an opt-out leaves of {@code version}. */
+  int findKeptIndex(AgentConfig agent, DeliveryDay day, PlanVersion version) {
+    return findCurrentPlan(agent, day, version)
+        .map(DayPlan::planIndex)
+        .orElse(version.getPlans().getDefaultIndex());
+  }
+
+  private List<IneligiblePlan> listIneligible(
+      AgentConfig agent, DeliveryDay day, PlanVersion version) {
+    var reasons = new TreeMap<Integer, String>();
+    version
+        .getTerms()
+        .continuation()
+        .exclusions()
+        .forEach(exclusion -> reasons.put(exclusion.planIndex(), exclusion.reason()));
+    try {
+      findCurrentPlan(agent, day, version).ifPresent(plan -> reasons.putAll(plan.exclusions()));
+    } catch (RefusedException e) {
+      LOG.warn("Cannot read the instruction for {}: {}", day.date(), e.getMessage());
+    }
+    return reasons.entrySet().stream()
+        .map(
+            entry ->
+                new IneligiblePlan(
+                    entry.getKey(),
+                    version.getSubmitted().getAnnotation(entry.getKey()).id().orElse(null),
+                    entry.getValue()))
+        .toList();
+  }
+
+  private Optional<DayPlan> findCurrentPlan(
+      AgentConfig agent, DeliveryDay day, PlanVersion version) {
+    return schedule
+        .findPlan(agent, day)
+        .filter(plan -> plan.getVersion().getTerms().source().equals(version.getTerms().source()));
+  }
+
   private CompletableFuture<Admission> checkAdmission(
-      AgentConfig agent, String date, PlanSet plans) {
-    return store.canPinVersion(agent.number(), date, plans)
-        ? host.checkAdmission(agent.number(), date, plans)
+      AgentConfig agent, String date, PlanVersion version) {
+    return !version.isReserved() && store.canPinVersion(agent.number(), date, version.getPlans())
+        ? host.checkAdmission(agent.number(), date, version.getPlans())
             .completeOnTimeout(Admission.UNKNOWN, LEDGER_TIMEOUT_SECONDS, TimeUnit.SECONDS)
         : CompletableFuture.completedFuture(Admission.NEXT_RUN);
   }

@@ -57,7 +57,7 @@ record PlanningViews(HomeSchedule schedule) {
         .mapToObj(offset -> schedule.rounds().getRounds(tomorrow.minusDays(offset).toString()))
         .flatMap(known -> known.rounds().stream())
         .map(KnownRound::request)
-        .filter(request -> request.getAncestors().isEmpty())
+        .filter(request -> request.amendment().isEmpty())
         .findFirst();
   }
 
@@ -82,7 +82,7 @@ record PlanningViews(HomeSchedule schedule) {
     }
     return schedule
             .store()
-            .findLatest(agent.number(), run.request().date())
+            .findCurrent(agent.number(), run.request().date())
             .filter(latest -> identity.withholdsPlans(latest.getPlans(), run.policy().roster()))
             .isPresent()
         ? "exposure"

@@ -1,5 +1,6 @@
 package org.treeplan.node.hostapi;
 
+import java.util.Optional;
 import io.javalin.http.Context;
 import java.util.List;
 import org.treeplan.node.series.InputErrors;
@@ -17,6 +18,19 @@ final class QueryParameters {
           InputErrors.quoteText(name),
           knownNames.isEmpty() ? "none" : "one of " + knownNames);
     }
+  }
+
+  /** Returns the value of the parameter {@code name}, which must be one of {@code choices}. */
+  static Optional<String> parseChoice(Context context, String name, List<String> choices) {
+    List<String> values = context.queryParams(name);
+    String text = String.join(",", values);
+    RefusedException.Reason.INVALID.require(
+        values.isEmpty() || choices.contains(text),
+        "%s is %s, expected %s",
+        name,
+        InputErrors.quoteText(text),
+        String.join(" or ", choices));
+    return values.stream().findFirst();
   }
 
   /** Returns false if the parameter {@code name} is absent. */

@@ -1,5 +1,8 @@
 package org.treeplan.node.hostapi;
 
+import org.treeplan.node.plans.Payloads;
+import org.treeplan.node.plans.PlanCurve;
+import org.treeplan.node.plans.Submission;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonRawValue;
 import java.time.Duration;
@@ -29,68 +32,58 @@ public record SelectedPlan(
     int[] values,
     @JsonRawValue @Nullable String payload) {
   /** Describes what a round counts. Values that are none of the agent's plans have no index. */
-  static SelectedPlan describe(
-      Selection resolved, PlanStore store, RunRequest request, long openedAtMillis) {
-    Selection selection =
-        resolved.kind() == Selection.Kind.PLAN
-            ? resolved
-            : new Selection(
-                resolved.agent(), resolved.kind(), -1, resolved.countedWatts(), Optional.empty());
+  static SelectedPlan describe(Selection selection, PlanStore store, RunRequest request) {
+    boolean isPlan = selection.kind() == Selection.Kind.PLAN;
+    int index = isPlan ? selection.planIndex() : -1;
+    int slotSeconds = request.slotSeconds();
+    Optional<PlanSet> plans = selection.plans().filter(unused -> isPlan);
     Optional<PlanVersion> version =
+        plans.flatMap(set -> store.findVersion(selection.agent(), request.date(), set));
+    return create(
         selection
             .plans()
-            .flatMap(
-                set -> store.findVersion(selection.agent(), request.date(), set, openedAtMillis));
-    return create(
-        selection,
+            .filter(set -> store.hasNewerPlans(selection.agent(), request.date(), set))
+            .isPresent(),
         version,
-        hasNewerPlans(resolved, store, request.date()),
-        getStart(request),
-        request.slotSeconds(),
-        selection.watts(),
-        version.flatMap(stored -> stored.getAnnotation(selection.planIndex()).payload()));
+        index,
+        OffsetDateTime.ofInstant(
+            Instant.ofEpochMilli(request.dayStartMillis()), ZoneId.of(request.timeZone())),
+        slotSeconds,
+        isPlan ? selection.watts() : selection.countedWatts(),
+        version.map(stored -> stored.getCurve(index, slotSeconds)).orElse(PlanCurve.EMPTY));
   }
 
   /** Describes the plan to follow. */
   static SelectedPlan describe(DayPlan plan, PlanStore store) {
-    Selection selection = plan.instruction().plan();
     return create(
-        selection,
-        plan.version(),
-        plan.hasUnstoredCarryOver()
-            || hasNewerPlans(selection, store, plan.day().date().toString()),
+        store.hasNewerPlans(
+            plan.agent(), plan.getDay().date().toString(), plan.getVersion().getPlans()),
+        Optional.of(plan.getVersion()),
+        plan.planIndex(),
         plan.getStart(),
         plan.getSlotSeconds(),
-        plan.watts(),
-        plan.setpoints().payload());
-  }
-
-  static OffsetDateTime getStart(RunRequest request) {
-    return OffsetDateTime.ofInstant(
-        Instant.ofEpochMilli(request.dayStartMillis()), ZoneId.of(request.timeZone()));
-  }
-
-  private static boolean hasNewerPlans(Selection selection, PlanStore store, String date) {
-    return selection
-        .plans()
-        .filter(set -> store.hasNewerPlans(selection.agent(), date, set))
-        .isPresent();
+        plan.computeWatts(),
+        plan.curve());
   }
 
   private static SelectedPlan create(
-      Selection selection,
-      Optional<PlanVersion> version,
       boolean hasNewerPlans,
+      Optional<PlanVersion> version,
+      int index,
       OffsetDateTime start,
       int slotSeconds,
       int[] watts,
-      Optional<String> payload) {
-    int index = selection.planIndex();
-    Optional<PlanSet> plans = selection.plans();
+      PlanCurve curve) {
+    int submittedIndex = version.map(stored -> stored.toSubmittedIndex(index)).orElse(index);
+    Optional<Submission> submission =
+        version.filter(stored -> !stored.isRestored()).map(PlanVersion::getSubmitted);
+    Submission.Annotation annotation =
+        submission.map(plans -> plans.getAnnotation(index)).orElse(Submission.Annotation.NONE);
+    Optional<PlanSet> plans = submission.map(Submission::plans);
     return new SelectedPlan(
         hasNewerPlans,
-        index >= 0 ? index : null,
-        version.flatMap(stored -> stored.getAnnotation(index).id()).orElse(null),
+        submittedIndex >= 0 ? submittedIndex : null,
+        annotation.id().orElse(null),
         plans
             .map(set -> (double) set.getLocalCost(index) / Aggregate.LOCAL_COST_SCALE)
             .orElse(null),
@@ -100,6 +93,6 @@ public record SelectedPlan(
         slotSeconds,
         "W",
         watts,
-        payload.orElse(null));
+        Payloads.formatPayload(annotation.payload(), curve, slotSeconds).orElse(null));
   }
 }

@@ -122,6 +122,6 @@ final class SelectionRoutes {
         round.round(),
         round.isFinal(),
         HostSelections.formatKind(selection.kind()),
-        SelectedPlan.describe(selection, store, request, round.openedAtMillis()));
+        SelectedPlan.describe(selection, store, request));
   }
 }

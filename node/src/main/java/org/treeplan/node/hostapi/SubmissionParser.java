@@ -14,7 +14,7 @@ import org.treeplan.protocol.host.HostQueries;
 /** Reads the plans of a request, as JSON or CSV. */
 final class SubmissionParser {
   private static final List<String> CSV_PARAMETERS =
-      List.of("unit", "time_zone", "decimal", "next_run");
+      List.of("unit", "time_zone", "decimal", "next_run", "elapsed", "overlap");
 
   private final HostQueries host;
 
@@ -27,7 +27,7 @@ final class SubmissionParser {
       Context context, byte[] body, FollowedPlan followed, int maxWatts) {
     Horizon horizon = host.getHorizon(followed.day());
     if (!String.valueOf(context.contentType()).toLowerCase(Locale.ROOT).startsWith("text/csv")) {
-      QueryParameters.requireKnownNames(context, List.of("next_run"));
+      QueryParameters.requireKnownNames(context, List.of("next_run", "elapsed", "overlap"));
       return new JsonPlans(horizon, followed, maxWatts).parseSubmission(body);
     }
     QueryParameters.requireKnownNames(context, CSV_PARAMETERS);

@@ -45,6 +45,11 @@ public record CarryOver(
         included, Optional.of(next), addedWatts.addScaled(change, 1), powerLimitWatts);
   }
 
+  /** Returns this carry-over for a submission that follows the night's. */
+  public CarryOver withLaterSubmission() {
+    return new CarryOver(included, night.map(Night::asEarlier), addedWatts, powerLimitWatts);
+  }
+
   PlanCurve getNightCurve() {
     return getCurve(night);
   }

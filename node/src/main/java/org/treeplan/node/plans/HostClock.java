@@ -48,7 +48,7 @@ public final class HostClock {
         .ifPresent(
             millis ->
                 writer.execute(
-                    () -> MessageFile.writeMessage(file, CODEC.encode(new StoredTime(millis)))));
+                    () -> MessageFile.FORMAT_1.writeMessage(file, CODEC.encode(new StoredTime(millis)))));
   }
 
   /** Returns the last time that the previous process stored, at most a slot before its end. */
@@ -63,7 +63,7 @@ public final class HostClock {
 
   private static Optional<StoredTime> readFile(Path file) {
     try {
-      return MessageFile.readMessage(file, CODEC);
+      return MessageFile.FORMAT_1.readMessage(file, CODEC);
     } catch (RefusedException e) {
       LOG.error("Only the local clock is known until the ledger answers: {}", e.getMessage());
       return Optional.empty();

@@ -26,16 +26,25 @@ import org.treeplan.protocol.schema.Codec;
  */
 final class MessageFile {
   private static final Logger LOG = LoggerFactory.getLogger(MessageFile.class);
-  private static final int MAGIC_AND_VERSION = 0x54505206;
+  private static final int MAGIC = 0x545052;
   private static final int HEADER_BYTES = 8;
 
-  private MessageFile() {}
+  /** The files whose message has not changed since plan store format 1. */
+  static final MessageFile FORMAT_1 = new MessageFile(1);
+
+  static final MessageFile FORMAT_6 = new MessageFile(6);
+
+  private final int version;
+
+  private MessageFile(int version) {
+    this.version = version;
+  }
 
   /**
    * Empty if {@code file} is missing or damaged. Throws a {@link RefusedException} if it cannot be
    * read.
    */
-  static <T> Optional<T> readMessage(Path file, Codec<T> codec) {
+  <T> Optional<T> readMessage(Path file, Codec<T> codec) {
     try {
       if (!DiskErrors.isFile(file)) {
         return Optional.empty();
@@ -53,7 +62,7 @@ final class MessageFile {
     }
   }
 
-  static void writeMessage(Path file, byte[] message) {
+  void writeMessage(Path file, byte[] message) {
     try {
       DurableFiles.writeAtomically(file, addHeader(message));
     } catch (IOException e) {
@@ -75,9 +84,9 @@ final class MessageFile {
     return dates;
   }
 
-  private static byte[] addHeader(byte[] message) {
+  private byte[] addHeader(byte[] message) {
     return ByteBuffer.allocate(HEADER_BYTES + message.length)
-        .putInt(MAGIC_AND_VERSION)
+        .putInt(MAGIC << Byte.SIZE | version)
         .putInt(SegmentFile.computeChecksum(ByteBuffer.wrap(message)))
         .put(message)
         .array();

@@ -13,7 +13,7 @@ public record Night(
     boolean continuesPower,
     boolean isLater,
     Overlap overlap) {
-  Night withCurve(PlanCurve other) {
+    Night withCurve(PlanCurve other) {
     return new Night(other, submissionDigest, continuesPower, isLater, overlap);
   }
 

@@ -1,5 +1,7 @@
 package org.treeplan.node.plans;
 
+import java.util.List;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.node.plans.VersionTerms.Continuation;
@@ -73,6 +75,27 @@ public final class PlanVersion {
     return submitted.getAnnotation(planIndex).findStepStart(second, slotSeconds);
   }
 
+  /**
+   * Returns a version whose only plan is {@code curve}, for a submission that is lost.
+   *
+   * @param submittedIndex of the plan in that submission, or -1
+   */
+  public static PlanVersion ofInstruction(PlanCurve curve, int slotSeconds, int submittedIndex) {
+    var source =
+        new VersionTerms.Source(
+            0, 0, slotSeconds, Overlap.UNSTATED, false, Optional.of(submittedIndex));
+    return new PlanVersion(
+        new Submission(
+            new PlanSet(new int[][] {curve.power().computeSlotMeans(slotSeconds)}, new long[1], 0),
+            List.of(Submission.Annotation.NONE.withCurve(curve, slotSeconds))),
+        VersionTerms.NONE.withSource(source, Continuation.NONE));
+  }
+
+  /** Returns the index that a candidate had in the request, or -1 if that is lost. */
+  public int toSubmittedIndex(int planIndex) {
+    return terms.source().restoredIndex().orElse(planIndex);
+  }
+
   public boolean isImported() {
     return terms.source().slotSeconds() == 0;
   }
@@ -86,7 +109,7 @@ public final class PlanVersion {
   }
 
   public boolean isRestored() {
-    return terms.source().isRestored();
+    return terms.source().restoredIndex().isPresent();
   }
 
   /** Returns whether {@code other} equals {@link #getPlans}. */

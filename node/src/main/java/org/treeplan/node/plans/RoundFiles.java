@@ -114,7 +114,7 @@ public final class RoundFiles implements RoundStore, AutoCloseable {
   }
 
   private @Nullable KnownRounds readFile(String date) {
-    return MessageFile.readMessage(getFile(date), CODEC)
+    return MessageFile.FORMAT_6.readMessage(getFile(date), CODEC)
         .orElse(cachedDates.size() < MAX_CACHED_DATE_COUNT ? KnownRounds.NONE : null);
   }
 
@@ -171,13 +171,13 @@ public final class RoundFiles implements RoundStore, AutoCloseable {
   @Override
   public void storeEnrolledKeys(EnrolledKeys keys) {
     Path file = directory.resolve(KEY_FILE_NAME);
-    enqueueWrite(file, () -> MessageFile.writeMessage(file, KEY_CODEC.encode(keys)));
+    enqueueWrite(file, () -> MessageFile.FORMAT_1.writeMessage(file, KEY_CODEC.encode(keys)));
   }
 
   @Override
   public EnrolledKeys readEnrolledKeys() {
     try {
-      return MessageFile.readMessage(directory.resolve(KEY_FILE_NAME), KEY_CODEC)
+      return MessageFile.FORMAT_1.readMessage(directory.resolve(KEY_FILE_NAME), KEY_CODEC)
           .orElse(EnrolledKeys.NONE);
     } catch (RefusedException e) {
       LOG.error("The enrolled keys are unknown until the ledger answers: {}", e.getMessage());
@@ -266,7 +266,7 @@ public final class RoundFiles implements RoundStore, AutoCloseable {
     boolean hasFailed = false;
     for (var change : Map.copyOf(unwrittenDates).entrySet()) {
       try {
-        MessageFile.writeMessage(getFile(change.getKey()), CODEC.encode(change.getValue()));
+        MessageFile.FORMAT_6.writeMessage(getFile(change.getKey()), CODEC.encode(change.getValue()));
         unwrittenDates.remove(change.getKey(), change.getValue());
       } catch (UncheckedIOException e) {
         hasFailed = true;

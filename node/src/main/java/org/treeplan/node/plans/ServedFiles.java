@@ -38,7 +38,7 @@ public final class ServedFiles {
 
     Shard(Path file) {
       this.file = file;
-      MessageFile.readMessage(file, CODEC)
+      MessageFile.FORMAT_6.readMessage(file, CODEC)
           .ifPresent(stored -> stored.plans().forEach(plan -> plans.put(plan.agent(), plan)));
     }
   }
@@ -119,7 +119,7 @@ public final class ServedFiles {
     for (Shard shard : List.copyOf(changedShards)) {
       changedShards.remove(shard);
       try {
-        MessageFile.writeMessage(
+        MessageFile.FORMAT_6.writeMessage(
             shard.file, CODEC.encode(new ServedPlans(List.copyOf(shard.plans.values()))));
       } catch (UncheckedIOException e) {
         changedShards.add(shard);

@@ -17,6 +17,7 @@ public record ServedPlan(
     int agent,
     Optional<PlanCurve> curve,
     long submittedMillis,
+    long requestMillis,
     int planIndex,
     int candidateHash,
     long run,
@@ -25,7 +26,7 @@ public record ServedPlan(
     long backupMillis) {
   /** Returns the record of an agent that has been given nothing. */
   public static ServedPlan createEmpty(int agent) {
-    return new ServedPlan(agent, Optional.empty(), 0, -1, 0, 0, 0, 0, 0);
+    return new ServedPlan(agent, Optional.empty(), 0, 0, -1, 0, 0, 0, -1, 0);
   }
 
   /** Returns whether {@code planIndex} is a candidate of {@code version}. */
@@ -39,17 +40,17 @@ public record ServedPlan(
 
   public ServedPlan withElapsedSecond(int second) {
     return new ServedPlan(
-        agent, curve, submittedMillis, planIndex, candidateHash, run, round, second, backupMillis);
+        agent, curve, submittedMillis, requestMillis, planIndex, candidateHash, run, round, second, backupMillis);
   }
 
   public ServedPlan withBackupMillis(long millis) {
     return new ServedPlan(
-        agent, curve, submittedMillis, planIndex, candidateHash, run, round, elapsedSecond, millis);
+        agent, curve, submittedMillis, requestMillis, planIndex, candidateHash, run, round, elapsedSecond, millis);
   }
 
   /** Returns this record with a curve that the next instruction continues. */
   public ServedPlan withCurve(PlanCurve other, int index) {
     return new ServedPlan(
-        agent, Optional.of(other), submittedMillis, index, 0, run, round, elapsedSecond, backupMillis);
+        agent, Optional.of(other), submittedMillis, requestMillis, index, 0, run, round, elapsedSecond, backupMillis);
   }
 }

@@ -81,7 +81,7 @@ public record Submission(PlanSet plans, List<Annotation> annotations) {
   }
 
   /** Returns this submission with {@code instruction} in the time that each plan has omitted. */
-  Submission fillOmittedTime(PlanCurve instruction, int slotSeconds) {
+  public Submission fillOmittedTime(PlanCurve instruction, int slotSeconds) {
     if (!isPartial()) {
       return this;
     }
@@ -103,7 +103,7 @@ public record Submission(PlanSet plans, List<Annotation> annotations) {
   }
 
   /** Identifies the values, whichever part of the day the request has omitted. */
-  long computeDigest(int slotSeconds) {
+  public long computeDigest(int slotSeconds) {
     MessageDigest digest;
     try {
       digest = MessageDigest.getInstance("SHA-256");

@@ -20,7 +20,7 @@ public record VersionTerms(
   /** The terms of imported plans. */
   public static final VersionTerms NONE =
       new VersionTerms(
-          new Source(0, 0, 0, Overlap.UNSTATED, false, false),
+          new Source(0, 0, 0, Overlap.UNSTATED, false, Optional.empty()),
           Continuation.NONE,
           0,
           0,
@@ -42,7 +42,8 @@ public record VersionTerms(
    * @param slotSeconds 0 for imported plans, which need not have the calendar's slots
    * @param continuesPower whether the whole difference from the previous instruction's power after
    *     midnight is a change of loads
-   * @param isRestored whether the only plan is the instruction of a backup
+   * @param restoredIndex present if the only plan is a recorded instruction whose submission is
+   *     lost: its index there, or -1
    */
   public record Source(
       long submittedMillis,
@@ -50,7 +51,12 @@ public record VersionTerms(
       int slotSeconds,
       Overlap overlap,
       boolean continuesPower,
-      boolean isRestored) {}
+      Optional<Integer> restoredIndex) {
+    Source withRestoredIndex(int index) {
+      return new Source(
+          submittedMillis, digest, slotSeconds, overlap, continuesPower, Optional.of(index));
+    }
+  }
 
   /**
    * How the plans continue the instruction that they have replaced.

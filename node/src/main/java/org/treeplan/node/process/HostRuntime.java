@@ -1,5 +1,6 @@
 package org.treeplan.node.process;
 
+import org.treeplan.node.hostapi.HomePlans;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.InstantSource;
@@ -78,13 +79,14 @@ public final class HostRuntime {
     transport =
         process.addTransport(
             credentials, scheduler, directory, TransportSettings.createDefault(), linkFaults);
+    var homePlans = new HomePlans(config, store, rounds);
     HostEnvironment environment =
         new HostEnvironment(
             scheduler,
             transport,
             new KeystreamRandom(),
             NativeCryptography.create(credentials.authority().getPublicKey()),
-            store,
+            homePlans,
             rounds,
             agentFaults,
             drops);
@@ -97,8 +99,7 @@ public final class HostRuntime {
         new HostApi(
             config,
             node,
-            store,
-            rounds,
+            homePlans,
             new SignInRoute(config.choosePageToken(), configDirectory, dataDirectory));
     node.watchGateways(directory.getStandaloneGateways(), directory::replaceGateways);
     transport.setSendObserver(trafficMeter::recordMessage);

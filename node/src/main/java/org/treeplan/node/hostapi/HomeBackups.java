@@ -1,0 +1,210 @@
+package org.treeplan.node.hostapi;
+
+import java.io.IOException;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.treeplan.core.calendar.DeliveryDay;
+import org.treeplan.node.config.AgentConfig;
+import org.treeplan.node.plans.Acceptance;
+import org.treeplan.node.plans.AdjacentDates;
+import org.treeplan.node.plans.CarryOver;
+import org.treeplan.node.plans.HomeBackup;
+import org.treeplan.node.plans.Night;
+import org.treeplan.node.plans.PlanCurve;
+import org.treeplan.node.plans.PlanStore;
+import org.treeplan.node.plans.PlanVersion;
+import org.treeplan.node.plans.ServedFiles;
+import org.treeplan.node.plans.ServedPlan;
+import org.treeplan.node.plans.VersionTerms;
+import org.treeplan.protocol.host.KnownRound;
+
+/**
+ * Creates and restores a home's {@link HomeBackup}. A disk records the number of each backup that it
+ * writes, so a higher number proves that the disk is new or old. Thread-safe.
+ */
+final class HomeBackups {
+  private final PlanEditor editor;
+  private final HomeSchedule schedule;
+  private final PlanStore store;
+  private final ServedFiles served;
+  private final long startNanos = System.nanoTime();
+
+  HomeBackups(PlanEditor editor) {
+    this.editor = editor;
+    schedule = editor.schedule();
+    store = editor.store();
+    served = schedule.rounds().getServed();
+  }
+
+  /** Empty for imported plans, which their counted plan restores. Waits for no write. */
+  Optional<HomeBackup> createBackup(AgentConfig agent, DeliveryDay day, KnownRound round) {
+    if (schedule.findVersion(agent, day).filter(PlanVersion::isImported).isPresent()) {
+      return Optional.empty();
+    }
+    synchronized (served.getLock(agent.number())) {
+      ServedPlan record = schedule.getServedPlan(agent, day);
+      long number = Math.max(record.backupMillis() + 1, schedule.getNow().toEpochMilli());
+      return schedule
+          .derivePlan(agent, day, Optional.of(round))
+          .map(
+              plan -> {
+                served.putPlan(day.date().toString(), record.withBackupMillis(number));
+                served.requestSync();
+                return HomeBackup.create(
+                    number, plan.getVersion(), plan.planIndex(), plan.curve(), plan.nowSecond());
+              });
+    }
+  }
+
+  /**
+   * Makes the backup's instruction the record of the time for which this disk was not in use. The
+   * disk's own plans stay if they are the backup's or later, and are checked against that record.
+   */
+  void restoreBackup(AgentConfig agent, DeliveryDay day, HomeBackup backup) throws IOException {
+    String date = day.date().toString();
+    synchronized (store.getLock(agent.number())) {
+      ServedPlan record = schedule.getServedPlan(agent, day);
+      if (backup.numberMillis() <= record.backupMillis()) {
+        return;
+      }
+      PlanVersion restored = backup.toVersion();
+      PlanCurve instruction = restored.getCurve(0, day.slotSeconds());
+      Optional<PlanVersion> own = schedule.findVersion(agent, day).filter(v -> !v.isRestored());
+      boolean isOwnLater =
+          own.filter(
+                  version ->
+                      version.getTerms().requestMillis() > backup.terms().requestMillis()
+                          || store.hasStoredRequest(agent.number(), date))
+              .isPresent();
+      int second = own.map(version -> findFirstOwnSecond(day, version, isOwnLater)).orElse(-1);
+      PlanVersion version =
+          own.filter(kept -> isOwnLater || hasSameSubmission(kept, restored))
+              .map(kept -> continueBackup(agent, day, kept, restored, isOwnLater, second))
+              .orElse(restored);
+      includeNight(agent, day, backup, own.filter(unused -> isOwnLater));
+      store.updateVersions(
+          agent.number(),
+          date,
+          latest ->
+              Stream.concat(
+                      latest.stream()
+                          .filter(PlanVersion::isReserved)
+                          .filter(
+                              reserved ->
+                                  reserved.getTerms().requestMillis()
+                                      >= backup.terms().requestMillis()),
+                      Stream.of(version))
+                  .toList());
+      PlanCurve curve =
+          own.flatMap(unused -> record.curve())
+              .map(local -> PlanVersion.continueCurve(instruction, second, local))
+              .orElse(instruction);
+      synchronized (served.getLock(agent.number())) {
+        served.putPlan(
+            date,
+            record
+                .withCurve(curve, isOwnLater ? record.planIndex() : -1)
+                .withBackupMillis(backup.numberMillis()));
+      }
+      editor.changeVersions(agent, day, latest -> latest);
+    }
+    editor.updateCarryOver(agent, day);
+  }
+
+  /** Returns the start of the slot from which this disk has served its own plans. */
+  private int findFirstOwnSecond(DeliveryDay day, PlanVersion version, boolean isOwnLater) {
+    Instant now = schedule.getNow();
+    int second =
+        HomeSchedule.toSecond(
+            day,
+            isOwnLater
+                ? Instant.ofEpochMilli(
+                    Math.min(version.getTerms().requestMillis(), now.toEpochMilli()))
+                : now.minusNanos(System.nanoTime() - startNanos));
+    return second - Math.max(0, second) % day.slotSeconds();
+  }
+
+  /**
+   * Returns {@code own} as an intact disk would have accepted it at {@code second}. The request was
+   * confirmed, so a candidate that does not continue the backup is used if no other does.
+   */
+  private PlanVersion continueBackup(
+      AgentConfig agent,
+      DeliveryDay day,
+      PlanVersion own,
+      PlanVersion restored,
+      boolean isOwnLater,
+      int second) {
+    VersionTerms backedUp = restored.getTerms();
+    VersionTerms terms = own.getTerms();
+    if (hasSameSubmission(own, restored)) {
+      terms = backedUp.carryOver().map(terms::withCarryOver).orElse(terms);
+    }
+    if (!isOwnLater || isUnrevokedOptOut(terms, backedUp)) {
+      terms =
+          terms.withRequest(
+              Math.max(terms.requestMillis(), backedUp.requestMillis()), backedUp.optOut());
+    }
+    VersionTerms merged = terms;
+    AdjacentDates dates = schedule.findAdjacentDates(agent, day);
+    Optional<PlanCurve> instruction = Optional.of(restored.getCurve(0, day.slotSeconds()));
+    long nowMillis = schedule.getNow().toEpochMilli();
+    return IntStream.of(0, backedUp.continuation().fixedSecond(), Acceptance.IGNORES_ELAPSED)
+        .mapToObj(
+            comparedSecond ->
+                new Acceptance(dates, instruction, second, comparedSecond, nowMillis)
+                    .checkSubmission(own.getSubmitted(), merged))
+        .filter(result -> result.findRefusal().isEmpty())
+        .map(Acceptance.Result::version)
+        .findFirst()
+        .orElseGet(() -> own.withTerms(unused -> merged));
+  }
+
+  /** A submission does not end a persistent opt-out, even one that its disk did not know. */
+  private static boolean isUnrevokedOptOut(VersionTerms own, VersionTerms backedUp) {
+    return backedUp.optOut() == VersionTerms.OptOut.PERSISTENT
+        && own.requestMillis() == own.source().submittedMillis();
+  }
+
+  /** Plans for the next day that this disk got before it knew the backup include that night. */
+  private void includeNight(
+      AgentConfig agent, DeliveryDay day, HomeBackup backup, Optional<PlanVersion> revision)
+      throws IOException {
+    VersionTerms.Source source = backup.terms().source();
+    var night =
+        new Night(
+            schedule
+                .findAdjacentDates(agent, day)
+                .extractNight(backup.toVersion().getCurve(0, day.slotSeconds())),
+            source.digest(),
+            source.continuesPower(),
+            false,
+            source.overlap());
+    CarryOver carryOver = CarryOver.create(Optional.of(night), agent.powerLimitWatts());
+    long endMillis =
+        revision
+            .filter(version -> version.getTerms().source().digest() != source.digest())
+            .map(version -> version.getTerms().source().submittedMillis())
+            .orElse(Long.MAX_VALUE);
+    store.updateVersions(
+        agent.number(),
+        day.date().plusDays(1).toString(),
+        (List<PlanVersion> latest) ->
+            latest.stream()
+                .map(
+                    next -> {
+                      long millis = next.getTerms().source().submittedMillis();
+                      return millis > backup.numberMillis() && millis < endMillis && !next.isRestored()
+                          ? next.withTerms(terms -> terms.withCarryOver(carryOver))
+                          : next;
+                    })
+                .toList());
+  }
+
+  private static boolean hasSameSubmission(PlanVersion first, PlanVersion second) {
+    return first.getTerms().source().digest() == second.getTerms().source().digest();
+  }
+}

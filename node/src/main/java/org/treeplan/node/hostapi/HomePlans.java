@@ -1,0 +1,281 @@
+package org.treeplan.node.hostapi;
+
+import java.io.IOException;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.treeplan.core.calendar.DeliveryDay;
+import org.treeplan.core.plan.PlanSet;
+import org.treeplan.node.config.AgentConfig;
+import org.treeplan.node.config.HostConfig;
+import org.treeplan.node.plans.Eligibility;
+import org.treeplan.node.plans.HomeBackup;
+import org.treeplan.node.plans.PlanStore;
+import org.treeplan.node.plans.PlanVersion;
+import org.treeplan.node.plans.RoundFiles;
+import org.treeplan.protocol.host.HostQueries;
+import org.treeplan.protocol.host.KnownRound;
+import org.treeplan.protocol.member.Candidates;
+import org.treeplan.protocol.member.PlanSource;
+import org.treeplan.protocol.run.RunRequest;
+import org.treeplan.protocol.runtime.RefusedException;
+
+/**
+ * Connects the plans of a host's homes to its runs: it offers their candidates and backups, and
+ * passes rounds, run openings and the ledger's time to the {@link PlanEditor}. Thread-safe.
+ */
+public final class HomePlans implements PlanSource {
+  private static final Logger LOG = LoggerFactory.getLogger(HomePlans.class);
+
+  private record HomeDate(int agent, String date) {}
+
+  private record Services(HomeSchedule schedule, PlanEditor editor, HomeBackups backups) {}
+
+  private interface Update {
+    void applyUpdate() throws IOException;
+  }
+
+  private final HostConfig config;
+  private final Map<Integer, AgentConfig> agentsByNumber;
+  private final PlanStore store;
+  private final RoundFiles rounds;
+  private final Map<HomeDate, byte[]> pendingBackups = new ConcurrentHashMap<>();
+  private volatile @Nullable Services services;
+  private boolean hasLedgerTime;
+  private boolean hasCorrectedPlans;
+  private long storedSlot = -1;
+
+  public HomePlans(HostConfig config, PlanStore store, RoundFiles rounds) {
+    this.config = config;
+    this.store = store;
+    this.rounds = rounds;
+    agentsByNumber =
+        config.agents().stream().collect(Collectors.toMap(AgentConfig::number, agent -> agent));
+  }
+
+  /** Must precede the start of {@code host}, which needs this source for its construction. */
+  PlanEditor connectHost(HostQueries host) {
+    var schedule = new HomeSchedule(config.cluster(), host, store, rounds);
+    var editor = new PlanEditor(schedule, host, store);
+    services = new Services(schedule, editor, new HomeBackups(editor));
+    store.setElapsedSlotCounter(
+        date ->
+            Math.floorDiv(
+                HomeSchedule.toSecond(schedule.createDay(LocalDate.parse(date)), schedule.getNow()),
+                config.cluster().slotSeconds()));
+    rounds.setInterceptor(
+        (dateText, update) -> {
+          LocalDate date = LocalDate.parse(dateText);
+          try {
+            schedule.recordPlans(config.agents(), date);
+          } finally {
+            update.run();
+          }
+          schedule.recordPlans(config.agents(), date);
+          editor.updateCarryOvers(config.agents(), date.plusDays(1));
+        });
+    return editor;
+  }
+
+  PlanStore getStore() {
+    return store;
+  }
+
+  RoundFiles getRounds() {
+    return rounds;
+  }
+
+  @Override
+  public List<PlanSet> getVersions(int agent, String date) {
+    return store.getVersions(agent, date);
+  }
+
+  @Override
+  public Optional<Candidates> findCandidates(int agent, RunRequest request) {
+    Optional<PlanVersion> stored = store.findCurrent(agent, request.date());
+    if (stored.isEmpty()
+        || (stored.get().isImported() && !stored.get().isOptedOut() && !request.hasFrozenSlots())) {
+      return stored.map(version -> Candidates.of(version.getPlans()));
+    }
+    HomeSchedule schedule = getServices().schedule();
+    DeliveryDay day = schedule.parseDay(request.date());
+    boolean isNightFrozen =
+        request.getFrozenLookaheadCount() > 0
+            || schedule.findRound(schedule.createDay(day.date().plusDays(1))).isPresent();
+    return schedule
+        .derivePlan(getAgent(agent), day, schedule.findRound(day))
+        .map(plan -> listOffered(plan, request, isNightFrozen))
+        .map(indexes -> new Candidates(stored.get().getPlans(), indexes, stored.get().isOptedOut()));
+  }
+
+  /** Returns the candidates that equal the instruction wherever the run cannot change it. */
+  private static int[] listOffered(DayPlan plan, RunRequest request, boolean isNightFrozen) {
+    Eligibility eligibility = plan.eligibility();
+    int frozenSecond = request.getFrozenSlotCount() * request.slotSeconds();
+    int endSecond = frozenSecond == 0 ? 0 : Math.max(frozenSecond, plan.nowSecond() + 1);
+    int[] eligible = eligibility.listEligible(eligibility.listExclusions(plan.planIndex(), endSecond));
+    if (plan.getVersion().isOptedOut()) {
+      return new int[] {endSecond == 0 ? eligibility.findDefault(eligible).orElse(plan.planIndex()) : plan.planIndex()};
+    }
+    return isNightFrozen
+        ? eligibility.selectSharingNight(
+            eligible, plan.getVersion().getCurve(plan.planIndex(), plan.getSlotSeconds()))
+        : eligible;
+  }
+
+  @Override
+  public boolean pinVersion(int agent, String date, PlanSet plans) {
+    return store.pinVersion(agent, date, plans);
+  }
+
+  @Override
+  public CompletableFuture<?> loadDate(String date, Executor scheduler) {
+    return store.loadDate(date, scheduler);
+  }
+
+  @Override
+  public CompletableFuture<?> scanDateAsync(String date, Runnable reader, Executor scheduler) {
+    return store.scanDateAsync(date, reader, scheduler);
+  }
+
+  @Override
+  public CompletableFuture<?> prepareRun(
+      RunRequest request, long openedAtMillis, Executor scheduler) {
+    return store
+        .loadDate(request.date(), Runnable::run)
+        .handle(
+            (unused, failure) ->
+                store.runOnLoader(
+                    () -> {
+                      restorePendingBackups();
+                      for (AgentConfig agent : config.agents()) {
+                        applyUpdate(
+                            request.date(),
+                            () ->
+                                getServices()
+                                    .editor()
+                                    .activateReservedPlans(agent, request, openedAtMillis));
+                      }
+                    },
+                    scheduler))
+        .thenCompose(activation -> activation)
+        .thenCompose(unused -> store.loadDate(request.date(), scheduler));
+  }
+
+  @Override
+  public byte[] exportHomeState(int agent, String date, KnownRound round) {
+    byte[] pending = pendingBackups.get(new HomeDate(agent, date));
+    return pending != null
+        ? pending
+        : getServices()
+            .backups()
+            .createBackup(getAgent(agent), getServices().schedule().parseDay(date), round)
+            .map(HomeBackup::encode)
+            .orElse(new byte[0]);
+  }
+
+  @Override
+  public void restoreHomeState(int agent, String date, byte[] state) {
+    if (state.length > 0) {
+      pendingBackups.put(new HomeDate(agent, date), state);
+      var unused = store.runOnLoader(this::restorePendingBackups, Runnable::run);
+    }
+  }
+
+  /** Call it before a request changes plans. A backup stays pending after a disk error. */
+  void restorePendingBackups() {
+    pendingBackups.forEach(
+        (key, state) ->
+            applyUpdate(
+                key.date(),
+                () -> {
+                  getServices()
+                      .backups()
+                      .restoreBackup(
+                          getAgent(key.agent()),
+                          getServices().schedule().parseDay(key.date()),
+                          HomeBackup.decode(state));
+                  pendingBackups.remove(key, state);
+                }));
+  }
+
+  /**
+   * Stores the ledger's time once per slot, and corrects the requests of a host that had not learned
+   * that time. Call it every second, on one thread.
+   */
+  void checkTime() {
+    HomeSchedule schedule = getServices().schedule();
+    OptionalLong ledgerMillis = schedule.host().getLedgerTimeMillis();
+    boolean isFirstLedgerTime = ledgerMillis.isPresent() && !hasLedgerTime;
+    hasLedgerTime = ledgerMillis.isPresent();
+    long slot =
+        schedule
+                .getNow()
+                .atZone(config.cluster().timeZone())
+                .toLocalDateTime()
+                .toEpochSecond(ZoneOffset.UTC)
+            / config.cluster().slotSeconds();
+    if (slot != storedSlot || isFirstLedgerTime) {
+      storedSlot = slot;
+      rounds.getClock().storeTime(ledgerMillis);
+      hasCorrectedPlans = hasCorrectedPlans || (hasLedgerTime && correctFastClock(schedule));
+    }
+  }
+
+  /** Repeats the updates that a crash or a full disk has prevented, and stores the elapsed time. */
+  void repeatUpdates() {
+    restorePendingBackups();
+    HomeSchedule schedule = getServices().schedule();
+    LocalDate today = schedule.getToday();
+    LongStream.of(0, 1)
+        .forEach(offset -> getServices().editor().updateCarryOvers(config.agents(), today.plusDays(offset)));
+    if (config.agents().size() == 1) {
+      schedule.recordPlans(config.agents(), today);
+      rounds.getServed().syncDate(today.toString());
+    }
+  }
+
+  /** Returns false after a disk error. */
+  private boolean correctFastClock(HomeSchedule schedule) {
+    boolean hasSucceeded = true;
+    for (String date : store.listDates().stream().sorted().toList()) {
+      DeliveryDay day = schedule.parseDay(date);
+      for (AgentConfig agent : schedule.hasEnded(day) ? List.<AgentConfig>of() : config.agents()) {
+        hasSucceeded &=
+            applyUpdate(date, () -> getServices().editor().correctFastClock(agent, day));
+      }
+    }
+    return hasSucceeded;
+  }
+
+  private static boolean applyUpdate(String date, Update update) {
+    try {
+      update.applyUpdate();
+      return true;
+    } catch (IOException | RefusedException e) {
+      LOG.error(
+          "Cannot update the plans for {}; check the data directory's disk: {}", date, e.toString());
+      return false;
+    }
+  }
+
+  private AgentConfig getAgent(int number) {
+    return Objects.requireNonNull(agentsByNumber.get(number));
+  }
+
+  private Services getServices() {
+    return Objects.requireNonNull(services);
+  }
+}

@@ -1,0 +1,208 @@
+package org.treeplan.node.plans;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.treeplan.core.calendar.DeliveryDay;
+import org.treeplan.node.plans.VersionTerms.Continuation;
+import org.treeplan.node.plans.VersionTerms.Exclusion;
+import org.treeplan.node.plans.VersionTerms.Source;
+
+/**
+ * Checks a submission whenever it becomes current, and derives the version that continues the
+ * instruction. A candidate that cannot be followed is excluded. The submission is refused if none
+ * remains, or if its meaning for an adjacent date is ambiguous.
+ *
+ * @param instruction empty for a date's first plans
+ * @param fixedSecond the instruction stays until the step that contains it
+ * @param comparedSecond the candidates need not repeat the instruction before it
+ */
+public record Acceptance(
+    AdjacentDates dates,
+    Optional<PlanCurve> instruction,
+    int fixedSecond,
+    int comparedSecond,
+    long nowMillis) {
+  /** A {@code comparedSecond} with which the planner answers for the elapsed time. */
+  public static final int IGNORES_ELAPSED = Integer.MAX_VALUE;
+
+  /**
+   * The checked version.
+   *
+   * @param elapsedRefusal present if no candidate continues the instruction
+   * @param nightRefusal present if the submission conflicts with an adjacent date
+   */
+  public record Result(
+      PlanVersion version, Optional<String> elapsedRefusal, Optional<String> nightRefusal) {
+    public Optional<String> findRefusal() {
+      return elapsedRefusal.or(() -> nightRefusal);
+    }
+  }
+
+  /** Ignores the continuation of {@code terms}. */
+  public Result checkSubmission(Submission submitted, VersionTerms terms) {
+    Source source = terms.source();
+    var draft = new PlanVersion(submitted, terms.withSource(source, Continuation.NONE));
+    int planCount = submitted.plans().getPlanCount();
+    List<PlanCurve> curves =
+        IntStream.range(0, planCount)
+            .mapToObj(index -> draft.getCurve(index, getDay().slotSeconds()))
+            .toList();
+    var reasons = new TreeMap<Integer, String>();
+    for (int index = 0; index < planCount; index++) {
+      int planIndex = index;
+      submitted
+          .getAnnotation(index)
+          .exclusion()
+          .or(() -> findElapsedDifference(draft, planIndex, curves.get(planIndex)))
+          .ifPresent(reason -> reasons.put(planIndex, reason));
+    }
+    Optional<String> elapsedRefusal =
+        describeDefaultPlan(submitted, reasons)
+            .map(
+                reason ->
+                    "no plan continues the instruction: "
+                        + reason
+                        + "; omit or repeat the elapsed slots, or submit with elapsed=ignore");
+    excludeInterruptions(draft, curves, reasons);
+    boolean continuesPower =
+        curves.stream().anyMatch(curve -> findNightChange(curve).isEmpty())
+            || (source.overlap() == Overlap.REPLACE
+                && curves.stream().noneMatch(PlanCurve::hasNamedLoads));
+    Optional<String> ambiguity =
+        continuesPower ? Optional.empty() : findUnnamedChange(submitted, curves);
+    if (ambiguity.isPresent()) {
+      IntStream.range(0, planCount).forEach(index -> reasons.putIfAbsent(index, ambiguity.get()));
+    }
+    Optional<String> conflict = excludeConflicts(draft, reasons);
+    return new Result(
+        new PlanVersion(
+            submitted,
+            terms.withSource(
+                new Source(
+                    source.submittedMillis(),
+                    source.digest(),
+                    source.slotSeconds(),
+                    source.overlap(),
+                    continuesPower,
+                    source.restoredIndex()),
+                new Continuation(
+                    nowMillis,
+                    Math.max(0, fixedSecond),
+                    instruction.map(curve -> cropInstruction(curve, submitted)),
+                    reasons.entrySet().stream()
+                        .map(entry -> new Exclusion(entry.getKey(), entry.getValue()))
+                        .toList()))),
+        elapsedRefusal,
+        ambiguity.or(() -> conflict));
+  }
+
+  private PlanCurve cropInstruction(PlanCurve curve, Submission submitted) {
+    return curve.crop(
+        0,
+        submitted.annotations().stream()
+            .mapToInt(Submission.Annotation::startSecond)
+            .reduce(Math.max(0, fixedSecond), Math::max));
+  }
+
+  private Optional<String> findElapsedDifference(PlanVersion draft, int index, PlanCurve curve) {
+    int from = Math.max(comparedSecond, draft.getSubmitted().getAnnotation(index).startSecond());
+    int to = draft.findStepStart(index, fixedSecond, getDay().slotSeconds());
+    return instruction
+        .flatMap(served -> curve.findDifference(served, from, to))
+        .map(difference -> FollowedPlan.describeDifference(getDay(), difference));
+  }
+
+  /**
+   * The elapsed part of the current step counts as omitted. A candidate would repeat that part of a
+   * load that it lacks there, so it yields to one that continues the load.
+   */
+  private void excludeInterruptions(
+      PlanVersion draft, List<PlanCurve> curves, SortedMap<Integer, String> reasons) {
+    if (instruction.isEmpty() || comparedSecond == IGNORES_ELAPSED || fixedSecond < 0) {
+      return;
+    }
+    var interruptions = new TreeMap<Integer, String>();
+    boolean isContinued = false;
+    for (int index = 0; index < curves.size(); index++) {
+      Optional<PlanCurve.Difference> difference =
+          fixedSecond > draft.findStepStart(index, fixedSecond, getDay().slotSeconds())
+              ? curves.get(index).findDifference(instruction.get(), fixedSecond, fixedSecond + 1)
+              : Optional.empty();
+      isContinued |= difference.isEmpty() && !reasons.containsKey(index);
+      if (difference.filter(found -> found.value() < found.otherValue()).isPresent()) {
+        interruptions.put(index, FollowedPlan.describeDifference(getDay(), difference.get()));
+      }
+    }
+    if (isContinued) {
+      interruptions.forEach(reasons::putIfAbsent);
+    }
+  }
+
+  /** Compares the power where both {@code curve} and the instruction have it. */
+  private Optional<PlanCurve.Difference> findNightChange(PlanCurve curve) {
+    int midnight = FollowedPlan.getDaySeconds(getDay());
+    int from = Math.max(midnight, fixedSecond);
+    return instruction.flatMap(
+        served ->
+            new PlanCurve(curve.power(), List.of())
+                .findDifference(served, from, midnight + dates.nightSeconds()));
+  }
+
+  /** The next date's power has the night's loads, and a change without a name may be one. */
+  private Optional<String> findUnnamedChange(Submission submitted, List<PlanCurve> curves) {
+    if (dates.next().isEmpty() || curves.stream().anyMatch(PlanCurve::hasNamedLoads)) {
+      return Optional.empty();
+    }
+    int defaultIndex = submitted.plans().getDefaultIndex();
+    return findNightChange(curves.get(defaultIndex))
+        .map(
+            difference ->
+                ("%s: %s. That may be a load or a forecast, and %s has plans; name the loads as"
+                        + " P_deferrable0, P_deferrable1, ..., keep the instruction's power after"
+                        + " midnight in one plan, or submit with overlap=replace to add the"
+                        + " difference to that date")
+                    .formatted(
+                        describePlan(submitted, defaultIndex),
+                        FollowedPlan.describeDifference(getDay(), difference),
+                        getDay().date().plusDays(1)));
+  }
+
+  /** Returns the refusal, if the submission has not stated its overlap or no candidate remains. */
+  private Optional<String> excludeConflicts(PlanVersion draft, SortedMap<Integer, String> reasons) {
+    Submission submitted = draft.getSubmitted();
+    Optional<String> first = Optional.empty();
+    for (int index = 0; index < submitted.plans().getPlanCount(); index++) {
+      Optional<String> conflict =
+          reasons.containsKey(index) ? Optional.empty() : dates.findConflict(draft, index);
+      if (conflict.isPresent()) {
+        reasons.put(index, conflict.get());
+        String refusal = describePlan(submitted, index) + ": " + conflict.get();
+        first = first.or(() -> Optional.of(refusal));
+      }
+    }
+    return first.filter(
+        unused ->
+            draft.getTerms().source().overlap() == Overlap.UNSTATED
+                || reasons.size() == submitted.plans().getPlanCount());
+  }
+
+  /** Returns why the default plan is excluded, if all plans are. */
+  private static Optional<String> describeDefaultPlan(
+      Submission submitted, SortedMap<Integer, String> reasons) {
+    int index = submitted.plans().getDefaultIndex();
+    return reasons.size() < submitted.plans().getPlanCount()
+        ? Optional.empty()
+        : Optional.of(describePlan(submitted, index) + ": " + reasons.get(index));
+  }
+
+  private static String describePlan(Submission submitted, int index) {
+    return Candidate.describePlan(index, submitted.getAnnotation(index).id().orElse(""));
+  }
+
+  private DeliveryDay getDay() {
+    return dates.day();
+  }
+}
