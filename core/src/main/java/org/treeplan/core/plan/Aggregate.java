@@ -68,6 +68,22 @@ public final class Aggregate {
     return 0x1p64 * computeSquareCarry(aggregate) + aggregate[aggregate.length - 2];
   }
 
+  /** Adds {@code sign} (1 or -1) times one plan to the aggregate at the start of {@code words}. */
+  public static void addPlan(long[] words, int[] watts, long localCost, boolean isMoved, int sign) {
+    for (int slot = 0; slot < watts.length; slot++) {
+      words[slot] += (long) sign * watts[slot];
+    }
+    words[watts.length] += sign * localCost;
+    addSquare(words, watts.length, computeSquare(localCost), sign);
+    words[watts.length + 2] += isMoved ? sign : 0;
+  }
+
+  /** Returns the square in millionths. Stored totals depend on this exact rounding. */
+  static long computeSquare(long localCost) {
+    double cost = (double) localCost;
+    return Math.round(cost * cost / LOCAL_COST_SCALE);
+  }
+
   /** Adds {@code sign} (1 or -1) times a non-negative {@code square}. */
   public static void addSquaredLocalCost(long[] aggregate, long square, int sign) {
     addSquare(aggregate, getSlotCount(aggregate), square, sign);

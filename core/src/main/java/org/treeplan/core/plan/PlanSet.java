@@ -108,10 +108,9 @@ public final class PlanSet {
     return localCosts[planIndex];
   }
 
-  /** Returns the square in millionths. Stored totals depend on this exact rounding. */
+  /** Returns the square in millionths. */
   public long getSquaredLocalCost(int planIndex) {
-    double cost = (double) localCosts[planIndex];
-    return Math.round(cost * cost / Aggregate.LOCAL_COST_SCALE);
+    return Aggregate.computeSquare(localCosts[planIndex]);
   }
 
   /**
@@ -126,12 +125,7 @@ public final class PlanSet {
    * ones.
    */
   public void addTo(long[] sum, int planIndex, int[] plan, int sign) {
-    for (int slot = 0; slot < plan.length; slot++) {
-      sum[slot] += (long) sign * plan[slot];
-    }
-    sum[plan.length] += sign * localCosts[planIndex];
-    Aggregate.addSquare(sum, plan.length, getSquaredLocalCost(planIndex), sign);
-    sum[plan.length + 2] += planIndex == defaultIndex ? 0 : sign;
+    Aggregate.addPlan(sum, plan, localCosts[planIndex], planIndex != defaultIndex, sign);
   }
 
   /**

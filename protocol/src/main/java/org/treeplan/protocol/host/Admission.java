@@ -7,11 +7,13 @@ public enum Admission {
    * it starts.
    */
   AT_START,
-  /** The run already counts the agent at these plans. */
+  /** The run has started, and its gate is open. The update at gate closure takes these plans. */
+  BEFORE_GATE,
+  /** The run already counts the agent at one of these plans. */
   COUNTED,
   /**
-   * The run has started. The home shifts among the plans at once, and their default plan is counted
-   * with the next batch.
+   * The gate has closed. If these plans lack the counted plan, the home waits for an update, which
+   * needs enough other homes and must not raise the cost.
    */
   IF_COST_ALLOWS,
   /** The run will not count these plans. A repeat run would. */

@@ -8,10 +8,13 @@ import java.util.concurrent.CompletableFuture;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.agent.LedgerClient;
 import org.treeplan.protocol.member.AgentIdentity;
-import org.treeplan.protocol.member.PlanSource;
-import org.treeplan.protocol.member.Selection;
+import org.treeplan.protocol.member.Candidates;
+import org.treeplan.protocol.member.RunSlots;
+import org.treeplan.protocol.member.TokenResolver;
 import org.treeplan.protocol.message.Query;
 import org.treeplan.protocol.message.Reply;
+import org.treeplan.protocol.run.RunRequest;
+import org.treeplan.protocol.token.Token;
 
 /**
  * Tells what the runs do with an agent's submissions. Runs on the host's scheduler.
@@ -20,8 +23,8 @@ import org.treeplan.protocol.message.Reply;
  */
 record AdmissionService(
     LedgerClient ledger,
-    PlanSource plans,
-    SelectionService selections,
+    HostEnvironment environment,
+    RoundSynchronizer synchronizer,
     Map<Integer, AgentIdentity> identities,
     Map<Long, HostedRun> runs) {
   /** See {@link HostQueries#findOpeningMillis}. */
@@ -33,77 +36,97 @@ record AdmissionService(
 
   /**
    * The member must already know of {@code submitted}. Any reply that it has not sent by the time
-   * of the answer then names these plans.
+   * of the answer then names one of these plans.
    */
   CompletableFuture<Admission> checkAdmission(int agent, String date, PlanSet submitted) {
+    AgentIdentity identity = Objects.requireNonNull(identities.get(agent));
     return ledger
         .fetch(new Query.GetJoin(date, agent), Reply.class)
         .thenCompose(
             reply ->
                 reply instanceof Reply.Join join
-                    ? checkJoin(join, agent, date, submitted)
+                    ? checkJoin(join, identity, date, submitted)
                     : CompletableFuture.completedFuture(Admission.AT_START))
         .exceptionally(failure -> Admission.UNKNOWN);
   }
 
-  /** A shift and an anchor of different plan sets can add up to a plan of {@code submitted}. */
   private CompletableFuture<Admission> checkJoin(
-      Reply.Join join, int agent, String date, PlanSet submitted) {
-    Admission admission = classifyPlans(join, agent, date, submitted);
-    if (admission != Admission.NEXT_RUN
-        || join.isOpen()
-        || join.digest().isPresent()
-        || plans.getVersions(agent, date).size() < 2) {
-      return CompletableFuture.completedFuture(admission);
+      Reply.Join join, AgentIdentity identity, String date, PlanSet submitted) {
+    if (join.isOpen()) {
+      return CompletableFuture.completedFuture(classifyInOpenRun(join, identity, date, submitted));
+    } else if (join.token().isEmpty()) {
+      return CompletableFuture.completedFuture(Admission.NEXT_RUN);
     }
-    return selections
-        .queryRound(new Query.RoundSelector(date, true, Optional.empty()))
+    RoundStore store = environment.rounds();
+    return store
+        .getRounds(date)
+        .findRound(join.run())
+        .filter(
+            round ->
+                round.findToken(identity.getNumber()).equals(join.token().map(Token::withoutTag)))
+        .map(CompletableFuture::completedFuture)
+        .orElseGet(() -> synchronizer.fetchResult(date))
         .thenApply(
             round ->
-                round
-                    .selections()
-                    .findSelection(agent)
-                    .filter(
-                        selection ->
-                            round.tokens().run() == join.run()
-                                && selection.kind() == Selection.Kind.PLAN)
-                    .flatMap(Selection::plans)
-                    .filter(submitted::hasSameContent)
-                    .map(counted -> Admission.COUNTED)
-                    .orElse(admission));
+                round.run() == join.run() && isCounted(round, identity, submitted)
+                    ? Admission.COUNTED
+                    : Admission.NEXT_RUN);
   }
 
-  private Admission classifyPlans(Reply.Join join, int agent, String date, PlanSet submitted) {
-    AgentIdentity identity = Objects.requireNonNull(identities.get(agent));
-    List<PlanSet> versions = plans.getVersions(agent, date);
+  private boolean isCounted(KnownRound round, AgentIdentity identity, PlanSet submitted) {
+    KnownRounds known = environment.rounds().getRounds(round.request().date());
+    return new RoundReader(round, known, environment.plans())
+        .findInstruction(identity, findSubmitted(identity, round.request(), submitted))
+        .filter(instruction -> !instruction.isWaiting())
+        .flatMap(instruction -> instruction.plan().plans())
+        .filter(submitted::hasSameContent)
+        .isPresent();
+  }
+
+  private Admission classifyInOpenRun(
+      Reply.Join join, AgentIdentity identity, String date, PlanSet submitted) {
     Optional<HostedRun> run = Optional.ofNullable(runs.get(join.run()));
-    // A revision is a delta from the counted plan, so it needs that plan.
-    boolean canRevise =
-        join.isOpen()
-            && join.digest().stream()
-                .allMatch(
-                    digest -> identity.findPlans(join.firstRun(), digest, versions).isPresent())
-            && run.filter(hosted -> hosted.isRefusedBy(identity, submitted)).isEmpty();
-    if (join.digest()
-        .filter(digest -> identity.namesPlans(join.firstRun(), digest, submitted, versions))
-        .isPresent()) {
-      // An uncommitted reply can name any other stored version.
-      return canRevise && !versions.stream().allMatch(submitted::hasSameContent)
-          ? Admission.IF_COST_ALLOWS
-          : Admission.COUNTED;
+    if (run.isPresent()) {
+      RunSlots slots = run.get().getSlots();
+      if (run.get().isRefusedBy(identity, submitted)
+          || findSubmitted(identity, slots.getRequest(), submitted).isEmpty()) {
+        return Admission.NEXT_RUN;
+      }
+      if (join.token().isPresent()) {
+        int agent = identity.getNumber();
+        List<PlanSet> versions = environment.plans().getVersions(agent, date);
+        Optional<TokenResolver.Match> match =
+            new TokenResolver(
+                    identity,
+                    slots,
+                    versions,
+                    environment.rounds().getRounds(date).getHistory(agent))
+                .resolveToken(join.token().get());
+        if (match.isEmpty()) {
+          // An update is a delta from the counted plan, so it needs that plan.
+          return Admission.NEXT_RUN;
+        } else if (match.get().plans().isPresent()
+            && versions.stream().allMatch(submitted::hasSameContent)) {
+          // With any other stored version, an uncommitted token could name one of its plans.
+          return Admission.COUNTED;
+        }
+      }
     }
-    if (!canRevise
-        || plans
-            .findLatestVersion(agent, date, join.openedAtMillis())
-            .filter(submitted::hasSameContent)
-            .isEmpty()) {
-      return Admission.NEXT_RUN;
-    }
-    // A run with ancestors inherits their anchors, so it counts new plans only in a batch.
-    return join.hasStarted()
+    boolean hasStarted =
+        join.hasStarted()
             || join.firstRun() != join.run()
-            || run.filter(HostedRun::hasStarted).isPresent()
-        ? Admission.IF_COST_ALLOWS
-        : Admission.AT_START;
+            || run.filter(HostedRun::hasStarted).isPresent();
+    if (!hasStarted) {
+      return Admission.AT_START;
+    }
+    return join.hasGateClosed() ? Admission.IF_COST_ALLOWS : Admission.BEFORE_GATE;
+  }
+
+  private Optional<Candidates> findSubmitted(
+      AgentIdentity identity, RunRequest request, PlanSet submitted) {
+    return environment
+        .plans()
+        .findCandidates(identity.getNumber(), request)
+        .filter(latest -> latest.plans().hasSameContent(submitted));
   }
 }

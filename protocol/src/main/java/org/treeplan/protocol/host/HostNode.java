@@ -24,6 +24,7 @@ import org.treeplan.protocol.agent.RunContext;
 import org.treeplan.protocol.authority.DropReason;
 import org.treeplan.protocol.authority.RunAuthority;
 import org.treeplan.protocol.member.AgentIdentity;
+import org.treeplan.protocol.member.RunHistory;
 import org.treeplan.protocol.message.Call;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.Query;
@@ -60,6 +61,7 @@ public final class HostNode implements HostQueries {
 
   private final HostEnvironment environment;
   private final Scheduler scheduler;
+  private final int host;
   private final List<AgentIdentity> identities;
   private final Map<Integer, AgentIdentity> identitiesByNumber;
   private final LedgerClient ledger;
@@ -85,6 +87,7 @@ public final class HostNode implements HostQueries {
 
   public HostNode(HostEnvironment environment, int host, List<AgentIdentity> identities) {
     this.environment = environment;
+    this.host = host;
     this.identities = identities;
     isRevoked = environment.rounds().readRevocation();
     scheduler = environment.scheduler();
@@ -105,14 +108,13 @@ public final class HostNode implements HostQueries {
         identities.stream()
             .collect(Collectors.toMap(AgentIdentity::getNumber, identity -> identity));
     secretCheck = new SecretCheck(environment, ledger, background, identitiesByNumber);
-    selections =
-        new SelectionService(
-            scheduler, ledger, environment.plans(), environment.rounds(), identitiesByNumber);
+    var backups = new BackupService(environment, ledger, identitiesByNumber, this::invalidatePlans);
+    selections = new SelectionService(environment, ledger, backups, identitiesByNumber.keySet());
     synchronizer =
-        new RoundSynchronizer(environment, selections, () -> getLedgerTimeMillis().orElseThrow());
+        new RoundSynchronizer(
+            environment, ledger, backups, () -> getLedgerTimeMillis().orElseThrow());
     verifier = new RunVerifier(environment, ledger, synchronizer, this::stopRun);
-    admissions =
-        new AdmissionService(ledger, environment.plans(), selections, identitiesByNumber, runs);
+    admissions = new AdmissionService(ledger, environment, synchronizer, identitiesByNumber, runs);
   }
 
   /**
@@ -179,11 +181,21 @@ public final class HostNode implements HostQueries {
   public void notifyPlans(int agent, String date) {
     scheduler.execute(
         () -> {
-          selections.invalidateRound(date);
-          runs.values().stream()
-              .filter(run -> run.getSpec().request().date().equals(date))
-              .forEach(run -> run.notifyPlans(agent));
+          invalidatePlans(date, agent);
+          synchronizer.notifyPlans(agent, date);
         });
+  }
+
+  private void invalidatePlans(String date, int agent) {
+    selections.invalidateRound(date);
+    runs.values().stream()
+        .filter(run -> run.getSpec().request().date().equals(date))
+        .forEach(run -> run.notifyPlans(agent));
+  }
+
+  @Override
+  public boolean hasReadBackups() {
+    return synchronizer.hasReadBackups();
   }
 
   @Override
@@ -243,10 +255,7 @@ public final class HostNode implements HostQueries {
     CompletableFuture<Selections> result =
         findRefusal()
             .map(refusal -> CompletableFuture.<Selections>failedFuture(createException(refusal)))
-            .orElseGet(
-                () ->
-                    callOnScheduler(() -> selections.queryRound(selector))
-                        .thenApply(SelectionService.Resolved::selections));
+            .orElseGet(() -> callOnScheduler(() -> selections.queryRound(selector)));
     // The refusal may arrive while the query waits for the ledger.
     return result.exceptionallyCompose(
         failure ->
@@ -332,71 +341,72 @@ public final class HostNode implements HostQueries {
   }
 
   private void loadPlans(long key, Reply reply) {
-    CompletableFuture<Set<Integer>> restingAgents =
-        reply instanceof Reply.Spec loaded
-            ? RestDays.findRestingAgents(environment, identities, loaded.spec())
-                .thenCombine(loadDate(loaded.spec()), (agents, unused) -> agents)
-                // A round of the previous day carries its load over to this date's plans as it is
-                // stored.
-                .thenCombine(
-                    environment.rounds().runAfterUpdates(() -> {}), (agents, unused) -> agents)
-                .thenCombine(
-                    synchronizer.loadBase(loaded.spec().request()), (agents, unused) -> agents)
-            : CompletableFuture.completedFuture(Set.of());
-    Runnable finish =
-        () -> {
-          if (restingAgents.isCompletedExceptionally()) {
-            scheduler.schedule(LOAD_RETRY_NANOS, () -> requestSpec(key));
-          } else {
-            finishLoading(key, reply, restingAgents.join());
-          }
-        };
-    if (restingAgents.isDone()) {
-      finish.run();
-    } else {
-      // A separate task, so that the future does not hide its exceptions.
-      var unused = restingAgents.whenComplete((agents, failure) -> scheduler.execute(finish));
+    if (!(reply instanceof Reply.Spec definition)) {
+      loadingRuns.remove(key);
+      return;
     }
+    RunSpec spec = definition.spec();
+    CompletableFuture<Set<Integer>> restingAgents =
+        RestDays.findRestingAgents(environment, identities, spec);
+    CompletableFuture<RunHistory> history =
+        synchronizer
+            .loadBase(spec.request())
+            .thenCompose(base -> StoredHistory.load(definition, environment, host));
+    CompletableFuture<?> prepared =
+        history.thenCompose(
+            stored ->
+                environment.plans().prepareRun(spec.request(), spec.openedAtMillis(), scheduler));
+    // A separate task, so that the future does not hide its exceptions.
+    var unused =
+        CompletableFuture.allOf(restingAgents, prepared)
+            .whenComplete(
+                (loaded, failure) -> {
+                  if (failure == null) {
+                    scheduler.execute(
+                        () -> finishLoading(definition, history.join(), restingAgents.join()));
+                  } else {
+                    scheduler.execute(
+                        () -> scheduler.schedule(LOAD_RETRY_NANOS, () -> requestSpec(key)));
+                  }
+                });
   }
 
   private CompletableFuture<?> loadDate(RunSpec spec) {
     return environment.plans().loadDate(spec.request().date(), scheduler);
   }
 
-  private void finishLoading(long key, Reply reply, Set<Integer> restingAgents) {
+  private void finishLoading(Reply.Spec loaded, RunHistory history, Set<Integer> restingAgents) {
+    long key = loaded.spec().key();
     List<Consumer<HostedRun>> queued = Objects.requireNonNull(loadingRuns.remove(key));
-    if (reply instanceof Reply.Spec loaded) {
-      RunSpec spec = loaded.spec();
-      RosterPolicy policy =
-          new RosterPolicy(
-              new RosterIndex(spec.roster(), loaded.firstEnrolledHost()), spec.request().tree());
-      RunContext context =
-          new RunContext(
-              policy,
-              new RunAuthority(spec, loaded.seedCommitment(), policy, environment.cryptography()),
-              scheduler,
-              background,
-              environment.cryptography(),
-              environment.random(),
-              agent ->
-                  isRemoved(agent)
-                      ? AgentFaults.OFFLINE
-                      : environment.faults().getDelayNanos(agent),
-              environment.drops(),
-              restingAgents);
-      HostedRun run =
-          new HostedRun(
-              context,
-              new InheritedResult(loaded, policy.roster(), identitiesByNumber, environment),
-              uplink,
-              environment.plans(),
-              identities,
-              secretCheck::hasEnrolledSecret);
 
-      runs.put(key, run);
-      openRuns.put(key, new OpenRun(spec.request(), policy));
-      queued.forEach(action -> action.accept(run));
-    }
+    RunSpec spec = loaded.spec();
+    RosterPolicy policy =
+        new RosterPolicy(
+            new RosterIndex(spec.roster(), loaded.firstEnrolledHost()), spec.request().tree());
+    RunContext context =
+        new RunContext(
+            policy,
+            new RunAuthority(spec, loaded.seedCommitment(), policy, environment.cryptography()),
+            scheduler,
+            background,
+            environment.cryptography(),
+            environment.random(),
+            agent ->
+                isRemoved(agent) ? AgentFaults.OFFLINE : environment.faults().getDelayNanos(agent),
+            environment.drops(),
+            restingAgents);
+    HostedRun run =
+        new HostedRun(
+            context,
+            history,
+            uplink,
+            environment.plans(),
+            identities,
+            secretCheck::hasEnrolledSecret);
+
+    runs.put(key, run);
+    openRuns.put(key, new OpenRun(spec, policy));
+    queued.forEach(action -> action.accept(run));
   }
 
   private long getMonotonicMillis() {

@@ -32,6 +32,11 @@ public interface HostQueries {
   /** Returns whether the host has a gateway that is in touch with the ledger's leader. */
   boolean isConnected();
 
+  /**
+   * Returns whether this process has read the ledger's backups of all results that are in force.
+   */
+  boolean hasReadBackups();
+
   /** Returns why the gateways refuse this host, until one accepts it again. */
   Optional<HostRefusal> findRefusal();
 

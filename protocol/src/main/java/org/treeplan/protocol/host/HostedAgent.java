@@ -2,21 +2,21 @@ package org.treeplan.protocol.host;
 
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.protocol.agent.AgentContext;
 import org.treeplan.protocol.agent.RunContext;
 import org.treeplan.protocol.member.AgentIdentity;
-import org.treeplan.protocol.member.BaseResult;
 import org.treeplan.protocol.member.Member;
 import org.treeplan.protocol.member.MemberPoll;
 import org.treeplan.protocol.member.PlanSource;
+import org.treeplan.protocol.member.RunHistory;
 import org.treeplan.protocol.message.Call;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.RoleTask;
 import org.treeplan.protocol.runtime.AgentFaults;
 import org.treeplan.protocol.runtime.RefusedException;
-import org.treeplan.protocol.token.Token;
 
 /**
  * One agent in one run. All its events pass through here, where injected faults delay or drop them.
@@ -28,12 +28,14 @@ final class HostedAgent {
   private final AgentIdentity identity;
   private final boolean hasEnrolledSecret;
   private final PlanSource plans;
-  private final BaseResult baseResult;
+  private final RunHistory history;
   private AgentContext context;
   private @Nullable Member member;
   private @Nullable AgentRoles roles;
 
-  /** The newest poll that waits for the member's setup. It replaces any earlier one. */
+  /**
+   * The newest poll that waits for the member's setup or for the disk. It replaces any earlier one.
+   */
   private @Nullable Runnable pendingAnswer;
 
   private long pendingIteration;
@@ -44,14 +46,14 @@ final class HostedAgent {
       AgentIdentity identity,
       boolean hasEnrolledSecret,
       PlanSource plans,
-      BaseResult baseResult) {
+      RunHistory history) {
     this.run = run;
     this.index = index;
     this.identity = identity;
     number = identity.getNumber();
     this.hasEnrolledSecret = hasEnrolledSecret;
     this.plans = plans;
-    this.baseResult = baseResult;
+    this.history = history;
     context = new AgentContext(run, index);
   }
 
@@ -63,19 +65,18 @@ final class HostedAgent {
     Optional.ofNullable(member).ifPresent(Member::invalidatePlans);
   }
 
-  void receivePoll(MemberPoll poll, Token token, Consumer<Message.MemberAnswer> send) {
+  void receivePoll(MemberPoll poll, int row, Consumer<Message.MemberAnswer> send) {
     dispatchEvent(
         () -> {
           if (!hasEnrolledSecret) {
             send.accept(getMember().reportWrongSecret(poll));
-          } else if (member != null && member.isSetUp(poll)) {
-            answerPoll(poll, token, send);
-          } else if (poll.poll().iteration() > pendingIteration) {
+          } else if (pendingAnswer == null && member != null && member.isSetUp(poll)) {
+            answerPoll(poll, row, send);
+          } else if (poll.poll().iteration() >= pendingIteration) {
             if (pendingAnswer == null) {
               context.runInBackground(this::runPendingAnswer);
             }
-            pendingIteration = poll.poll().iteration();
-            pendingAnswer = () -> answerPoll(poll, token, send);
+            deferAnswer(poll, row, send);
           }
         });
   }
@@ -96,13 +97,31 @@ final class HostedAgent {
         });
   }
 
-  /** A member whose files cannot be read is silent, and reads them again for the next poll. */
-  private void answerPoll(MemberPoll poll, Token token, Consumer<Message.MemberAnswer> send) {
+  /**
+   * A member whose files cannot be read or written is silent, and tries again for the next poll.
+   */
+  private void answerPoll(MemberPoll poll, int row, Consumer<Message.MemberAnswer> send) {
     try {
-      getMember().answerPoll(poll, token).ifPresent(send);
+      CompletableFuture<?> prepared = getMember().prepareAnswer(poll, row);
+      if (!prepared.isDone()) {
+        AgentContext current = context;
+        deferAnswer(poll, row, send);
+        var unused =
+            prepared.whenComplete(
+                (result, failure) -> current.runInBackground(this::runPendingAnswer));
+      } else if (prepared.isCompletedExceptionally()) {
+        invalidatePlans();
+      } else {
+        getMember().answerPoll(poll, row).ifPresent(send);
+      }
     } catch (RefusedException unreadable) {
       invalidatePlans();
     }
+  }
+
+  private void deferAnswer(MemberPoll poll, int row, Consumer<Message.MemberAnswer> send) {
+    pendingIteration = poll.poll().iteration();
+    pendingAnswer = () -> answerPoll(poll, row, send);
   }
 
   private void runPendingAnswer() {
@@ -113,7 +132,7 @@ final class HostedAgent {
 
   private Member getMember() {
     if (member == null) {
-      member = new Member(context, identity, plans, baseResult);
+      member = new Member(context, identity, plans, history);
     }
     return member;
   }

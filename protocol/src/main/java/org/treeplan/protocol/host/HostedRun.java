@@ -12,9 +12,10 @@ import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.agent.RunContext;
 import org.treeplan.protocol.authority.DropReason;
 import org.treeplan.protocol.member.AgentIdentity;
-import org.treeplan.protocol.member.BaseResult;
 import org.treeplan.protocol.member.MemberPoll;
 import org.treeplan.protocol.member.PlanSource;
+import org.treeplan.protocol.member.RunHistory;
+import org.treeplan.protocol.member.RunSlots;
 import org.treeplan.protocol.message.Call;
 import org.treeplan.protocol.message.CohortPoll;
 import org.treeplan.protocol.message.CommittedTokens;
@@ -47,16 +48,18 @@ final class HostedRun {
   private CancellableScheduler pollRequests;
   private boolean isRequestImminent;
   private boolean hasStarted;
+  private RunSlots slots;
 
   HostedRun(
       RunContext run,
-      BaseResult baseResult,
+      RunHistory history,
       Uplink uplink,
       PlanSource plans,
       List<AgentIdentity> identities,
       IntPredicate hasEnrolledSecret) {
     this.run = run;
     this.uplink = uplink;
+    slots = new RunSlots(run.spec().request());
     pollRequests = new CancellableScheduler(run.scheduler());
     RosterIndex roster = run.rosterPolicy().roster();
     List<AgentIdentity> listed =
@@ -73,7 +76,7 @@ final class HostedRun {
               identity,
               hasEnrolledSecret.test(identity.getNumber()),
               plans,
-              baseResult));
+              history));
     }
     polledTokens =
         new PolledTokens(run.spec(), listed.stream().mapToInt(AgentIdentity::getNumber).toArray());
@@ -90,13 +93,21 @@ final class HostedRun {
     return run.spec();
   }
 
+  /** Returns the slots of the newest granted epoch. */
+  RunSlots getSlots() {
+    if (slots.getRequest().getSlotCount() != run.spec().request().getSlotCount()) {
+      slots = new RunSlots(run.spec().request());
+    }
+    return slots;
+  }
+
   /** Returns whether this host has been polled for round 0, or after it. */
   boolean hasStarted() {
     return hasStarted;
   }
 
   boolean isRefusedBy(AgentIdentity identity, PlanSet plans) {
-    return !identity.accepts(run.rosterPolicy())
+    return !identity.accepts(run.spec(), run.rosterPolicy())
         || identity.withholdsPlans(plans, run.rosterPolicy().roster());
   }
 
@@ -109,19 +120,20 @@ final class HostedRun {
             DropReason.NOT_GRANTED)) {
       return;
     }
-    hasStarted |= poll.hasRounds() || poll.kind() == IterationKind.JOIN;
+    hasStarted |= poll.hasRounds() || poll.kind() == IterationKind.UPDATE;
 
     Consumer<Message.MemberAnswer> send = this::sendAnswer;
     for (CohortPoll cohort : message.cohorts()) {
-      MemberPoll memberPoll = MemberPoll.create(run.spec().request(), poll, cohort);
+      MemberPoll memberPoll = MemberPoll.create(getSlots(), poll, cohort);
       for (int row = 0; row < cohort.agents().length; row++) {
         if (isHosted(cohort.agents()[row])) {
-          int offset = cohort.agents()[row] - firstIndex;
+          int agentRow = cohort.agents()[row] - firstIndex;
           if (cohort.committed().isPresent()) {
             CommittedTokens committed = cohort.committed().get();
-            polledTokens.recordToken(poll, committed.round(), offset, committed.tokens().get(row));
+            polledTokens.recordToken(
+                memberPoll, committed.round(), agentRow, committed.tokens().get(row));
           }
-          agents.get(offset).receivePoll(memberPoll, cohort.tokens().get(row), send);
+          agents.get(agentRow).receivePoll(memberPoll, row, send);
         }
       }
     }
@@ -137,10 +149,10 @@ final class HostedRun {
   }
 
   void notifyPlans(int agentNumber) {
-    int offset = run.rosterPolicy().roster().findIndex(agentNumber) - firstIndex;
-    if (offset >= 0 && offset < agents.size()) {
-      agents.get(offset).invalidatePlans();
-      unpolledAgents.set(offset);
+    int agentRow = run.rosterPolicy().roster().findIndex(agentNumber) - firstIndex;
+    if (agentRow >= 0 && agentRow < agents.size()) {
+      agents.get(agentRow).invalidatePlans();
+      unpolledAgents.set(agentRow);
       schedulePollRequest();
     }
   }
@@ -171,7 +183,7 @@ final class HostedRun {
       uplink.send(
           new Message.PollRequest(
               run.spec().key(),
-              unpolledAgents.stream().map(offset -> firstIndex + offset).toArray()));
+              unpolledAgents.stream().map(agentRow -> firstIndex + agentRow).toArray()));
       pollRequests.schedule(
           retryNanos, () -> requestPolls(Math.min(MAX_REQUEST_NANOS, retryNanos * 3 / 2)));
     }
@@ -184,7 +196,10 @@ final class HostedRun {
 
   private void warnOfRefusals(List<AgentIdentity> identities) {
     TreeSettings settings = run.spec().request().tree();
-    long refusalCount = identities.stream().filter(identity -> !identity.accepts(settings)).count();
+    long refusalCount =
+        identities.stream()
+            .filter(identity -> !identity.acceptsMinMovers(run.spec(), run.rosterPolicy().roster()))
+            .count();
     if (refusalCount > 0) {
       LOG.warn(
           "{} agents refuse run {}: its min_movers of {} is below their floor",

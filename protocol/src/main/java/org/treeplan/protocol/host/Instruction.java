@@ -5,21 +5,24 @@ import org.treeplan.protocol.member.Selection;
 /**
  * The plan that an agent should follow.
  *
+ * @param plan one of the latest candidates, as stored; without any, the counted plan
  * @param countedAs how the known round counts the agent, which may be at another plan
- * @param versionMillis the earliest opening time of a run that may use the plan's version; 0 if the
- *     plan is of no current version
  */
-public record Instruction(
-    Source source, Selection plan, Selection.Kind countedAs, long versionMillis) {
+public record Instruction(Source source, Selection plan, Selection.Kind countedAs) {
   /** Where the plan comes from. */
   public enum Source {
-    /** The committed token names it. */
+    /** It is the counted plan, in all slots that are not frozen. */
     SELECTION,
-    /** The agent can no longer follow the plan that its token names. This one shifts most alike. */
+    /** The agent has revised its plans, and follows a cheap one near its counted plan. */
     NEAREST,
-    /** The agent has no committed plan. This is its own response to the run's prices. */
+    /** The agent has no counted plan. This is its own response to the run's prices. */
     RECOMMENDATION,
-    /** The agent knows no prices, or has only one plan. */
+    /** The agent knows no prices, has opted out or has only one plan. */
     DEFAULT
+  }
+
+  /** Returns whether the round counts the agent at another plan. */
+  public boolean isWaiting() {
+    return source != Source.SELECTION;
   }
 }

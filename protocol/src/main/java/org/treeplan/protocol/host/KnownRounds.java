@@ -1,25 +1,29 @@
 package org.treeplan.protocol.host;
 
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.Stream;
-import org.treeplan.protocol.member.SentOffset;
-import org.treeplan.protocol.run.Amendment;
-import org.treeplan.protocol.token.Token;
+import org.treeplan.protocol.member.AgentHistory;
 
 /**
- * What a host has learned about the runs of one date, newest first: each run's latest round, and
- * the earlier rounds that its agents have followed during the delivery day.
+ * What a host has learned about the runs of one date.
  *
- * @param lostRounds those of runs that the ledger has abandoned or lost in a restore. No agent
- *     follows them
- * @param sentOffsets those of the enrolled agents, in all runs
+ * @param rounds the latest of each recent run, newest first
+ * @param histories by ascending agent number; most agents need none
+ * @param answeredRuns the keys of the runs in which an enrolled home may have replied
  */
 public record KnownRounds(
-    List<KnownRound> rounds, List<KnownRound> lostRounds, List<SentOffset> sentOffsets) {
+    List<KnownRound> rounds, List<AgentHistory> histories, List<Long> answeredRuns) {
   public static final KnownRounds NONE = new KnownRounds(List.of());
+
+  /** A restore of the ledger can put an earlier result in force again. */
+  private static final int MAX_FINAL_ROUND_COUNT = 4;
 
   public KnownRounds(List<KnownRound> rounds) {
     this(rounds, List.of(), List.of());
@@ -36,25 +40,15 @@ public record KnownRounds(
         .or(() -> rounds.stream().findFirst());
   }
 
-  Optional<KnownRound> findRound(long run) {
+  public Optional<KnownRound> findRound(long run) {
     return rounds.stream().filter(round -> round.run() == run).findFirst();
   }
 
-  /** Returns the round that was in force before {@code round}. */
-  Optional<KnownRound> findPrevious(KnownRound round) {
-    return rounds.stream().dropWhile(known -> !known.equals(round)).skip(1).findFirst();
-  }
-
-  /**
-   * Returns the backup of the plan that {@code token} names, which an amendment inherits with the
-   * token. Only the first restoration can tell an old disk's plans from a later revision.
-   */
-  Optional<KnownRound.RestoredPlan> findRestoredPlan(int agent, Token token) {
-    return rounds.stream()
-        .filter(round -> round.hasToken(agent, token))
-        .flatMap(round -> round.restoredPlans().stream())
-        .filter(restored -> restored.backup().agent() == agent)
-        .reduce((newer, older) -> older);
+  public AgentHistory getHistory(int agent) {
+    AgentHistory empty = AgentHistory.createEmpty(agent);
+    int index =
+        Collections.binarySearch(histories, empty, Comparator.comparingInt(AgentHistory::agent));
+    return index < 0 ? empty : histories.get(index);
   }
 
   boolean hasFinalRound(long run) {
@@ -62,54 +56,43 @@ public record KnownRounds(
   }
 
   /**
-   * Adds the latest round of a run, and drops the earlier runs on which no instruction can depend.
+   * Replaces the round of the same run. A final round that is fetched again keeps the time from
+   * which it has been in force.
    */
   public KnownRounds withRound(KnownRound round) {
-    // A later run can have inherited a token. That of an earlier, lost run is equal only by chance.
-    Stream<KnownRound> laterRounds =
-        lostRounds.stream().filter(lost -> lost.openedAtMillis() >= round.openedAtMillis());
-    KnownRound added =
-        round.withoutKnownTokens(Stream.concat(rounds.stream(), laterRounds).toList());
-    Optional<KnownRound> earlier = findRound(added.run());
-    KnownRound merged = earlier.map(added::mergeEarlier).orElse(added);
-    Optional<KnownRound> replaced =
-        earlier.filter(known -> known.countFixedSlots() == merged.countFixedSlots());
-    return new KnownRounds(
-        Stream.concat(
-                Stream.of(merged),
-                rounds.stream()
-                    .filter(
-                        known ->
-                            !replaced.equals(Optional.of(known)) && !isObsolete(known, merged)))
-            .sorted(Comparator.comparingLong(KnownRound::run).reversed())
-            .toList(),
-        lostRounds.stream().filter(lost -> lost.run() != added.run()).toList(),
-        sentOffsets);
+    SortedMap<Long, KnownRound> newestFirst = new TreeMap<>(Comparator.reverseOrder());
+    rounds.forEach(known -> newestFirst.put(known.run(), known));
+    newestFirst.merge(
+        round.run(),
+        round,
+        (known, added) -> known.isFinal() ? added.withConfirmation(known.confirmation()) : added);
+    newestFirst.values().stream()
+        .filter(KnownRound::isFinal)
+        .skip(MAX_FINAL_ROUND_COUNT)
+        .findFirst()
+        .ifPresent(obsolete -> newestFirst.tailMap(obsolete.run()).clear());
+    return new KnownRounds(List.copyOf(newestFirst.values()), histories, answeredRuns);
   }
 
-  KnownRounds withOffsets(List<SentOffset> added) {
+  public KnownRounds withHistories(List<AgentHistory> added) {
+    Map<Integer, AgentHistory> merged = new TreeMap<>();
+    Stream.concat(histories.stream(), added.stream())
+        .forEach(history -> merged.merge(history.agent(), history, AgentHistory::merge));
+    return new KnownRounds(rounds, List.copyOf(merged.values()), answeredRuns);
+  }
+
+  KnownRounds withAnsweredRun(long run) {
     return new KnownRounds(
         rounds,
-        lostRounds,
-        Stream.concat(sentOffsets.stream(), added.stream()).distinct().toList());
+        histories,
+        Stream.concat(answeredRuns.stream(), Stream.of(run)).distinct().toList());
   }
 
-  private static boolean isObsolete(KnownRound known, KnownRound added) {
-    return added.isFinal()
-        && known.run() < added.run()
-        && added.countFixedSlots() == 0
-        && added.request().amendment().filter(Amendment::freezesNextDay).isEmpty()
-        && added.request().getAncestors().stream()
-            .noneMatch(ancestor -> ancestor.run() == known.run());
-  }
-
-  /** Moves the rounds of the runs with the keys {@code runs} to {@link #lostRounds}. */
+  /** Drops the rounds of the runs with the keys {@code runs}, which the ledger has lost. */
   public KnownRounds withLostRuns(Set<Long> runs) {
     return new KnownRounds(
         rounds.stream().filter(round -> !runs.contains(round.run())).toList(),
-        Stream.concat(
-                rounds.stream().filter(round -> runs.contains(round.run())), lostRounds.stream())
-            .toList(),
-        sentOffsets);
+        histories,
+        answeredRuns);
   }
 }

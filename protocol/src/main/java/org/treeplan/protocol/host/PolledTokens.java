@@ -1,10 +1,10 @@
 package org.treeplan.protocol.host;
 
 import java.util.Arrays;
-import java.util.List;
+import java.util.BitSet;
 import java.util.Optional;
 import java.util.function.Function;
-import org.treeplan.protocol.message.Poll;
+import org.treeplan.protocol.member.MemberPoll;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.token.Token;
@@ -23,6 +23,7 @@ final class PolledTokens {
   private final int[] rounds;
 
   private int latestRound = -1;
+  private final BitSet dayOnlyRows = new BitSet();
   private boolean includesLookahead;
 
   PolledTokens(RunSpec spec, int[] agents) {
@@ -34,12 +35,13 @@ final class PolledTokens {
   }
 
   /** Records that {@code token} is committed in {@code round} for the agent at {@code row}. */
-  void recordToken(Poll poll, int round, int row, Token token) {
+  void recordToken(MemberPoll poll, int round, int row, Token token) {
     if (round > rounds[row]) {
+      dayOnlyRows.set(row, poll.isDayOnly());
       rounds[row] = round;
       tokens.set(row, token);
       latestRound = Math.max(latestRound, round);
-      includesLookahead = poll.grant().grant().includesLookahead();
+      includesLookahead = poll.request().includesLookahead();
     }
   }
 
@@ -58,15 +60,15 @@ final class PolledTokens {
   Function<KnownRounds, KnownRound> captureRound(long timeMillis) {
     TokenTable captured = tokens.copy();
     int[] capturedRounds = rounds.clone();
-    var confirmation =
-        new KnownRound.Confirmation(latestRound, false, timeMillis, capturedRounds, true);
+    var confirmation = new KnownRound.Confirmation(latestRound, false, timeMillis, capturedRounds);
+    BitSet capturedDayOnlyRows = (BitSet) dayOnlyRows.clone();
     RunRequest request = spec.request().withLookaheadIncluded(includesLookahead);
     return stored -> {
       Optional<KnownRound> earlier = stored.findRound(spec.key());
       Optional<KnownRound> fallback =
-          earlier.or(() -> request.findBase().flatMap(base -> stored.findRound(base.run())));
+          earlier.or(() -> request.findBase().flatMap(stored::findRound));
       if (earlier
-          .flatMap(KnownRound::confirmation)
+          .map(KnownRound::confirmation)
           .filter(known -> known.round() >= confirmation.round())
           .isPresent()) {
         return earlier.orElseThrow();
@@ -74,6 +76,7 @@ final class PolledTokens {
       for (int row = 0; row < agents.length; row++) {
         if (fallback.isPresent() && capturedRounds[row] <= findStoredRound(earlier, agents[row])) {
           captured.set(row, fallback.get().findToken(agents[row]).orElse(Token.STANDARD_PROFILE));
+          capturedDayOnlyRows.set(row, fallback.get().isDayOnly(agents[row]));
           // Round 0 of an amendment has the tokens of its base.
           capturedRounds[row] = earlier.isEmpty() ? 0 : findStoredRound(earlier, agents[row]);
         }
@@ -83,12 +86,12 @@ final class PolledTokens {
           spec.id(),
           spec.openedAtMillis(),
           request,
-          Optional.of(confirmation),
+          confirmation,
           fallback.map(KnownRound::totalWatts).orElse(new long[0]),
           agents,
           captured,
-          List.of(),
-          fallback.map(KnownRound::initialTotalWatts).orElse(new long[0]));
+          fallback.map(KnownRound::initialTotalWatts).orElse(new long[0]),
+          capturedDayOnlyRows);
     };
   }
 

@@ -56,11 +56,15 @@ final class RestDays {
 
   private void addBurdens(String date) {
     KnownRounds rounds = environment.rounds().getRounds(date);
-    Optional<KnownRound> round = rounds.findInForce(spec.openedAtMillis());
-    for (int index = 0; round.isPresent() && index < identities.size(); index++) {
+    Optional<RoundReader> reader =
+        rounds
+            .findInForce(spec.openedAtMillis())
+            .map(round -> new RoundReader(round, rounds, environment.plans()));
+    for (int index = 0; reader.isPresent() && index < identities.size(); index++) {
       recentBurdens[index] +=
-          InstructionFinder.create(environment, identities.get(index), date)
-                  .findInstruction(round)
+          reader
+                  .get()
+                  .findInstruction(identities.get(index))
                   .flatMap(instruction -> instruction.plan().computeBurden())
                   .orElse(0.0)
               / Burden.RECENT_DAY_COUNT;

@@ -3,7 +3,6 @@ package org.treeplan.protocol.host;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
-import org.treeplan.protocol.member.ServedPlan;
 
 /** Keeps on a host's disk what it needs while the ledger is unreachable. */
 public interface RoundStore {
@@ -19,16 +18,41 @@ public interface RoundStore {
   /** Returns the ISO dates that have rounds. May fail like {@link #getRounds}. */
   List<String> listDates();
 
-  /**
-   * Returns what {@code agent} was last told for {@code date}. May fail like {@link #getRounds}.
-   */
-  default ServedPlan getServedPlan(int agent, String date) {
-    return ServedPlan.NONE;
-  }
-
   /** Runs {@code reader} on any thread, after all earlier updates. Does not block. */
   default CompletableFuture<?> runAfterUpdates(Runnable reader) {
     return CompletableFuture.runAsync(reader, Runnable::run);
+  }
+
+  /**
+   * Completes, on any thread, once all earlier updates of the ISO {@code date} are on disk, and
+   * fails if one could not be written. Does not block.
+   */
+  default CompletableFuture<?> syncRounds(String date) {
+    return runAfterUpdates(() -> {});
+  }
+
+  /**
+   * Returns whether the backup of {@code agent} for the ISO {@code date} may have a home state,
+   * even if this disk has none. That of imported plans does not.
+   */
+  default boolean hasHomeState(int agent, String date) {
+    return false;
+  }
+
+  /**
+   * Returns what the backup of {@code agent} in the last {@code round} holds besides its counted
+   * plan, or an empty array. May fail like {@link #getRounds}.
+   */
+  default byte[] exportHomeState(int agent, KnownRound round) {
+    return new byte[0];
+  }
+
+  /**
+   * Takes the {@code state} from the ledger's backup, which may be older or newer than the disk.
+   * The result completes, on any thread, once {@link #exportHomeState} would include it.
+   */
+  default CompletableFuture<?> restoreHomeState(int agent, String date, byte[] state) {
+    return CompletableFuture.completedFuture(date);
   }
 
   /** Does not block. */

@@ -1,8 +1,9 @@
 package org.treeplan.protocol.host;
 
-import java.util.BitSet;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -15,10 +16,11 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.treeplan.protocol.agent.LedgerClient;
+import org.treeplan.protocol.member.PlanSource;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.Query;
 import org.treeplan.protocol.message.Reply;
-import org.treeplan.protocol.run.Amendment;
 import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.runtime.RefusedException;
@@ -26,7 +28,7 @@ import org.treeplan.protocol.runtime.Scheduler;
 
 /**
  * Keeps the {@link RoundStore} current. It fetches a run's tokens when the search settles and when
- * the run closes, and then backs up the selections. If the connection is lost in between, it stores
+ * the run closes, and then exchanges the backups. If the connection is lost in between, it stores
  * the committed tokens of the last poll. Runs on the host's scheduler. See
  * journal/0181-instructions.md.
  */
@@ -46,25 +48,40 @@ final class RoundSynchronizer {
     /** The last round, until it is stored as final. */
     @Nullable KnownRound closed;
 
+    /** The date of a run whose last round has been fetched. */
+    @Nullable String resultDate;
+
+    /** The agent numbers whose backups lack their latest home state. */
+    final Set<Integer> revisedAgents = new HashSet<>();
+
     boolean isComplete;
   }
 
   private final Scheduler scheduler;
   private final RandomGenerator random;
   private final RoundStore store;
-  private final SelectionService selections;
+  private final PlanSource plans;
+  private final LedgerClient ledger;
+  private final BackupService backups;
   private final LongSupplier ledgerTimeMillis;
   private final Map<Long, RunState> states = new HashMap<>();
   private List<Message.RunSummary> listedRuns = List.of();
   private boolean isFetching;
   private boolean isScheduled;
+  private boolean hasRunList;
+  private volatile boolean hasReadBackups;
 
   RoundSynchronizer(
-      HostEnvironment environment, SelectionService selections, LongSupplier ledgerTimeMillis) {
+      HostEnvironment environment,
+      LedgerClient ledger,
+      BackupService backups,
+      LongSupplier ledgerTimeMillis) {
     scheduler = environment.scheduler();
     random = environment.random();
     store = environment.rounds();
-    this.selections = selections;
+    plans = environment.plans();
+    this.ledger = ledger;
+    this.backups = backups;
     this.ledgerTimeMillis = ledgerTimeMillis;
   }
 
@@ -74,6 +91,7 @@ final class RoundSynchronizer {
 
   void receiveRunList(List<Message.RunSummary> runs) {
     listedRuns = runs;
+    hasRunList = true;
     states.keySet().retainAll(listKeys());
     storeFinalRounds();
     synchronizeDueRun();
@@ -95,42 +113,54 @@ final class RoundSynchronizer {
     return listKeys().contains(run);
   }
 
-  /** Stores the round that stands for the ISO {@code date}. */
-  CompletableFuture<String> fetchResult(String date) {
-    return selections
-        .fetchRound(new Query.RoundSelector(date, true, Optional.empty()))
-        .thenApply(
-            resolved -> {
-              storeRound(createRound(resolved.tokens(), selections.listRestoredPlans(resolved)));
-              return date;
+  /** Thread-safe. */
+  boolean hasReadBackups() {
+    return hasReadBackups;
+  }
+
+  /** Replaces the backup of {@code agent} in the newest result for the ISO {@code date}. */
+  void notifyPlans(int agent, String date) {
+    if (store.hasHomeState(agent, date)) {
+      findResultState(date).ifPresent(state -> state.revisedAgents.add(agent));
+      synchronizeDueRun();
+    }
+  }
+
+  /** Stores the round that stands for the ISO {@code date}, and reads its backups. */
+  CompletableFuture<KnownRound> fetchResult(String date) {
+    return fetchTokens(new Query.RoundSelector(date, true, Optional.empty()))
+        .thenCompose(
+            reply -> {
+              KnownRound round = KnownRound.create(reply, ledgerTimeMillis.getAsLong());
+              storeRound(round);
+              return reply.isLast()
+                  ? backups.restoreBackups(reply).thenApply(restored -> round)
+                  : CompletableFuture.completedFuture(round);
             });
   }
 
   /**
-   * Completes, on any thread, once the store has the result that {@code request} amends. Without
-   * it, a member cannot know what its home does in the frozen slots.
+   * Completes once the host has the result that {@code request} amends, and its backups. An old
+   * disk must not offer its plans before that.
    */
   CompletableFuture<?> loadBase(RunRequest request) {
-    Optional<Amendment.Ancestor> base = request.findBase();
-    String date = request.date();
-    if (base.isEmpty()
-        || (request.getFrozenSlotCount() == 0
-            && request.amendment().filter(Amendment::freezesNextDay).isEmpty())) {
-      return CompletableFuture.completedFuture(date);
-    }
-    Runnable requireBase =
-        () ->
-            RefusedException.Reason.UNAVAILABLE.require(
-                store.getRounds(date).hasFinalRound(base.get().run()),
-                "the result for %s is not stored",
-                date);
-    CompletableFuture<String> stored = store.runAfterUpdates(requireBase).thenApply(unused -> date);
-    return stored.exceptionallyComposeAsync(
-        failure ->
-            fetchResult(date)
-                .thenCompose(unused -> store.runAfterUpdates(requireBase))
-                .thenApply(unused -> date),
-        scheduler);
+    return request.findBase().filter(base -> !backups.hasRestored(base)).isPresent()
+        ? fetchResult(request.date())
+        : CompletableFuture.completedFuture(request);
+  }
+
+  private CompletableFuture<Reply.Tokens> fetchTokens(Query.RoundSelector selector) {
+    return ledger
+        .fetch(new Query.GetTokens(selector, Optional.empty()), Reply.Tokens.class)
+        .thenCompose(
+            reply -> plans.loadDate(reply.request().date(), scheduler).thenApply(loaded -> reply));
+  }
+
+  private Optional<RunState> findResultState(String date) {
+    return states.entrySet().stream()
+        .filter(entry -> date.equals(entry.getValue().resultDate))
+        .max(Map.Entry.comparingByKey())
+        .map(Map.Entry::getValue);
   }
 
   /** A closed run cannot change, so its final entry needs no further query. */
@@ -145,6 +175,9 @@ final class RoundSynchronizer {
   }
 
   private void synchronizeDueRun() {
+    if (hasRunList && listedRuns.stream().allMatch(run -> !run.isClosed() || hasRead(run.run()))) {
+      hasReadBackups = true;
+    }
     findDueRun()
         .ifPresent(
             run -> {
@@ -162,6 +195,10 @@ final class RoundSynchronizer {
             });
   }
 
+  private boolean hasRead(long run) {
+    return backups.hasRestored(run) || getState(run).isComplete;
+  }
+
   /** One run is fetched at a time: closed runs first, and of those the newest. */
   private Optional<Message.RunSummary> findDueRun() {
     return listedRuns.stream()
@@ -172,8 +209,9 @@ final class RoundSynchronizer {
   }
 
   private static boolean isDue(Message.RunSummary run, RunState state) {
-    return !state.isComplete
-        && (run.isClosed() || run.settledRound().orElse(-1) > state.fetchedRound);
+    return state.isComplete
+        ? !state.revisedAgents.isEmpty()
+        : run.isClosed() || run.settledRound().orElse(-1) > state.fetchedRound;
   }
 
   private void fetchRound(Message.RunSummary run) {
@@ -181,8 +219,7 @@ final class RoundSynchronizer {
     RunState state = getState(run.run());
 
     var unused =
-        selections
-            .fetchRound(new Query.RoundSelector(run.id(), false, Optional.empty()))
+        fetchTokens(new Query.RoundSelector(run.id(), false, Optional.empty()))
             .thenCompose(round -> storeFetchedRound(round, state))
             .whenComplete(
                 (reply, failure) -> {
@@ -214,53 +251,50 @@ final class RoundSynchronizer {
         && refused.getReason() == RefusedException.Reason.UNAVAILABLE)) {
       LOG.warn("Cannot synchronize the selections of run {}", run.id(), failure);
       state.isComplete = true;
+      state.revisedAgents.clear();
     }
   }
 
-  private CompletableFuture<Reply.Done> storeFetchedRound(
-      SelectionService.Resolved resolved, RunState state) {
-    Reply.Tokens tokens = resolved.tokens();
-    KnownRound round = createRound(tokens, selections.listRestoredPlans(resolved));
-    state.fetchedRound = tokens.round();
-    if (tokens.round() >= state.storedRound) {
-      state.storedRound = tokens.round();
+  private CompletableFuture<?> storeFetchedRound(Reply.Tokens reply, RunState state) {
+    KnownRound round = KnownRound.create(reply, ledgerTimeMillis.getAsLong());
+    state.fetchedRound = reply.round();
+    if (reply.round() >= state.storedRound && !state.isComplete) {
+      state.storedRound = reply.round();
       storeRound(round);
+      state.closed = reply.isLast() && !round.isFinal() ? round : null;
     }
-    if (!tokens.isLast()) {
-      return CompletableFuture.completedFuture(new Reply.Done());
+    if (!reply.isLast()) {
+      return CompletableFuture.completedFuture(round);
     }
     state.polled = null;
-    state.closed = round.isFinal() ? null : round;
+    state.resultDate = reply.request().date();
     storeFinalRounds();
-    return selections
-        .storeBackups(resolved)
-        .thenApply(
-            done -> {
-              LOG.info("Backed up the selections of run {}", tokens.runId());
-              state.isComplete = true;
-              return done;
-            });
+    return backups.restoreBackups(reply).thenCompose(restored -> storeBackups(reply, round, state));
   }
 
-  private KnownRound createRound(Reply.Tokens tokens, List<KnownRound.RestoredPlan> restored) {
-    return new KnownRound(
-        tokens.run(),
-        tokens.runId(),
-        tokens.openedAtMillis(),
-        tokens.request(),
-        Optional.of(
-            new KnownRound.Confirmation(
-                tokens.round(),
-                tokens.isFinal(),
-                ledgerTimeMillis.getAsLong(),
-                new int[0],
-                !tokens.isLast())),
-        tokens.totalWatts(),
-        tokens.agents(),
-        tokens.tokens(),
-        restored,
-        tokens.initialTotalWatts(),
-        tokens.isLast() ? tokens.backedUpRows() : new BitSet());
+  /** An earlier process may have taken a request that it could not back up. */
+  private CompletableFuture<?> storeBackups(Reply.Tokens reply, KnownRound round, RunState state) {
+    String date = reply.request().date();
+    boolean isNewestResult = findResultState(date).filter(state::equals).isPresent();
+    Set<Integer> agents = new HashSet<>(state.revisedAgents);
+    state.revisedAgents.clear();
+    for (int row = 0; !state.isComplete && row < reply.agents().length; row++) {
+      int agent = reply.agents()[row];
+      if (!reply.backedUpRows().get(row) || (isNewestResult && store.hasHomeState(agent, date))) {
+        agents.add(agent);
+      }
+    }
+    return backups
+        .storeBackups(round, Arrays.stream(reply.agents()).filter(agents::contains).toArray())
+        .whenComplete(
+            (stored, failure) -> {
+              if (failure == null) {
+                LOG.info("Backed up the selections of run {}", reply.runId());
+                state.isComplete = true;
+              } else {
+                state.revisedAgents.addAll(agents);
+              }
+            });
   }
 
   private void storeRound(KnownRound round) {

@@ -115,7 +115,7 @@ final class RunVerifier {
                       .result()
                       .filter(run -> !known.hasFinalRound(run) && !synchronizer.isListed(run))
                       .isPresent()
-                  ? synchronizer.fetchResult(date)
+                  ? synchronizer.fetchResult(date).thenApply(stored -> date)
                   : CompletableFuture.completedFuture(date);
             });
   }

@@ -1,17 +1,15 @@
 package org.treeplan.protocol.member;
 
 import java.nio.ByteBuffer;
+import java.time.LocalDate;
 import java.util.Arrays;
-import java.util.List;
-import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.crypto.Cryptography;
 import org.treeplan.protocol.crypto.Keys;
 import org.treeplan.protocol.privacy.RosterPolicy;
-import org.treeplan.protocol.run.TreeSettings;
+import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.topology.RosterIndex;
 
 /** An agent's credentials and limits. Not a record, so the wire codec cannot encode it. */
@@ -66,16 +64,15 @@ public final class AgentIdentity {
     return number;
   }
 
-  /** Returns whether a run's settings meet this agent's privacy floor. */
-  public boolean accepts(TreeSettings settings) {
-    return settings.minMovers() >= minMoversFloor;
+  /** Returns whether this agent's zone in {@code spec}, whose roster has it, meets its floor. */
+  public boolean acceptsMinMovers(RunSpec spec, RosterIndex roster) {
+    return spec.getMinMovers(spec.getZone(roster.findIndex(number))) >= minMoversFloor;
   }
 
-  /**
-   * Returns whether this agent, which is on the roster, takes part in a run with {@code policy}.
-   */
-  public boolean accepts(RosterPolicy policy) {
-    return accepts(policy.settings()) && policy.protectsAgent(policy.roster().findIndex(number));
+  /** Returns whether this agent, which is on the roster, takes part in the run. */
+  public boolean accepts(RunSpec spec, RosterPolicy policy) {
+    return acceptsMinMovers(spec, policy.roster())
+        && policy.protectsAgent(policy.roster().findIndex(number));
   }
 
   /** Returns whether {@code plans} are too large for this agent to offer. A stand-in offers any. */
@@ -92,34 +89,6 @@ public final class AgentIdentity {
             .anyMatch(index -> computeRmsWatts(plans.getWatts(index)) > MAX_HIDDEN_RMS_WATTS);
   }
 
-  /**
-   * Returns the digest by which this agent's tokens in {@code run} and its amendments refer to
-   * {@code plans}.
-   */
-  public long computeDigest(long run, PlanSet plans) {
-    return new PlanDigests(this, run).computeDigest(plans);
-  }
-
-  /**
-   * Returns whether {@code digest} refers to {@code plans} in {@code run} and its amendments. It
-   * can also depend on the agent's other {@code versions} of that date.
-   */
-  public boolean namesPlans(long run, long digest, PlanSet plans, List<PlanSet> versions) {
-    return findPlans(run, digest, Stream.concat(Stream.of(plans), versions.stream()).toList())
-        .filter(named -> computeDigest(run, named) == computeDigest(run, plans))
-        .isPresent();
-  }
-
-  /** Returns the one of {@code versions} that {@code digest} refers to; see {@link #namesPlans}. */
-  public Optional<PlanSet> findPlans(long run, long digest, List<PlanSet> versions) {
-    return new PlanDigests(this, run).findChain(versions, digest).map(PlanChain::plans);
-  }
-
-  /** Returns a secret seed that keeps this agent's recommendation in {@code run} stable. */
-  public long deriveRecommendationSeed(long run) {
-    return ByteBuffer.wrap(deriveKey("recommendation", run)).getLong();
-  }
-
   /** Returns a secret constant from 0 to 1 that determines on which days this agent rests. */
   public double deriveRestPhase() {
     return new SplittableRandom(ByteBuffer.wrap(deriveKey("rest")).getLong()).nextDouble();
@@ -129,7 +98,11 @@ public final class AgentIdentity {
     return powerLimitWatts;
   }
 
-  byte[] deriveKey(String label, long... context) {
+  byte[] deriveDateKey(String label, String date) {
+    return deriveKey(label, LocalDate.parse(date).toEpochDay());
+  }
+
+  private byte[] deriveKey(String label, long... context) {
     return Keys.deriveKey(secret, label, context);
   }
 

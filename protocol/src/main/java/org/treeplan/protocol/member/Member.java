@@ -1,48 +1,48 @@
 package org.treeplan.protocol.member;
 
-import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import org.treeplan.core.optimize.PlanChooser;
-import org.treeplan.protocol.admission.Offer;
 import org.treeplan.protocol.agent.AgentContext;
 import org.treeplan.protocol.authority.DropReason;
 import org.treeplan.protocol.message.IterationKind;
+import org.treeplan.protocol.message.LookaheadMode;
 import org.treeplan.protocol.message.MaskedReply;
 import org.treeplan.protocol.message.MemberStatus;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.ReplyLayout;
-import org.treeplan.protocol.run.RunRequest;
+import org.treeplan.protocol.privacy.Change;
+import org.treeplan.protocol.privacy.Part;
 import org.treeplan.protocol.token.Token;
 
 /**
- * The only role that reads an agent's plans. It answers each poll with a masked move and a fresh
- * token, or once with its masked offset. It keeps no round state: its working plan is in the token
- * that comes with the poll.
+ * The only role that reads an agent's plans. It replies to a poll with a fresh token and a masked
+ * delta: the plan of that token minus the counted plan. It keeps no round state, because the poll
+ * has the token of the counted plan and those of the seen totals.
  */
 public final class Member {
-
   private static final long[] NO_STATISTICS = {};
+  private static final int MOVE_PARTS = Change.getBit(Part.LOAD) | Change.getBit(Part.LOOKAHEAD);
+  private static final int JOIN_PARTS = Change.getBit(Part.LOAD) | Change.getBit(Part.ENERGY);
 
   private final AgentContext context;
-  private final SelectionKey key;
+  private final RunHistory history;
+  private final TokenKey key;
   private final MemberPlans plans;
+  private final SeenPlans seen = new SeenPlans();
   private final ReplyMasker masker;
-  private final MemberOffset offset;
   private Message.Announcement announcement;
-
-  /** Of the latest plans in the last answer that could move; 0 before the first. */
-  private long answeredDigest;
-
   private long lastIteration;
 
   public Member(
-      AgentContext context, AgentIdentity identity, PlanSource source, BaseResult baseResult) {
+      AgentContext context, AgentIdentity identity, PlanSource source, RunHistory history) {
     this.context = context;
-    key = new SelectionKey(identity, context.getSpec().key(), context.getRequest().getAncestors());
-    plans = new MemberPlans(context, identity, source, baseResult, key);
+    this.history = history;
+    key = new TokenKey(identity, context.getRequest().date());
+    plans = new MemberPlans(context, identity, source, history, key);
     masker = new ReplyMasker(context);
-    offset = new MemberOffset(context, identity, key, plans, masker, baseResult.getOffsetLog());
     announcement =
         new Message.Announcement(
             context.getIndex(),
@@ -54,28 +54,38 @@ public final class Member {
   /** Makes the next answer read the plan source again. */
   public void invalidatePlans() {
     masker.requestKeyCheck();
-    plans.invalidateLatest();
+    plans.invalidateCandidates();
   }
 
-  /** Returns whether {@link #answerPoll} needs neither key agreement nor the plan source. */
+  /** Returns whether an answer needs neither key agreement nor the plan source. */
   public boolean isSetUp(MemberPoll poll) {
-    return plans.isLoadedFor(poll.request()) && (poll.holders().isEmpty() || masker.hasKeys(poll));
+    return plans.isLoadedFor(poll) && (poll.holders().isEmpty() || masker.hasKeys(poll));
   }
 
   /**
-   * Returns the answer, or empty if a later poll has been answered. The iteration is the nonce of
-   * the masks, so a repeated poll gets only the status, which ends the wait for a lost reply.
+   * Reads the tokens at {@code row} of {@code poll}. The result completes on the host's scheduler,
+   * once the disk has all that resolves the token of a reply.
    */
-  public Optional<Message.MemberAnswer> answerPoll(MemberPoll poll, Token token) {
+  public CompletableFuture<?> prepareAnswer(MemberPoll poll, int row) {
+    return plans.loadPlans(poll, row);
+  }
+
+  /**
+   * Returns the answer, or empty if a later poll has been answered. Call it directly after {@link
+   * #prepareAnswer} has returned a successful result. The iteration is the nonce of the masks, so a
+   * repeated poll gets only the status, which ends the wait for a lost reply.
+   */
+  public Optional<Message.MemberAnswer> answerPoll(MemberPoll poll, int row) {
     long iteration = poll.poll().iteration();
     if (!context.getDrops().check(iteration >= lastIteration, DropReason.OUT_OF_TURN)) {
       return Optional.empty();
     }
-    // Before a restart, this agent may have answered the same poll, and a token pad must not be
-    // reused.
+    // Before a restart, this agent may have answered the same poll, and a pad must not be reused.
     boolean mayBeRepeated = lastIteration == 0 || lastIteration == iteration;
     lastIteration = iteration;
-    MemberStatus status = plans.loadPlans(poll, token);
+    seen.recordPoll(poll, row, key);
+    announceRevision();
+    MemberStatus status = plans.getStatus();
     if (status == MemberStatus.REFUSING) {
       return Optional.of(reportStatus(poll, status));
     }
@@ -83,36 +93,23 @@ public final class Member {
       return Optional.of(reportStatus(poll, MemberStatus.FAULTY));
     }
     masker.agreeKeys(poll);
-    boolean canReply = masker.hasKeys(poll) && !mayBeRepeated;
-    IterationKind kind = poll.poll().kind();
-    boolean namesLatest = kind == IterationKind.JOIN || poll.poll().hasRounds();
-    if (canReply && namesLatest && status.canMove() && !plans.pinLatest(token)) {
-      status = plans.loadPlans(poll, token);
+    if (status.canUpdate() && isClassicRoundZero(poll)) {
+      plans.chooseClassicUpdate(poll.signal().orElseThrow().total());
     }
-    if (status.canMove()) {
-      announceRevision(poll);
-    }
-    Optional<Offer> offer = status.canMove() ? offset.findOffer(poll, token) : Optional.empty();
-    Optional<MaskedReply> reply = Optional.empty();
-    if (canReply && kind == IterationKind.DRY_RUN) {
-      reply = Optional.of(createDryRun(poll, token, status));
-    } else if (canReply && namesLatest && status.canMove()) {
-      if (offer.isPresent() && offset.claimReply(poll, token)) {
-        reply = Optional.of(offset.createReply(poll, token, offer.get()));
-        offer = offer.map(Offer::toReplied);
-      } else if (kind == IterationKind.MOVE && poll.signal().isPresent()) {
-        reply = Optional.of(createMove(poll, token, status));
-      }
-    }
+    Change update = status.canUpdate() ? describeUpdate(poll) : Change.NONE;
+    boolean canReply =
+        masker.hasKeys(poll) && !mayBeRepeated && seen.getTotalCount() >= poll.poll().seenCount();
     return Optional.of(
         new Message.MemberAnswer(
             context.getSpec().key(),
             iteration,
             announcement,
             status,
-            reply,
-            status.canMove() && hasLongPlans(poll, status),
-            offer));
+            canReply ? createReply(poll, poll.getWorkingToken(row), update) : Optional.empty(),
+            plans.hasLongPlans(),
+            update,
+            seen.getTotalCount(),
+            plans.waitsInCommittedRound()));
   }
 
   /** Returns the answer of an agent whose secret is not the enrolled one. */
@@ -128,156 +125,165 @@ public final class Member {
         status,
         Optional.empty(),
         false,
-        Optional.empty());
+        Change.NONE,
+        seen.getTotalCount(),
+        false);
   }
 
-  /** Added candidates change neither the offset nor the shift, but they void the root's proofs. */
-  private void announceRevision(MemberPoll poll) {
-    long digest = plans.getLatest().storedDigest();
-    if (digest != answeredDigest && answeredDigest != 0 && poll.poll().hasRounds()) {
+  /** Added candidates leave the status as it is, but they void the root's bounds and proofs. */
+  private void announceRevision() {
+    if (announcement.revisionCount() != plans.getRevisionCount()) {
       announcement =
           new Message.Announcement(
               announcement.agent(),
               announcement.publicKey(),
               announcement.powerLimitWatts(),
-              announcement.revisionCount() + 1);
+              plans.getRevisionCount());
     }
-    answeredDigest = digest;
   }
 
-  private boolean hasLongPlans(MemberPoll poll, MemberStatus status) {
-    RunRequest request = poll.request();
-    if (poll.poll().hasRounds()
-        && (!request.includesLookahead() || status == MemberStatus.REVISED)) {
-      return request.includesLookahead();
-    }
-    return plans.getLatest().source().getStored().getSlotCount() > request.getDaySlotCount();
+  private static boolean isClassicRoundZero(MemberPoll poll) {
+    return poll.request().search().isClassic()
+        && !poll.poll().hasRounds()
+        && poll.poll().kind() == IterationKind.UPDATE;
   }
 
-  private MaskedReply createMove(MemberPoll poll, Token base, MemberStatus status) {
-    SelectionKey.Randomness randomness = key.deriveRandomness(lastIteration);
-    LoadedPlans latest = plans.getLatest();
-    Shift current = plans.getShift();
-    Shift nearest = plans.findNearestShift();
+  private Optional<MaskedReply> createReply(MemberPoll poll, Token base, Change update) {
+    MemberStatus status = plans.getStatus();
+    return switch (poll.poll().kind()) {
+      case ROLL_CALL -> Optional.empty();
+      case DRY_RUN -> Optional.of(createDryRun(poll, base));
+      case UPDATE ->
+          status.canUpdate() && plans.pinCandidates()
+              ? Optional.of(maskDelta(poll, base, plans.getUpdateTarget(), NO_STATISTICS, update))
+              : Optional.empty();
+      case MOVE ->
+          status.canMove() && poll.signal().isPresent()
+              ? Optional.of(createMove(poll, base))
+              : Optional.empty();
+    };
+  }
+
+  private Change describeUpdate(MemberPoll poll) {
+    if (!countsTowardMinMovers()) {
+      return new Change(0, 0, /* isExposed= */ true);
+    }
+    PlanParts parts = PlanParts.createForUpdate(poll.slots(), poll.poll().hasRounds());
+    NamedPlan counted = plans.getCounted();
+    NamedPlan next = plans.getUpdateTarget();
+    // The profile is public, so leaving it discloses as much as a change from zero.
+    int changedParts =
+        counted == null
+            ? JOIN_PARTS | parts.findChangedParts(new int[next.getWatts().length], next.getWatts())
+            : parts.findChangedParts(counted.getWatts(), next.getWatts());
+    return new Change(
+        changedParts, changedParts & findNovelParts(poll, parts, next), plans.isExposed());
+  }
+
+  private MaskedReply createMove(MemberPoll poll, Token base) {
+    long seed = key.deriveDecisionSeed(computeNonce());
     long[] statistics = new long[PlanChooser.STATISTIC_COUNT];
-    int index =
-        plans
-            .getCandidates()
-            .chooseMove(
-                poll.signal().orElseThrow(), nearest.index(), randomness.seed(), statistics);
-    if (status == MemberStatus.REVISED && takesDefaultPlan(poll, randomness.seed())) {
-      index = latest.getDefaultIndex();
+    NamedPlan counted = Objects.requireNonNull(plans.getCounted());
+    NamedPlan next = plans.chooseMoveTarget(poll.signal().orElseThrow(), seed >>> 1, statistics);
+    if (next.equals(counted)) {
+      return maskDelta(poll, base, counted, statistics, Change.NONE);
     }
-    Shift next = plans.normalizeShift(new Shift(latest, latest.source().toEligibleIndex(index)));
-    if (status == MemberStatus.REVISED
-        && new SplittableRandom(randomness.seed() + 1).nextDouble()
-            < poll.signal().orElseThrow().rule().retentionProbability()) {
-      next = current;
+    PlanParts parts = PlanParts.createForMoves(poll.slots());
+    int changedParts = MOVE_PARTS & parts.findChangedParts(counted.getWatts(), next.getWatts());
+    boolean isForbidden =
+        (changedParts & Change.getBit(Part.LOOKAHEAD)) != 0
+            && poll.source().lookaheadMode() == LookaheadMode.FIXED;
+    // No count hides a change of the local cost alone.
+    if (isForbidden || (changedParts == 0 && requiresPrivacy()) || !plans.pinCandidates()) {
+      return maskDelta(poll, base, counted, statistics, Change.NONE);
     }
-    long[] words = computeMove(poll, current, next);
-    boolean movesLookahead = latest.source().changesLookahead(words, false);
-    if (movesLookahead
-        && poll.poll()
-            .fixedLookaheadZones()
-            .get(context.getAuthority().getZone(context.getIndex()))) {
-      next = status == MemberStatus.REVISED ? current : nearest;
-      words = computeMove(poll, current, next);
-      movesLookahead = false;
+    if (!countsTowardMinMovers()) {
+      return maskDelta(poll, base, next, statistics, Change.NONE);
     }
-    boolean isMover = countsTowardMinMovers() && hasWatts(poll, words);
-    if (isMover) {
-      key.addLoadSketch(words, poll.request());
-      ReplyLayout.addToSketch(words, key.hashLoad(next.set().hashShift(next.index()), 0), 1);
-      ReplyLayout.addToSketch(words, key.hashLoad(current.set().hashShift(current.index()), 0), -1);
+    int novelParts = changedParts & findNovelParts(poll, parts, next);
+    boolean abstains = novelParts != changedParts && (seed & 1) == 0;
+    return abstains
+        ? maskDelta(poll, base, counted, statistics, new Change(0, changedParts, false))
+        : maskDelta(poll, base, next, statistics, new Change(changedParts, novelParts, false));
+  }
+
+  /** No part is novel if the operator may have a total whose plan this member does not know. */
+  private int findNovelParts(MemberPoll poll, PlanParts parts, NamedPlan next) {
+    if (!requiresPrivacy()) {
+      return MOVE_PARTS | JOIN_PARTS;
     }
-    if (!plans.getHistory().layout().parts().isEmpty()) {
-      ReplyLayout.addDifferenceCounts(
-          words, countDifferences(current, isMover ? next : current, movesLookahead));
+    if (!seen.isComplete(poll.poll()) || history.hasLostRun()) {
+      return 0;
     }
-    Token token =
-        base.withShift(
-            lastIteration, (byte) (next.index() ^ randomness.pad()), next.set().digest());
-    long checksumChange =
-        new Shift(next.set(), Byte.toUnsignedInt(token.ciphertext()) ^ randomness.pad())
-                .getChecksum()
-            - current.getChecksum();
-    return maskMove(
-        poll, base, token, words, checksumChange, statistics, isMover, isMover && movesLookahead);
+    return next.getNovelParts(
+        seen,
+        () -> {
+          List<Optional<CountedPlan>> found =
+              seen.streamDigests().mapToObj(plans::findPlan).toList();
+          return found.contains(Optional.<CountedPlan>empty())
+              ? 0
+              : parts.findNovelParts(
+                  found.stream().map(plan -> plan.orElseThrow().watts()).toList(), next.getWatts());
+        });
+  }
+
+  private MaskedReply createDryRun(MemberPoll poll, Token base) {
+    if (plans.getStatus().canMove() && poll.signal().isPresent()) {
+      // The choice is discarded. It makes this answer take as long as a move.
+      plans.chooseMoveTarget(poll.signal().get(), 0, new long[PlanChooser.STATISTIC_COUNT]);
+    }
+    Token token = new Token(computeNonce(), 0, 0);
+    return maskWords(poll, base, token, createWords(poll), 0, NO_STATISTICS, Change.NONE);
   }
 
   /**
-   * A revised home has no working plan to keep, so it abstains at its default plan. That can break
-   * a limit, so the search then needs a third candidate to move the home to.
+   * At the standard profile the delta is the whole plan, and the coordinator subtracts the rest.
    */
-  private boolean takesDefaultPlan(MemberPoll poll, long seed) {
-    boolean hasLimits =
-        !poll.request().search().objective().limits().isEmpty()
-            || !context.getSpec().getGrid().isEmpty();
-    return plans.getCandidates().hasIndex(plans.getLatest().getDefaultIndex())
-        && (!hasLimits || plans.getCandidates().streamIndexes().count() > 2)
-        && new SplittableRandom(~seed).nextDouble()
-            < poll.signal().orElseThrow().rule().abstentionProbability();
-  }
-
-  private long[] countDifferences(Shift current, Shift next, boolean movesLookahead) {
-    if (!countsTowardMinMovers()) {
-      return plans.getHistory().layout().encodeReply(0, 0, 0, 0);
-    }
-    ShiftHistory.Hashes before = current.hashParts();
-    ShiftHistory.Hashes after = next.equals(current) ? before : next.hashParts();
-    // Revised plans can have another shift in a frozen morning, which no move carries.
-    return plans
-        .getHistory()
-        .encodeMove(
-            plans.hashAnchor(),
-            before,
-            movesLookahead
-                ? after
-                : new ShiftHistory.Hashes(after.unfrozenSlots(), before.lookahead()),
-            key);
-  }
-
-  private static long[] computeMove(MemberPoll poll, Shift current, Shift next) {
+  private MaskedReply maskDelta(
+      MemberPoll poll, Token base, NamedPlan next, long[] statistics, Change change) {
     long[] words = createWords(poll);
-    if (next.index() != current.index() || next.set().digest() != current.set().digest()) {
-      next.addTo(words, 1);
-      current.addTo(words, -1);
-      Arrays.fill(words, 0, poll.request().getFrozenSlotCount(), 0);
+    long checksumChange = 0;
+    NamedPlan counted = plans.getCounted();
+    if (!next.equals(counted)) {
+      next.getPlan().addTo(words, 1);
+      checksumChange = next.getChecksum();
+      if (counted != null) {
+        counted.getPlan().addTo(words, -1);
+        checksumChange -= counted.getChecksum();
+      }
     }
-    return words;
+    Token token = key.encryptDigest(next.getDigest(), computeNonce());
+    return maskWords(poll, base, token, words, checksumChange, statistics, change);
   }
 
-  private MaskedReply createDryRun(MemberPoll poll, Token base, MemberStatus status) {
-    if (status.canMove() && poll.signal().isPresent()) {
-      // The choice is discarded. It makes this answer take as long as a move.
-      plans
-          .getCandidates()
-          .chooseMove(
-              poll.signal().get(),
-              plans.findNearestShift().index(),
-              key.deriveRandomness(lastIteration).seed(),
-              new long[PlanChooser.STATISTIC_COUNT]);
-    }
-    Token token = new Token(lastIteration, (byte) 0, base.digest(), 0);
-    return maskMove(poll, base, token, createWords(poll), 0, NO_STATISTICS, false, false);
-  }
-
-  private MaskedReply maskMove(
+  private MaskedReply maskWords(
       MemberPoll poll,
       Token base,
       Token token,
       long[] words,
       long checksumChange,
       long[] statistics,
-      boolean isMover,
-      boolean movesLookahead) {
+      Change change) {
     long blindingChange = context.getRandom().nextLong();
-    ReplyLayout.complete(words, blindingChange, statistics, isMover, false);
+    if (poll.poll().kind() == IterationKind.UPDATE) {
+      ReplyLayout.completeUpdate(words, blindingChange, change);
+    } else {
+      ReplyLayout.complete(words, blindingChange, statistics, change);
+    }
     return masker.maskReply(
-        MaskedReply.computeBasis(poll.holderSetId(), context.getIndex(), base),
+        MaskedReply.computeBasis(
+            poll.poll(),
+            poll.holderSetId(),
+            poll.source().lookaheadMode(),
+            context.getIndex(),
+            base),
         words,
         token.withBlindedChecksum(base.getBlindedChecksum() + checksumChange + blindingChange),
-        movesLookahead);
+        change);
+  }
+
+  private long computeNonce() {
+    return Token.computeNonce(context.getSpec().key(), lastIteration);
   }
 
   /** A change that the operator can compute hides nobody. */
@@ -285,16 +291,11 @@ public final class Member {
     return context.getRosterPolicy().countsTowardMinMovers(context.getIndex());
   }
 
-  static boolean hasWatts(MemberPoll poll, long[] words) {
-    for (int slot = 0; slot < poll.request().getSlotCount(); slot++) {
-      if (words[slot] != 0) {
-        return true;
-      }
-    }
-    return false;
+  private boolean requiresPrivacy() {
+    return context.getSpec().getMinMovers(context.getAuthority().getZone(context.getIndex())) > 1;
   }
 
-  static long[] createWords(MemberPoll poll) {
-    return new long[ReplyLayout.getWidth(poll.request().getSlotCount())];
+  private static long[] createWords(MemberPoll poll) {
+    return new long[ReplyLayout.getWidth(poll.slots().getSlotCount())];
   }
 }

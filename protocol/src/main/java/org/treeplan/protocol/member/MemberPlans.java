@@ -1,394 +1,390 @@
 package org.treeplan.protocol.member;
 
-import java.util.Arrays;
-import java.util.Comparator;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.stream.Stream;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.treeplan.core.plan.Burden;
+import org.treeplan.core.optimize.ClassicChooser;
+import org.treeplan.core.optimize.MemberSignal;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.agent.AgentContext;
 import org.treeplan.protocol.message.MemberStatus;
-import org.treeplan.protocol.run.RunRequest;
+import org.treeplan.protocol.privacy.RosterPolicy;
 import org.treeplan.protocol.token.Token;
 
-/** Finds a member's latest plans, and the plan sets that its token names. Not thread-safe. */
+/**
+ * A member's latest candidates, its counted plan, and the plans that it may go to. All are derived
+ * again only when the candidates change, or a token names a plan that is no target of its moves.
+ * Not thread-safe.
+ */
 final class MemberPlans {
   private static final Logger LOG = LoggerFactory.getLogger(MemberPlans.class);
+  private static final CompletableFuture<?> STORED = CompletableFuture.completedFuture(true);
 
   private final AgentContext context;
   private final AgentIdentity identity;
   private final PlanSource source;
-  private final BaseResult baseResult;
-  private final SelectionKey key;
+  private final RunHistory history;
+  private final TokenKey key;
 
-  /** Has the horizon of the latest poll. */
-  private RunRequest request;
+  /** Null while the candidates must be read. */
+  private @Nullable RunSlots slots;
 
-  private boolean isLatestCurrent;
-  private boolean withholdsLatest;
-
-  /** The latest plans with their default plan as the reference, and with the one that is in use. */
-  private @Nullable LoadedPlans submitted;
-
-  private @Nullable LoadedPlans latest;
-
-  /** The input from which {@link #latest} has been chosen, while no token names those plans. */
-  private @Nullable ReferenceChooser referenceChooser;
-
+  private boolean isDayOnly;
+  private boolean hasRounds;
   private @Nullable Candidates candidates;
-  private @Nullable Shift shift;
-  private @Nullable LoadedPlans anchor;
-  private @Nullable ShiftHistory history;
+  private @Nullable FollowRule rule;
+  private int revisionCount = -1;
+  private boolean isRefusing;
+  private boolean isExposed;
+  private boolean isPinned;
+
+  /** The state for the working token. {@code counted} is null at the standard profile. */
+  private @Nullable Token workingToken;
+
+  private MemberStatus status = MemberStatus.UNKNOWN;
+  private @Nullable NamedPlan counted;
+  private @Nullable MoveTargets targets;
+  private int workingRank;
+  private @Nullable NamedPlan updateTarget;
+  private CompletableFuture<?> storage = STORED;
+
+  private CompletableFuture<?> lastStorage = STORED;
+
+  private @Nullable Token committedToken;
+  private boolean waitsInCommittedRound;
 
   MemberPlans(
       AgentContext context,
       AgentIdentity identity,
       PlanSource source,
-      BaseResult baseResult,
-      SelectionKey key) {
+      RunHistory history,
+      TokenKey key) {
     this.context = context;
     this.identity = identity;
     this.source = source;
-    this.baseResult = baseResult;
+    this.history = history;
     this.key = key;
-    request = context.getRequest();
   }
 
-  void invalidateLatest() {
-    isLatestCurrent = false;
+  void invalidateCandidates() {
+    slots = null;
   }
 
-  boolean isLoadedFor(RunRequest polled) {
-    return isLatestCurrent && request.getSlotCount() == polled.getSlotCount();
+  boolean isLoadedFor(MemberPoll poll) {
+    return slots != null
+        && slots.getSlotCount() == poll.slots().getSlotCount()
+        && isDayOnly == poll.isDayOnly();
   }
 
-  /** Loads what {@code token} names. The getters below require a status that can move. */
-  MemberStatus loadPlans(MemberPoll poll, Token token) {
-    boolean reloads = !isLoadedFor(poll.request());
-    if (reloads) {
-      request = poll.request();
-      shift = null;
-      anchor = null;
-      history = null;
-      loadLatest();
+  /**
+   * Derives the state for the tokens of {@code row}. The result completes once the disk has all
+   * that resolves the tokens which the member may send.
+   */
+  CompletableFuture<?> loadPlans(MemberPoll poll, int row) {
+    if (!isLoadedFor(poll)) {
+      loadCandidates(poll);
     }
-    if (!identity.accepts(context.getRosterPolicy()) || withholdsLatest) {
-      return MemberStatus.REFUSING;
-    }
-    LoadedPlans shiftSet =
-        token.isJoined() ? findSet(token.digest(), shift == null ? null : shift.set()) : submitted;
-    if (shiftSet == null) {
-      return token.isJoined() ? MemberStatus.UNRESOLVED : MemberStatus.NO_PLANS;
-    }
-    if (token.iteration() == 0 && shiftSet.digest() != shiftSet.storedDigest()) {
-      // A fresh run has dropped the shift that this default plan includes.
-      shiftSet = loadStored(shiftSet.source().getStored());
-    }
-    shift = new Shift(shiftSet, key.decryptPlanIndex(token, shiftSet.plans()));
-    anchor = token.isAnchored() ? findSet(token.getAnchorDigest(), anchor) : null;
-    if (token.isAnchored() && anchor == null) {
-      return MemberStatus.UNRESOLVED;
-    }
-    Optional<LoadedPlans> named = findNamedLatest();
-    if (named.isPresent()) {
-      latest = named.get();
-      referenceChooser = null;
-      if (reloads && token.isJoined()) {
-        // Counted plans that were submitted again after a loss are not pinned yet.
-        pinSubmitted();
+    Token token = poll.getWorkingToken(row);
+    if (!hasSameContent(token, workingToken) || hasRounds != poll.poll().hasRounds()) {
+      hasRounds = poll.poll().hasRounds();
+      if (!selectTarget(token)) {
+        deriveState(token);
       }
-    } else {
-      chooseReference(poll, token);
+      workingToken = token;
     }
-    Shift nearest = findNearestShift();
-    return nearest.equals(shift)
-            || (nearest.computeDistance(shift) == 0 && !hidesHigherCost(nearest))
-        ? MemberStatus.ACTIVE
-        : MemberStatus.REVISED;
-  }
-
-  /** With the old reference, no offset carries the new costs of reordered plans. */
-  private boolean hidesHigherCost(Shift nearest) {
-    return nearest.set().digest() != nearest.set().storedDigest()
-        && !request.search().objective().weights().isZero()
-        && nearest.set().plans().getLocalCost(nearest.index())
-            > getShift().set().plans().getLocalCost(getShift().index());
-  }
-
-  LoadedPlans getLatest() {
-    return Objects.requireNonNull(latest);
-  }
-
-  Candidates getCandidates() {
-    return Objects.requireNonNull(candidates);
-  }
-
-  /** Returns the counted shift, which is the latest default plan's if the token names no plans. */
-  Shift getShift() {
-    return Objects.requireNonNull(shift);
-  }
-
-  /** Returns empty at the standard profile. */
-  Optional<LoadedPlans> findAnchor() {
-    return Optional.ofNullable(anchor);
-  }
-
-  /** Returns the carry-over of the latest plans minus that of the anchor, in the delivery day. */
-  long[] computeUncountedCarryOver() {
-    long[] watts = new long[request.getDaySlotCount()];
-    if (anchor != null) {
-      int[] counted = getCarriedWatts(anchor);
-      int[] carried = getCarriedWatts(getLatest());
-      Arrays.setAll(watts, slot -> (long) carried[slot] - counted[slot]);
+    if (poll.source().committed().isPresent()) {
+      Token committed = poll.source().committed().get().tokens().get(row);
+      if (!hasSameContent(committed, committedToken)) {
+        waitsInCommittedRound =
+            hasSameContent(committed, token) ? status.canUpdate() : waitsAt(committed);
+        committedToken = committed;
+      }
     }
-    return watts;
+    return storage;
   }
 
-  private int[] getCarriedWatts(LoadedPlans set) {
-    return Arrays.copyOf(
-        source.getCarriedWatts(identity.getNumber(), request.date(), set.source().getStored()),
-        request.getDaySlotCount());
+  MemberStatus getStatus() {
+    return status;
   }
 
-  ShiftHistory getHistory() {
-    if (history == null) {
-      List<Token> earlier = baseResult.listEarlierTokens(context.getIndex());
-      history =
-          ShiftHistory.create(
-              context.getSpec().createDifferenceLayout(request),
-              earlier.isEmpty()
-                  ? Stream.of(
-                      Optional.of(new ShiftHistory.Entry(hashAnchor(), ShiftHistory.Hashes.ZERO)))
-                  : earlier.stream().map(this::hashToken));
+  boolean waitsInCommittedRound() {
+    return waitsInCommittedRound;
+  }
+
+  int getRevisionCount() {
+    return revisionCount;
+  }
+
+  boolean isExposed() {
+    return isExposed;
+  }
+
+  /** Returns whether a plan reaches past midnight, so that it can change a lookahead. */
+  boolean hasLongPlans() {
+    if (rule == null || !(status.canMove() || status.canUpdate())) {
+      return false;
     }
-    return history;
+    int slotCount =
+        hasRounds ? rule.getOwnSlotCount() : rule.getCandidates().plans().getSlotCount();
+    return Math.max(slotCount, counted == null ? 0 : counted.getPlan().ownSlotCount())
+        > getSlots().getDaySlotCount();
   }
 
-  ShiftHistory.Hashes hashAnchor() {
-    return findAnchor().map(LoadedPlans::hashReference).orElse(ShiftHistory.Hashes.ZERO);
+  /** Returns null at the standard profile. */
+  @Nullable NamedPlan getCounted() {
+    return counted;
   }
 
-  /** An anchor whose plans are lost is taken as the current one. */
-  private Optional<ShiftHistory.Entry> hashToken(Token token) {
-    LoadedPlans set = token.isAnchored() ? findSet(token.getAnchorDigest(), anchor) : null;
-    return hashShift(token)
-        .map(
-            hashes ->
-                new ShiftHistory.Entry(set == null ? hashAnchor() : set.hashReference(), hashes));
+  /** Requires a status that can update. */
+  NamedPlan getUpdateTarget() {
+    return Objects.requireNonNull(updateTarget);
   }
 
-  private Optional<ShiftHistory.Hashes> hashShift(Token token) {
-    return token.iteration() == 0
-        ? Optional.of(ShiftHistory.Hashes.ZERO)
-        : Optional.ofNullable(findSet(token.digest(), getShift().set()))
-            .map(set -> new Shift(set, key.decryptPlanIndex(token, set.plans())).hashParts());
-  }
-
-  /** Plans that a token names keep their reference, preferably that of the anchor. */
-  private Optional<LoadedPlans> findNamedLatest() {
-    LoadedPlans named =
-        anchor != null && anchor.storedDigest() == getSubmitted().digest()
-            ? anchor
-            : getShift().set();
-    return named.storedDigest() == getSubmitted().digest() ? Optional.of(named) : Optional.empty();
-  }
-
-  private void chooseReference(MemberPoll poll, Token token) {
-    var chooser =
-        new ReferenceChooser(
-            getSubmitted(),
-            getCandidates(),
-            findAnchor(),
-            Stream.concat(Stream.of(getShift()), findCommittedShift(poll, token).stream())
-                .toList());
-    if (!chooser.equals(referenceChooser)) {
-      referenceChooser = chooser;
-      // Loading the chain by its digest proves that a token with that digest can be resolved.
-      latest =
-          chooser
-              .chooseChain()
-              .map(chain -> loadSet(key.getDigests().computeDigest(chain)))
-              .orElse(submitted);
+  /** Requires a status that can move. Returns the counted plan if the member prefers that. */
+  NamedPlan chooseMoveTarget(MemberSignal signal, long seed, long[] statistics) {
+    MoveTargets known = Objects.requireNonNull(targets);
+    if (status == MemberStatus.OPTED_OUT) {
+      return known.getPlan(0);
     }
+    int rank = known.chooseRank(signal, workingRank, seed, statistics);
+    return rank == workingRank ? Objects.requireNonNull(counted) : known.getPlan(rank);
   }
 
-  /** A batch may be committed with the shifts of the last round instead of the working ones. */
-  private Optional<Shift> findCommittedShift(MemberPoll poll, Token working) {
-    return poll.findCommittedToken(context.getIndex())
-        .filter(committed -> committed.iteration() != 0 && !committed.equals(working))
-        .flatMap(
-            committed ->
-                Stream.concat(Stream.of(getShift().set()), findAnchor().stream())
-                    .filter(set -> set.digest() == committed.digest())
-                    .findFirst()
-                    .map(set -> new Shift(set, key.decryptPlanIndex(committed, set.plans()))));
-  }
-
-  private LoadedPlans getSubmitted() {
-    return Objects.requireNonNull(submitted);
+  /** Round 0 of plain I-EPOS is its first iteration, which responds to {@code total}. */
+  void chooseClassicUpdate(long[] total) {
+    FollowRule known = Objects.requireNonNull(rule);
+    PlanSet plans = known.getCandidates().plans();
+    Splice splice = createJoinSplice(known, known.getStartIndex());
+    int[] indexes = known.streamOfferedIndexes().toArray();
+    PlanSet offered =
+        plans
+            .withWatts(index -> splice.computeWatts(getSlots(), plans.getWatts(index)))
+            .selectPlans(indexes, 0);
+    int rank =
+        ClassicChooser.choosePlan(getSlots().getRequest().search().objective(), offered, total);
+    updateTarget = new NamedPlan(splice.createPlan(getSlots(), plans, indexes[rank]), key);
   }
 
   /**
-   * Returns the anchor's shift of zero for a reordered copy of its default plan, which would count
-   * as moved. Returns the counted shift if {@code next} would only undo an offset that no total has
-   * yet.
+   * Keeps the latest plans stored, because a token will name one. Returns false if they have been
+   * replaced or exceed the storage budget.
    */
-  Shift normalizeShift(Shift next) {
-    if (anchor != null && next.undoesOffset(anchor, getShift())) {
-      return getShift();
-    }
-    if (anchor == null
-        || anchor.digest() != anchor.storedDigest()
-        || next.set().digest() == next.set().storedDigest()) {
-      return next;
-    }
-    Shift zero = new Shift(anchor, anchor.getDefaultIndex());
-    return next.computeDistance(zero) == 0
-            && next.set()
-                .source()
-                .hasWatts(next.index(), anchor.source().getStored().getWatts(zero.index()))
-            && next.set().plans().getLocalCost(next.index())
-                == anchor.plans().getLocalCost(zero.index())
-        ? zero
-        : next;
+  boolean pinCandidates() {
+    isPinned =
+        isPinned
+            || source.pinVersion(
+                identity.getNumber(),
+                getSlots().getRequest().date(),
+                Objects.requireNonNull(candidates).plans());
+    return isPinned;
   }
 
-  /** Returns the shift of the latest candidates that is nearest to the counted one. */
-  Shift findNearestShift() {
-    Shift counted = getShift();
-    if (counted.set().digest() == getLatest().digest()
-        && getCandidates().hasIndex(counted.index())) {
-      return counted;
-    }
-    return getCandidates()
-        .streamIndexes()
-        .mapToObj(index -> new Shift(getLatest(), index))
-        .min(
-            Comparator.comparingDouble(counted::computeDistance)
-                .thenComparing(other -> other.index() != counted.index()))
-        .orElseThrow();
+  /** Returns empty if the plan with {@code digest} is lost. */
+  Optional<CountedPlan> findPlan(long digest) {
+    int rank = targets == null ? -1 : targets.findRank(digest);
+    return rank >= 0
+        ? Optional.of(Objects.requireNonNull(targets).getPlan(rank).getPlan())
+        : createResolver().resolveDigest(digest).map(TokenResolver.Match::getCounted);
   }
 
-  /**
-   * Keeps the latest plans stored, because a reply will name them. Returns false if they have been
-   * replaced or exceed the storage budget; the member then goes on with its counted plans.
-   */
-  boolean pinLatest(Token token) {
-    if (token.digest() == getLatest().digest() || pinSubmitted()) {
-      return true;
-    }
-    selectLatest(token.isJoined() ? getShift().set() : null);
-    return false;
-  }
-
-  private boolean pinSubmitted() {
-    return source.pinVersion(
-        identity.getNumber(), request.date(), getSubmitted().source().getStored());
-  }
-
-  private LoadedPlans loadStored(PlanSet stored) {
-    return LoadedPlans.load(stored, key.getDigests().computeDigest(stored), request);
-  }
-
-  private void loadLatest() {
-    isLatestCurrent = true;
-    Optional<PlanSet> stored =
+  private void loadCandidates(MemberPoll poll) {
+    RosterPolicy policy = context.getRosterPolicy();
+    Candidates latest =
         source
-            .findLatestVersion(
-                identity.getNumber(), request.date(), context.getSpec().openedAtMillis())
-            .flatMap(plans -> baseResult.chooseVersion(context.getIndex(), plans))
-            .filter(plans -> HorizonPlans.canCount(plans, request));
-    withholdsLatest =
-        stored
-            .filter(plans -> identity.withholdsPlans(plans, context.getRosterPolicy().roster()))
-            .isPresent();
-    if (withholdsLatest) {
+            .findCandidates(identity.getNumber(), poll.request())
+            .filter(found -> poll.slots().canCount(found.plans()))
+            .orElse(null);
+    boolean isSame =
+        latest == null
+            ? candidates == null
+            : candidates != null && latest.hasSameContent(candidates);
+    revisionCount += isSame && revisionCount >= 0 ? 0 : 1;
+    candidates = latest;
+    slots = poll.slots();
+    isDayOnly = poll.isDayOnly();
+    rule = latest == null ? null : new FollowRule(poll.slots(), latest, isDayOnly);
+    isExposed = latest != null && identity.isExposed(latest.plans(), policy.roster());
+    boolean withholdsPlans =
+        latest != null && identity.withholdsPlans(latest.plans(), policy.roster());
+    if (withholdsPlans) {
       LOG.warn(
           "The plans for {} exceed an RMS of {} W, so a sum would not hide them. Set accepts_exposure in host.json to take part with them",
-          request.date(),
+          poll.request().date(),
           AgentIdentity.MAX_HIDDEN_RMS_WATTS);
     }
-    selectLatest(stored.filter(plans -> !withholdsLatest).map(this::loadStored).orElse(null));
+    isRefusing = withholdsPlans || !identity.accepts(context.getSpec(), policy);
+    isPinned = false;
+    status = MemberStatus.UNKNOWN;
+    targets = null;
+    workingToken = null;
+    committedToken = null;
   }
 
-  /** Limits the candidates to those that agree with what the home does in the frozen slots. */
-  private void selectLatest(@Nullable LoadedPlans set) {
-    submitted =
-        set == null || set.digest() == set.storedDigest()
-            ? set
-            : loadStored(set.source().getStored());
-    latest = submitted;
+  /**
+   * Returns whether {@code token} names the counted plan of an active member, or a move from it.
+   */
+  private boolean selectTarget(Token token) {
+    if (status != MemberStatus.ACTIVE || !token.isJoined()) {
+      return false;
+    }
+    long digest = key.decryptDigest(token);
+    MoveTargets known = Objects.requireNonNull(targets);
+    int rank = known.findRank(digest);
+    if (rank >= 0) {
+      workingRank = rank;
+      counted = known.getPlan(rank);
+    }
+    return Objects.requireNonNull(counted).getDigest() == digest;
+  }
 
-    if (set != null) {
-      PlanSet stored = set.source().getStored();
-      int followedIndex =
-          request.amendment().isEmpty()
-              ? stored.getDefaultIndex()
-              : set.source()
-                  .toEligibleIndex(baseResult.findFollowedIndex(context.getIndex(), stored));
-      candidates =
-          new Candidates(
-              context.isResting() ? Burden.createRestingPlans(set.plans()) : set.plans(),
-              findAgreeingPlans(set.source(), followedIndex),
-              request.search(),
-              findInheritedWatts());
+  private void deriveState(Token token) {
+    Optional<TokenResolver.Match> match =
+        token.isJoined() ? createResolver().resolveToken(token) : Optional.empty();
+    counted = match.map(found -> new NamedPlan(found.getCounted(), key)).orElse(null);
+    targets = null;
+    updateTarget = null;
+    storage = STORED;
+    if (isRefusing) {
+      status = MemberStatus.REFUSING;
+    } else if (token.isJoined() && match.isEmpty()) {
+      status = MemberStatus.UNRESOLVED;
+    } else if (rule == null) {
+      status = MemberStatus.NO_PLANS;
+    } else {
+      // Counted plans that were submitted again after a loss are not pinned yet.
+      if (match
+          .flatMap(TokenResolver.Match::plans)
+          .equals(Optional.of(rule.getCandidates().plans()))) {
+        pinCandidates();
+      }
+      deriveTargets(rule, match.map(TokenResolver.Match::getCounted));
     }
   }
 
-  private int[] findAgreeingPlans(HorizonPlans plans, int followedIndex) {
-    int frozenCount = request.getFrozenSlotCount();
-    PlanSetpoints setpoints =
-        frozenCount == 0
-            ? PlanSetpoints.NONE
-            : source.getSetpoints(
-                identity.getNumber(),
-                request.date(),
-                plans.getStored(),
-                context.getSpec().openedAtMillis(),
-                request.getDaySlotCount());
-    return Arrays.stream(plans.findAgreeingPlans(plans.getStored().getWatts(followedIndex)))
-        .filter(
-            index ->
-                setpoints.agreeInSlots(plans.toEligibleIndex(index), followedIndex, frozenCount))
-        .toArray();
-  }
-
-  /** Returns this agent's candidate in the result that the run amends, or an empty array. */
-  private int[] findInheritedWatts() {
-    Token inherited = baseResult.getToken(context.getIndex());
-    LoadedPlans set = inherited.isJoined() ? findSet(inherited.digest(), null) : null;
-    return set == null
-        ? new int[0]
-        : set.plans().getWatts(key.decryptPlanIndex(inherited, set.plans()));
-  }
-
-  private @Nullable LoadedPlans findSet(long digest, @Nullable LoadedPlans cached) {
-    if (submitted != null && submitted.digest() == digest) {
-      return submitted;
+  private void deriveTargets(FollowRule rule, Optional<CountedPlan> plan) {
+    PlanSet plans = rule.getCandidates().plans();
+    int countedIndex = plan.map(known -> rule.findCountedIndex(known).orElse(-1)).orElse(-1);
+    if (countedIndex >= 0) {
+      status = MemberStatus.ACTIVE;
+    } else if (rule.getCandidates().isOptedOut() && plan.filter(rule::hasSubmitted).isPresent()) {
+      status = MemberStatus.OPTED_OUT;
+    } else {
+      status = MemberStatus.WAITING;
     }
-    LoadedPlans set = cached != null && cached.digest() == digest ? cached : loadSet(digest);
-    if (submitted == null && set != null) {
-      selectLatest(set);
+    List<Splice> splices = new ArrayList<>();
+    if (status.canUpdate()) {
+      int index =
+          hasRounds
+              ? rule.chooseWaitingIndex(identity, plan, history.findTotal())
+              : rule.getStartIndex();
+      Splice splice =
+          plan.map(known -> Splice.createForUpdate(getSlots(), known, rule.getOwnSlotCount()))
+              .orElseGet(() -> createJoinSplice(rule, index));
+      updateTarget = new NamedPlan(splice.createPlan(getSlots(), plans, index), key);
+      splices.add(splice);
     }
-    return set;
+    if (status.canMove()) {
+      Splice splice = Splice.createForMoves(getSlots(), plan.orElseThrow(), rule.getOwnSlotCount());
+      int[] indexes =
+          IntStream.concat(rule.streamOfferedIndexes(), IntStream.of(countedIndex))
+              .filter(index -> index >= 0)
+              .sorted()
+              .distinct()
+              .toArray();
+      targets =
+          new MoveTargets(
+              getSlots(),
+              splice,
+              plans,
+              indexes,
+              findInheritedIndex(rule),
+              context.isResting(),
+              key);
+      workingRank = targets.getRank(countedIndex);
+      if (workingRank >= 0) {
+        // Lets the member recognize this plan after it has moved.
+        targets.getPlan(workingRank);
+      }
+      splices.add(splice);
+    }
+    storeSplices(splices, plans);
   }
 
-  private @Nullable LoadedPlans loadSet(long digest) {
-    PlanDigests digests = key.getDigests();
-    return digests
-        .findChain(source.getVersions(identity.getNumber(), request.date()), digest, request)
-        .map(
-            chain ->
-                LoadedPlans.load(
-                    chain,
-                    digest,
-                    chain.parent().isEmpty() ? digest : digests.computeDigest(chain.plans()),
-                    request))
-        .orElse(null);
+  private Splice createJoinSplice(FollowRule rule, int index) {
+    return Splice.createForJoin(
+        getSlots(),
+        rule.getCandidates().plans().getWatts(index),
+        rule.getOwnSlotCount(),
+        getSlots().getDeltaFreeze(hasRounds));
+  }
+
+  private void storeSplices(List<Splice> splices, PlanSet plans) {
+    List<Splice> missing =
+        splices.stream()
+            .filter(
+                splice ->
+                    Splice.streamImplicit(getSlots(), plans).noneMatch(splice::hasSameContent))
+            .filter(splice -> !hasStored(splice))
+            .toList();
+    if (!missing.isEmpty()) {
+      storage = history.storeHistory(new AgentHistory(identity.getNumber(), missing, List.of()));
+      lastStorage = storage;
+    }
+  }
+
+  /** After a failed write, the history can have a splice that the disk lacks. */
+  private boolean hasStored(Splice splice) {
+    return lastStorage.isDone()
+        && !lastStorage.isCompletedExceptionally()
+        && history.getHistory(identity.getNumber()).hasSplice(splice);
+  }
+
+  private int findInheritedIndex(FollowRule rule) {
+    return findPlan(history.getInheritedToken(context.getIndex()))
+        .map(plan -> rule.findCountedIndex(plan).orElse(-1))
+        .orElse(-1);
+  }
+
+  private boolean waitsAt(Token token) {
+    FollowRule known = rule;
+    if (known == null || isRefusing) {
+      return false;
+    }
+    if (!token.isJoined()) {
+      return true;
+    }
+    long digest = key.decryptDigest(token);
+    return (targets == null || targets.findRank(digest) < 0)
+        && findPlan(digest).filter(plan -> known.findCountedIndex(plan).isEmpty()).isPresent();
+  }
+
+  private Optional<CountedPlan> findPlan(Token token) {
+    return token.isJoined() ? findPlan(key.decryptDigest(token)) : Optional.empty();
+  }
+
+  private TokenResolver createResolver() {
+    int agent = identity.getNumber();
+    return new TokenResolver(
+        identity,
+        getSlots(),
+        source.getVersions(agent, getSlots().getRequest().date()),
+        history.getHistory(agent));
+  }
+
+  private RunSlots getSlots() {
+    return Objects.requireNonNull(slots);
+  }
+
+  /** Ignores the tags, which committed tokens lack. */
+  private static boolean hasSameContent(Token token, @Nullable Token other) {
+    return other != null
+        && token.nonce() == other.nonce()
+        && token.ciphertext() == other.ciphertext();
   }
 }

@@ -3,37 +3,48 @@ package org.treeplan.protocol.member;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.treeplan.core.optimize.MemberSignal;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.protocol.message.CohortPoll;
+import org.treeplan.protocol.message.LookaheadMode;
 import org.treeplan.protocol.message.Party;
 import org.treeplan.protocol.message.Poll;
+import org.treeplan.protocol.message.SeenTokens;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.token.Token;
 
 /**
- * The public part of a poll, as a host prepares it once for all its members of a cohort.
+ * The public part of a poll, as a host prepares it once for all its members of a cohort. A row is
+ * an index into {@link CohortPoll#agents}.
  *
- * @param request has the horizon of the poll's epoch
+ * @param slots has the horizon of the poll's epoch
  * @param holderSetId see {@link CohortPoll#computeHolderSetId}
+ * @param seenEnds by row, the end of its tokens in {@link SeenTokens#tokens}
  */
 public record MemberPoll(
-    RunRequest request,
+    RunSlots slots,
     Poll poll,
     int cohort,
     List<Party> holders,
     long holderSetId,
     Optional<MemberSignal> signal,
-    CohortPoll source) {
+    CohortPoll source,
+    int[] seenEnds) {
   /** Derives the cohort's signal from the root's. */
-  public static MemberPoll create(RunRequest request, Poll poll, CohortPoll cohort) {
+  public static MemberPoll create(RunSlots slots, Poll poll, CohortPoll cohort) {
+    RunRequest request = slots.getRequest();
     long[] feedback =
         request.search().isClassic() && cohort.feedback().length > 0
             ? cohort.feedback()
             : new long[Aggregate.getWidth(request.getSlotCount())];
     long seed = request.tree().seed() ^ poll.iteration();
+    int[] seenEnds = cohort.seen().map(seen -> seen.tokenCounts().clone()).orElse(new int[0]);
+    for (int row = 1; row < seenEnds.length; row++) {
+      seenEnds[row] += seenEnds[row - 1];
+    }
     return new MemberPoll(
-        request,
+        slots,
         poll,
         cohort.cohort(),
         cohort.holders(),
@@ -47,15 +58,29 @@ public record MemberPoll(
                         request.search().objective().dropFrozenSlots(feedback),
                         cohort.cohort(),
                         seed)),
-        cohort);
+        cohort,
+        seenEnds);
   }
 
-  /** Returns the token of {@code agent} in the latest committed round, if there is one. */
-  Optional<Token> findCommittedToken(int agent) {
-    return IntStream.range(0, source.agents().length)
-        .filter(row -> source.agents()[row] == agent)
-        .boxed()
-        .findFirst()
-        .flatMap(row -> source.committed().map(committed -> committed.tokens().get(row)));
+  public RunRequest request() {
+    return slots.getRequest();
+  }
+
+  public boolean isDayOnly() {
+    return source.lookaheadMode() == LookaheadMode.DAY_ONLY;
+  }
+
+  Token getWorkingToken(int row) {
+    return source.tokens().get(row);
+  }
+
+  /** Returns whether the poll has the tokens of {@code row} in all totals from {@code index} on. */
+  boolean hasSeenTokensFrom(int row, int index) {
+    return source.seen().filter(seen -> seen.firstIndexes()[row] <= index).isPresent();
+  }
+
+  Stream<Token> streamSeenTokens(int row) {
+    return IntStream.range(row == 0 ? 0 : seenEnds[row - 1], seenEnds[row])
+        .mapToObj(source.seen().orElseThrow().tokens()::get);
   }
 }

@@ -9,40 +9,13 @@ import org.treeplan.core.plan.PlanSet;
  *
  * @param agent the agent number
  * @param planIndex of the candidate that the token names; -1 without one
- * @param watts the whole plan, from the start of the delivery day; empty if {@code kind} is {@code
- *     UNRESOLVED}
+ * @param watts the whole plan, from the start of the delivery day, with the counted values in the
+ *     frozen slots; empty if {@code kind} is {@code UNRESOLVED}
  * @param plans the plan set that {@code planIndex} refers to, unless the plan came from a backup
  * @param countedWatts what the round counts in each slot of its horizon
- * @param origin what a backup has in place of {@code plans}; empty in one of ledger format 5 or
- *     older
  */
 public record Selection(
-    int agent,
-    Kind kind,
-    int planIndex,
-    int[] watts,
-    Optional<PlanSet> plans,
-    int[] countedWatts,
-    Optional<Origin> origin) {
-  /**
-   * What a host needs to continue a backup's plan.
-   *
-   * @param submissionDigest of the plan set as it was submitted, without carry-over or alignment
-   * @param frozenWatts what the home was told in the frozen slots, where a round counts an earlier
-   *     plan
-   */
-  public record Origin(long submissionDigest, int[] frozenWatts) {}
-
-  public Selection(
-      int agent,
-      Kind kind,
-      int planIndex,
-      int[] watts,
-      Optional<PlanSet> plans,
-      int[] countedWatts) {
-    this(agent, kind, planIndex, watts, plans, countedWatts, Optional.empty());
-  }
-
+    int agent, Kind kind, int planIndex, int[] watts, Optional<PlanSet> plans, int[] countedWatts) {
   /** Creates a selection whose {@code watts} span the horizon. */
   public Selection(int agent, Kind kind, int planIndex, int[] watts, Optional<PlanSet> plans) {
     this(agent, kind, planIndex, watts, plans, watts);
@@ -52,28 +25,17 @@ public record Selection(
     return new Selection(agent, Kind.UNRESOLVED, -1, new int[0], Optional.empty());
   }
 
-  /** Returns this selection with the home's own {@code watts} in the frozen slots. */
-  public Selection toFollowedPlan() {
-    int[] followed = plans.map(set -> set.getWatts(planIndex)).orElse(watts).clone();
-    origin
-        .map(Origin::frozenWatts)
-        .ifPresent(frozen -> System.arraycopy(frozen, 0, followed, 0, frozen.length));
-    return new Selection(agent, kind, planIndex, followed, plans, countedWatts, origin);
-  }
-
   /** Returns the plan's {@link Burden}, unless its plan set is lost. */
   public Optional<Double> computeBurden() {
     return plans.map(set -> Burden.computeBurden(set, planIndex));
   }
 
-  /**
-   * {@code ESTIMATE}: an anchor plus a shift that is none of the agent's plans. {@code UNRESOLVED}:
-   * the agent is counted by a plan set that it no longer has.
-   */
   public enum Kind {
     PLAN,
+    /** Only in a migrated run: the counted values are none of the agent's plans. */
     ESTIMATE,
     STANDARD_PROFILE,
+    /** The agent is counted at a plan that it no longer has. */
     UNRESOLVED
   }
 }

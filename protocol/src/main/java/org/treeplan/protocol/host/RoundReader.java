@@ -1,0 +1,143 @@
+package org.treeplan.protocol.host;
+
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.treeplan.core.plan.PlanSet;
+import org.treeplan.protocol.member.AgentIdentity;
+import org.treeplan.protocol.member.Candidates;
+import org.treeplan.protocol.member.CountedPlan;
+import org.treeplan.protocol.member.FollowRule;
+import org.treeplan.protocol.member.PlanSource;
+import org.treeplan.protocol.member.RunSlots;
+import org.treeplan.protocol.member.Selection;
+import org.treeplan.protocol.member.TokenResolver;
+import org.treeplan.protocol.token.Token;
+
+/**
+ * Derives from one round how it counts a host's agents, and which plans they follow. It uses local
+ * data alone. Thread-safe if {@code source} is.
+ */
+public final class RoundReader {
+  private final KnownRound round;
+  private final KnownRounds known;
+  private final PlanSource source;
+  private final RunSlots slots;
+
+  /** {@code known} has the agents' histories, and need not have {@code round}. */
+  public RoundReader(KnownRound round, KnownRounds known, PlanSource source) {
+    this.round = round;
+    this.known = known;
+    this.source = source;
+    slots = new RunSlots(round.request());
+  }
+
+  /** Returns empty at the standard profile, and if the counted plan is lost. */
+  public Optional<TokenResolver.Match> findCountedPlan(AgentIdentity identity) {
+    int agent = identity.getNumber();
+    return round
+        .findToken(agent)
+        .filter(Token::isJoined)
+        .flatMap(
+            token ->
+                new TokenResolver(
+                        identity,
+                        slots,
+                        source.getVersions(agent, round.request().date()),
+                        known.getHistory(agent))
+                    .resolveToken(token));
+  }
+
+  /** Returns whether the round counts the agent at a plan that the host does not have. */
+  public boolean hasLostPlan(AgentIdentity identity) {
+    return isJoined(identity) && findCountedPlan(identity).isEmpty();
+  }
+
+  /** {@code computeProfile} returns what the round counts at the agent's standard profile. */
+  public Selection resolveSelection(AgentIdentity identity, Supplier<int[]> computeProfile) {
+    int agent = identity.getNumber();
+    if (!isJoined(identity)) {
+      return new Selection(
+          agent, Selection.Kind.STANDARD_PROFILE, -1, computeProfile.get(), Optional.empty());
+    }
+    return findCountedPlan(identity)
+        .map(match -> match.toSelection(agent, computeProfile))
+        .orElseGet(() -> Selection.createUnresolved(agent));
+  }
+
+  /**
+   * Like {@link #findInstruction(AgentIdentity, Optional)}, with the source's latest candidates.
+   */
+  public Optional<Instruction> findInstruction(AgentIdentity identity) {
+    return findInstruction(identity, source.findCandidates(identity.getNumber(), round.request()));
+  }
+
+  /**
+   * Returns the one of the {@code latest} candidates to follow while the round is in force. Without
+   * any, it returns the counted plan if the host has that.
+   */
+  public Optional<Instruction> findInstruction(
+      AgentIdentity identity, Optional<Candidates> latest) {
+    int agent = identity.getNumber();
+    Optional<TokenResolver.Match> match = findCountedPlan(identity);
+    if (latest.isEmpty()) {
+      return match.map(
+          found ->
+              new Instruction(
+                  Instruction.Source.SELECTION,
+                  found.toSelection(agent, () -> new int[slots.getRequest().getSlotCount()]),
+                  Selection.Kind.PLAN));
+    }
+    Candidates candidates = latest.get();
+    Selection.Kind kind = match.isPresent() ? Selection.Kind.PLAN : getKindWithoutPlan(identity);
+    if (!slots.canCount(candidates.plans())) {
+      int index = FollowRule.findStartIndex(candidates);
+      return createInstruction(Instruction.Source.DEFAULT, agent, candidates, index, kind);
+    }
+    var rule = new FollowRule(slots, candidates, round.isDayOnly(agent));
+    Optional<CountedPlan> counted = match.map(TokenResolver.Match::getCounted);
+    int countedIndex = counted.map(plan -> rule.findCountedIndex(plan).orElse(-1)).orElse(-1);
+    if (countedIndex >= 0) {
+      return createInstruction(Instruction.Source.SELECTION, agent, candidates, countedIndex, kind);
+    }
+    return createInstruction(
+        classifyWaiting(candidates, counted.isPresent()),
+        agent,
+        candidates,
+        rule.chooseWaitingIndex(identity, counted, round.findTotal()),
+        kind);
+  }
+
+  private Instruction.Source classifyWaiting(Candidates candidates, boolean hasCountedPlan) {
+    if (candidates.isOptedOut() || candidates.plans().getPlanCount() == 1) {
+      return Instruction.Source.DEFAULT;
+    } else if (hasCountedPlan) {
+      return Instruction.Source.NEAREST;
+    }
+    return round.findTotal().isPresent()
+        ? Instruction.Source.RECOMMENDATION
+        : Instruction.Source.DEFAULT;
+  }
+
+  private Selection.Kind getKindWithoutPlan(AgentIdentity identity) {
+    return isJoined(identity) ? Selection.Kind.UNRESOLVED : Selection.Kind.STANDARD_PROFILE;
+  }
+
+  private boolean isJoined(AgentIdentity identity) {
+    return round.findToken(identity.getNumber()).filter(Token::isJoined).isPresent();
+  }
+
+  private static Optional<Instruction> createInstruction(
+      Instruction.Source origin,
+      int agent,
+      Candidates candidates,
+      int index,
+      Selection.Kind countedAs) {
+    PlanSet plans = candidates.plans();
+    return Optional.of(
+        new Instruction(
+            origin,
+            new Selection(
+                agent, Selection.Kind.PLAN, index, plans.getWatts(index), Optional.of(plans)),
+            countedAs));
+  }
+}

@@ -1,0 +1,91 @@
+package org.treeplan.protocol.member;
+
+import java.nio.ByteBuffer;
+import java.security.GeneralSecurityException;
+import java.util.Arrays;
+import java.util.Optional;
+import javax.crypto.AEADBadTagException;
+import javax.crypto.Cipher;
+import javax.crypto.spec.GCMParameterSpec;
+import org.treeplan.core.calendar.DeliveryDay;
+import org.treeplan.core.calendar.Horizon;
+import org.treeplan.protocol.crypto.Keys;
+import org.treeplan.protocol.run.RunRequest;
+import org.treeplan.protocol.schema.Codec;
+
+/**
+ * Encrypts one agent's backups of one date with AES-GCM. The nonce is a keyed hash of the
+ * plaintext, so even a host or a ledger with an old disk cannot cause its reuse.
+ *
+ * <pre>
+ * | nonce (12) | encrypted: content length (4), BackupContent, zeros | tag (16) |
+ * </pre>
+ */
+public record BackupCipher(AgentIdentity identity, RunRequest request) {
+  private static final Codec<BackupContent> CODEC = Codec.of(BackupContent.class);
+  private static final int NONCE_BYTES = 12;
+  private static final int TAG_BITS = 128;
+  private static final int MAX_HEADER_BYTES = 64;
+  private static final int HOME_STATE_BLOCK_BYTES = 1024;
+
+  /** Pads {@code content}, so that the size shows neither the plan's length nor its values. */
+  public byte[] encryptContent(BackupContent content) {
+    byte[] encoded = CODEC.encode(content);
+    int blockCount = -Math.floorDiv(-content.homeState().length, HOME_STATE_BLOCK_BYTES);
+    int paddedLength =
+        MAX_HEADER_BYTES
+            + Integer.BYTES * computeMaxPlanSlotCount()
+            + HOME_STATE_BLOCK_BYTES * blockCount;
+    byte[] plaintext =
+        ByteBuffer.allocate(Integer.BYTES + Math.max(paddedLength, encoded.length))
+            .putInt(encoded.length)
+            .put(encoded)
+            .array();
+    byte[] nonceKey = identity.deriveDateKey("backup-nonce", request.date());
+    byte[] nonce = Arrays.copyOf(Keys.computeHmac(nonceKey, plaintext), NONCE_BYTES);
+    byte[] ciphertext = applyCipher(Cipher.ENCRYPT_MODE, nonce, plaintext).orElseThrow();
+    return ByteBuffer.allocate(NONCE_BYTES + ciphertext.length).put(nonce).put(ciphertext).array();
+  }
+
+  /** Returns empty if {@code backup} is damaged, or another key has encrypted it. */
+  public Optional<BackupContent> decryptContent(byte[] backup) {
+    if (backup.length < NONCE_BYTES + TAG_BITS / Byte.SIZE) {
+      return Optional.empty();
+    }
+    return applyCipher(
+            Cipher.DECRYPT_MODE,
+            Arrays.copyOf(backup, NONCE_BYTES),
+            Arrays.copyOfRange(backup, NONCE_BYTES, backup.length))
+        .map(
+            plaintext -> {
+              int end = Integer.BYTES + ByteBuffer.wrap(plaintext).getInt();
+              return CODEC.decode(Arrays.copyOfRange(plaintext, Integer.BYTES, end));
+            });
+  }
+
+  /** A plan with a calendar can go on until the end of the next day. */
+  private int computeMaxPlanSlotCount() {
+    if (request.lookahead().isEmpty()) {
+      return request.getSlotCount();
+    }
+    DeliveryDay day = request.getHorizon().day();
+    long nextDaySeconds = DeliveryDay.computeDaySeconds(day.date().plusDays(1), day.timeZone());
+    return Horizon.ofSeconds(day, nextDaySeconds).getSlotCount();
+  }
+
+  private Optional<byte[]> applyCipher(int mode, byte[] nonce, byte[] input) {
+    try {
+      Cipher cipher = Cipher.getInstance("AES/GCM/NoPadding");
+      cipher.init(
+          mode,
+          Keys.toAesKey(identity.deriveDateKey("backup", request.date())),
+          new GCMParameterSpec(TAG_BITS, nonce));
+      return Optional.of(cipher.doFinal(input));
+    } catch (AEADBadTagException e) {
+      return Optional.empty();
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException(
+          "AES-GCM failed on the backup of agent " + identity.getNumber(), e);
+    }
+  }
+}

@@ -1,0 +1,11 @@
+package org.treeplan.protocol.member;
+
+import java.util.Optional;
+
+/**
+ * What an agent's backup at the ledger encrypts.
+ *
+ * @param plan empty at the standard profile
+ * @param homeState opaque to the protocol; empty for imported plans
+ */
+public record BackupContent(Optional<ResolvedPlan> plan, byte[] homeState) {}

@@ -1,0 +1,231 @@
+package org.treeplan.protocol.member;
+
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.SplittableRandom;
+import java.util.function.IntPredicate;
+import java.util.function.IntToDoubleFunction;
+import java.util.stream.IntStream;
+import org.treeplan.core.cost.Objective;
+import org.treeplan.core.optimize.RecommendationChooser;
+import org.treeplan.core.plan.Aggregate;
+import org.treeplan.core.plan.EnergyTolerance;
+import org.treeplan.core.plan.Freeze;
+import org.treeplan.core.plan.PlanSet;
+
+/**
+ * Decides which of its latest candidates a home follows: its counted plan if they have it, and
+ * otherwise the one to which an update takes it. Results are indexes into the whole plan set.
+ * Thread-safe.
+ */
+public final class FollowRule {
+  /** The mean weight of a candidate's distance from the counted plan, against its price. */
+  private static final double DISTANCE_WEIGHT = 0.3;
+
+  /** Prices whose deviations from their mean have a smaller norm are flat. The largest is 1. */
+  private static final double MIN_PRICE_NORM = 1e-6;
+
+  private final RunSlots slots;
+  private final Candidates candidates;
+  private final PlanSet plans;
+  private final int ownSlotCount;
+  private final int startIndex;
+
+  /** {@code slots} must be able to count the {@code candidates}. */
+  public FollowRule(RunSlots slots, Candidates candidates, boolean isDayOnly) {
+    this.slots = slots;
+    this.candidates = candidates;
+    plans = candidates.plans();
+    ownSlotCount = slots.countOwnSlots(plans, isDayOnly);
+    startIndex = findStartIndex(candidates);
+  }
+
+  /** Returns the default plan, or if that is not eligible the nearest candidate that is. */
+  public static int findStartIndex(Candidates candidates) {
+    PlanSet plans = candidates.plans();
+    int[] defaultWatts = plans.getWatts(plans.getDefaultIndex());
+    return Arrays.binarySearch(candidates.eligibleIndexes(), plans.getDefaultIndex()) >= 0
+        ? plans.getDefaultIndex()
+        : findMinimum(
+            Arrays.stream(candidates.eligibleIndexes()),
+            index -> computeDistance(plans.getWatts(index), defaultWatts));
+  }
+
+  /**
+   * Returns an eligible candidate that has the power of {@code counted} in all unfrozen slots. The
+   * home waits if there is none.
+   */
+  public OptionalInt findCountedIndex(CountedPlan counted) {
+    return Arrays.stream(candidates.eligibleIndexes())
+        .filter(createMatcher(counted))
+        .boxed()
+        .min(
+            Comparator.<Integer, Boolean>comparing(index -> !keepsUncountedEnergy(index))
+                .thenComparing(index -> (index != plans.getDefaultIndex()) != counted.isMoved())
+                .thenComparing(index -> plans.getLocalCost(index) != counted.localCost()))
+        .map(OptionalInt::of)
+        .orElseGet(OptionalInt::empty);
+  }
+
+  /**
+   * Returns the candidate that a waiting home follows.
+   *
+   * @param counted empty at the standard profile, and if the plan is lost
+   */
+  public int chooseWaitingIndex(
+      AgentIdentity identity, Optional<CountedPlan> counted, Optional<RoundTotal> total) {
+    int[] indexes = streamOfferedIndexes().toArray();
+    if (indexes.length == 1) {
+      return indexes[0];
+    }
+    long seed = new TokenKey(identity, slots.getRequest().date()).deriveFollowingSeed();
+    Optional<RoundTotal> usable =
+        total.filter(known -> known.watts().length == slots.getSlotCount());
+    return counted
+        .map(plan -> chooseRevisedIndex(plan, usable, seed))
+        .or(() -> usable.map(known -> recommendIndex(indexes, known, seed)))
+        .orElse(startIndex);
+  }
+
+  Candidates getCandidates() {
+    return candidates;
+  }
+
+  int getOwnSlotCount() {
+    return ownSlotCount;
+  }
+
+  int getStartIndex() {
+    return startIndex;
+  }
+
+  /** Like {@link #findCountedIndex}, but also accepts a candidate that is not eligible. */
+  boolean hasSubmitted(CountedPlan counted) {
+    return IntStream.range(0, plans.getPlanCount()).anyMatch(createMatcher(counted));
+  }
+
+  /** Returns the ascending candidates to which the run may take the home. */
+  IntStream streamOfferedIndexes() {
+    return Arrays.stream(candidates.eligibleIndexes()).filter(this::keepsUncountedEnergy);
+  }
+
+  private IntPredicate createMatcher(CountedPlan counted) {
+    Splice splice = Splice.createForUpdate(slots, counted, ownSlotCount);
+    return index ->
+        Arrays.equals(splice.computeWatts(slots, plans.getWatts(index)), counted.watts());
+  }
+
+  /** No cost has the energy after the counted slots, so a run would move load there. */
+  private boolean keepsUncountedEnergy(int index) {
+    int[] startWatts = plans.getWatts(startIndex);
+    long wattSum = 0;
+    for (int slot = ownSlotCount; slot < startWatts.length; slot++) {
+      wattSum += plans.getWatts(index)[slot] - startWatts[slot];
+    }
+    int slotSeconds = slots.getRequest().slotSeconds();
+    return wattSum == 0
+        || EnergyTolerance.toWattHours((double) Math.abs(wattSum), slotSeconds)
+            <= EnergyTolerance.computeWattHours(startWatts, slots.getDaySlotCount(), slotSeconds);
+  }
+
+  /**
+   * Minimizes {@code p.x / |p - mean(p)| + w |x - counted|}. The weight {@code w} has private
+   * noise, so that equal homes do not all make the same change.
+   */
+  private int chooseRevisedIndex(CountedPlan counted, Optional<RoundTotal> total, long seed) {
+    Splice splice = Splice.createForMoves(slots, counted, ownSlotCount);
+    PlanSet spliced = plans.withWatts(index -> splice.computeWatts(slots, plans.getWatts(index)));
+    IntToDoubleFunction distance =
+        index -> computeDistance(spliced.getWatts(index), counted.watts());
+    int nearestIndex = findMinimum(streamAcceptedIndexes(), distance);
+    if (total.isEmpty()) {
+      return nearestIndex;
+    }
+    double[] prices = computeNormalizedPrices(total.get());
+    long maxViolation = computeViolationWatts(total.get(), counted, spliced.getWatts(nearestIndex));
+    double weight = DISTANCE_WEIGHT * (0.5 + new SplittableRandom(seed).nextDouble());
+    return findMinimum(
+        streamAcceptedIndexes()
+            .filter(
+                index ->
+                    computeViolationWatts(total.get(), counted, spliced.getWatts(index))
+                        <= maxViolation),
+        index ->
+            weight * distance.applyAsDouble(index)
+                + IntStream.range(0, prices.length)
+                    .mapToDouble(slot -> prices[slot] * spliced.getWatts(index)[slot])
+                    .sum());
+  }
+
+  /** Returns the offered candidates whose local cost the household accepts, the start first. */
+  private IntStream streamAcceptedIndexes() {
+    return IntStream.concat(IntStream.of(startIndex), streamOfferedIndexes())
+        .filter(
+            index ->
+                !plans.refusesHigherLocalCost()
+                    || plans.getLocalCost(index) <= plans.getLocalCost(startIndex));
+  }
+
+  /** Returns {@code p / |p - mean(p)|} in the unfrozen slots, or zeros at flat prices. */
+  private double[] computeNormalizedPrices(RoundTotal total) {
+    Freeze freeze = slots.getFreeze();
+    Objective objective = total.objective().withFrozenSlotCount(freeze.firstSlot());
+    double[] unfrozen =
+        Arrays.copyOf(
+            RecommendationChooser.computeRelativePrices(
+                objective.dropFrozenSlots(), objective.dropFrozenSlots(total.watts())),
+            freeze.endSlot() - freeze.firstSlot());
+    double mean = Arrays.stream(unfrozen).average().orElse(0);
+    double norm =
+        Math.sqrt(Arrays.stream(unfrozen).map(price -> (price - mean) * (price - mean)).sum());
+    double[] prices = new double[slots.getSlotCount()];
+    for (int index = 0; norm >= MIN_PRICE_NORM && index < unfrozen.length; index++) {
+      prices[freeze.firstSlot() + index] = unfrozen[index] / norm;
+    }
+    return prices;
+  }
+
+  private static long computeViolationWatts(RoundTotal total, CountedPlan counted, int[] watts) {
+    long[] changed = Arrays.copyOf(total.watts(), Aggregate.getWidth(watts.length));
+    for (int slot = 0; slot < watts.length; slot++) {
+      changed[slot] += watts[slot] - counted.watts()[slot];
+    }
+    return total.objective().limits().computeViolationWatts(changed);
+  }
+
+  private int recommendIndex(int[] indexes, RoundTotal total, long seed) {
+    int[] startWatts = slots.extendWatts(plans.getWatts(startIndex), ownSlotCount);
+    var start = new CountedPlan(startWatts, 0, false, ownSlotCount, slots.getNoFreeze());
+    Splice splice = Splice.createForMoves(slots, start, ownSlotCount);
+    int firstSlot = slots.getFreeze().firstSlot();
+    Objective objective = total.objective().withFrozenSlotCount(firstSlot);
+    var offered =
+        new PlanSet(
+            Arrays.stream(indexes)
+                .mapToObj(index -> splice.computeWatts(slots, plans.getWatts(index)))
+                .map(watts -> Arrays.copyOfRange(watts, firstSlot, watts.length))
+                .toArray(int[][]::new),
+            Arrays.stream(indexes).mapToLong(plans::getLocalCost).toArray(),
+            Arrays.binarySearch(indexes, startIndex),
+            plans.getBeta());
+    return indexes[
+        RecommendationChooser.choosePlan(
+            objective.dropFrozenSlots(), offered, objective.dropFrozenSlots(total.watts()), seed)];
+  }
+
+  /** Returns the first of {@code indexes} with the least {@code score}. */
+  private static int findMinimum(IntStream indexes, IntToDoubleFunction score) {
+    return indexes.boxed().min(Comparator.comparingDouble(score::applyAsDouble)).orElseThrow();
+  }
+
+  private static double computeDistance(int[] first, int[] second) {
+    double sum = 0;
+    for (int slot = 0; slot < first.length; slot++) {
+      double difference = (double) first[slot] - second[slot];
+      sum += difference * difference;
+    }
+    return Math.sqrt(sum);
+  }
+}

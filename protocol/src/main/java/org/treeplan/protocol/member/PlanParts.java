@@ -1,0 +1,118 @@
+package org.treeplan.protocol.member;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.treeplan.core.plan.Freeze;
+import org.treeplan.protocol.privacy.Change;
+import org.treeplan.protocol.privacy.Part;
+
+/**
+ * Splits counted plans into the {@link Part}s of the disclosure rule, for one kind of delta.
+ * Results are bit masks as in {@link Change}.
+ *
+ * @param lookaheadEndSlot the lookahead is frozen from this slot on
+ * @param repeatsMorning whether the delta of a short plan has its morning again in the lookahead
+ */
+record PlanParts(RunSlots slots, int lookaheadEndSlot, boolean repeatsMorning) {
+  /** The smallest residual that is novel, as a Euclidean norm. Rounding causes about 3 W. */
+  static final double MIN_RESIDUAL_WATTS = 50;
+
+  /** A smaller residual of a seen plan is a floating-point error, and no direction. */
+  private static final double MIN_BASIS_NORM = 1e-3;
+
+  static PlanParts createForUpdate(RunSlots slots, boolean hasRounds) {
+    return new PlanParts(slots, slots.getDeltaFreeze(hasRounds).endSlot(), true);
+  }
+
+  static PlanParts createForMoves(RunSlots slots) {
+    return new PlanParts(slots, slots.getFreeze().endSlot(), slots.repeatsMorningInMoves());
+  }
+
+  int findChangedParts(int[] counted, int[] next) {
+    int parts = 0;
+    long energyChange = 0;
+    Freeze freeze = slots.getFreeze();
+    int daySlotCount = slots.getDaySlotCount();
+    for (int slot = freeze.firstSlot(); slot < freeze.endSlot(); slot++) {
+      parts |= counted[slot] == next[slot] ? 0 : Change.getBit(Part.LOAD);
+      energyChange += slot < daySlotCount ? (long) next[slot] - counted[slot] : 0;
+    }
+    for (int slot = daySlotCount; slot < lookaheadEndSlot; slot++) {
+      boolean isSame = getLookaheadWatts(counted, slot) == getLookaheadWatts(next, slot);
+      parts |= isSame ? 0 : Change.getBit(Part.LOOKAHEAD);
+    }
+    return parts | (energyChange == 0 ? 0 : Change.getBit(Part.ENERGY));
+  }
+
+  /** Returns the parts in which no combination of the {@code seen} plans gives {@code next}. */
+  int findNovelParts(List<int[]> seen, int[] next) {
+    int parts = 0;
+    if (computeResidual(seen, next, this::selectLoad) >= MIN_RESIDUAL_WATTS) {
+      parts |= Change.getBit(Part.LOAD);
+    }
+    if (computeResidual(seen, next, this::selectLookahead) >= MIN_RESIDUAL_WATTS) {
+      parts |= Change.getBit(Part.LOOKAHEAD);
+    }
+    long energy = sumEnergy(next);
+    if (seen.stream().allMatch(plan -> Math.abs(sumEnergy(plan) - energy) >= MIN_RESIDUAL_WATTS)) {
+      parts |= Change.getBit(Part.ENERGY);
+    }
+    return parts;
+  }
+
+  private double[] selectLoad(int[] watts) {
+    Freeze freeze = slots.getFreeze();
+    return Arrays.stream(watts, freeze.firstSlot(), freeze.endSlot()).asDoubleStream().toArray();
+  }
+
+  private double[] selectLookahead(int[] watts) {
+    return IntStream.range(slots.getDaySlotCount(), lookaheadEndSlot)
+        .mapToDouble(slot -> (double) getLookaheadWatts(watts, slot))
+        .toArray();
+  }
+
+  private long getLookaheadWatts(int[] watts, int slot) {
+    return (long) watts[slot] - (repeatsMorning ? watts[slots.getDaySlot(slot)] : 0);
+  }
+
+  private long sumEnergy(int[] watts) {
+    return IntStream.range(slots.getFreeze().firstSlot(), slots.getDaySlotCount())
+        .mapToLong(slot -> watts[slot])
+        .sum();
+  }
+
+  /** Returns the distance of {@code next} from the span of {@code seen}, by Gram-Schmidt. */
+  private static double computeResidual(
+      List<int[]> seen, int[] next, Function<int[], double[]> selectPart) {
+    List<double[]> basis = new ArrayList<>();
+    for (int[] plan : seen) {
+      double[] vector = selectPart.apply(plan);
+      double norm = removeProjection(vector, basis);
+      if (norm >= MIN_BASIS_NORM) {
+        Arrays.setAll(vector, index -> vector[index] / norm);
+        basis.add(vector);
+      }
+    }
+    return removeProjection(selectPart.apply(next), basis);
+  }
+
+  /** Makes {@code vector} orthogonal to the orthonormal {@code basis}, and returns its norm. */
+  private static double removeProjection(double[] vector, List<double[]> basis) {
+    for (double[] unit : basis) {
+      double coefficient = computeDotProduct(vector, unit);
+      Arrays.setAll(vector, index -> vector[index] - coefficient * unit[index]);
+    }
+    return Math.sqrt(computeDotProduct(vector, vector));
+  }
+
+  private static double computeDotProduct(double[] first, double[] second) {
+    double sum = 0;
+    for (int index = 0; index < first.length; index++) {
+      sum += first[index] * second[index];
+    }
+    return sum;
+  }
+}

@@ -1,0 +1,112 @@
+package org.treeplan.protocol.member;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.treeplan.core.plan.Freeze;
+import org.treeplan.core.plan.PlanSet;
+import org.treeplan.protocol.token.Token;
+
+/**
+ * Finds the plans that one agent's tokens name. It compares a token's digest with that of each
+ * stored candidate under each splice, and then with the agent's backups. Thread-safe.
+ */
+public final class TokenResolver {
+  /** {@code plans} has the candidate, unless only a backup does. */
+  public record Match(ResolvedPlan plan, Optional<PlanSet> plans) {
+    public CountedPlan getCounted() {
+      return plan.counted();
+    }
+
+    /** {@code computeProfile} returns the agent's standard profile in the horizon. */
+    public Selection toSelection(int agent, Supplier<int[]> computeProfile) {
+      CountedPlan counted = plan.counted();
+      int[] countedWatts = counted.watts().clone();
+      if (!counted.joinFreeze().equals(new Freeze(0, countedWatts.length))) {
+        int[] profile = computeProfile.get();
+        Arrays.setAll(
+            countedWatts,
+            slot -> countedWatts[slot] + (counted.joinFreeze().isFrozen(slot) ? profile[slot] : 0));
+      }
+      int[] watts =
+          IntStream.concat(
+                  Arrays.stream(countedWatts, 0, counted.ownSlotCount()),
+                  Arrays.stream(plan.uncountedWatts()))
+              .toArray();
+      return new Selection(
+          agent, Selection.Kind.PLAN, plan.planIndex(), watts, plans, countedWatts);
+    }
+  }
+
+  private final AgentIdentity identity;
+  private final RunSlots slots;
+  private final List<PlanSet> versions;
+  private final AgentHistory history;
+  private final TokenKey key;
+
+  /** {@code versions} is as in {@link PlanSource#getVersions}. */
+  public TokenResolver(
+      AgentIdentity identity, RunSlots slots, List<PlanSet> versions, AgentHistory history) {
+    this.identity = identity;
+    this.slots = slots;
+    this.versions = versions;
+    this.history = history;
+    key = new TokenKey(identity, slots.getRequest().date());
+  }
+
+  /** Returns empty at the standard profile, and if the plan is lost. */
+  public Optional<Match> resolveToken(Token token) {
+    return token.isJoined() ? resolveDigest(key.decryptDigest(token)) : Optional.empty();
+  }
+
+  Optional<Match> resolveDigest(long digest) {
+    List<ResolvedPlan> restored = listRestoredPlans();
+    for (PlanSet plans : versions) {
+      for (Splice splice : listSplices(plans, restored)) {
+        for (int index = 0; index < plans.getPlanCount(); index++) {
+          CountedPlan counted = splice.createPlan(slots, plans, index);
+          if (key.computeDigest(counted) == digest) {
+            int[] uncounted =
+                Arrays.copyOfRange(
+                    plans.getWatts(index), counted.ownSlotCount(), plans.getSlotCount());
+            return Optional.of(
+                new Match(new ResolvedPlan(counted, index, uncounted), Optional.of(plans)));
+          }
+        }
+      }
+    }
+    return restored.stream()
+        .filter(plan -> key.computeDigest(plan.counted()) == digest)
+        .findFirst()
+        .map(plan -> new Match(plan, Optional.empty()));
+  }
+
+  /** The splices from a {@code restored} plan replace those that were lost with the disk. */
+  private List<Splice> listSplices(PlanSet plans, List<ResolvedPlan> restored) {
+    if (!slots.canCount(plans)) {
+      return List.of();
+    }
+    List<Splice> splices = new ArrayList<>(history.splices());
+    splices.removeIf(splice -> !splice.fitsPlans(slots, plans));
+    Splice.streamImplicit(slots, plans).forEach(splices::add);
+    for (ResolvedPlan plan : restored) {
+      for (boolean isDayOnly : List.of(false, true)) {
+        int ownSlotCount = slots.countOwnSlots(plans, isDayOnly);
+        splices.add(Splice.createForUpdate(slots, plan.counted(), ownSlotCount));
+        splices.add(Splice.createForMoves(slots, plan.counted(), ownSlotCount));
+      }
+    }
+    return splices;
+  }
+
+  private List<ResolvedPlan> listRestoredPlans() {
+    var cipher = new BackupCipher(identity, slots.getRequest());
+    return history.backups().stream()
+        .flatMap(backup -> cipher.decryptContent(backup).flatMap(BackupContent::plan).stream())
+        .filter(plan -> plan.counted().watts().length == slots.getSlotCount())
+        .toList();
+  }
+}
