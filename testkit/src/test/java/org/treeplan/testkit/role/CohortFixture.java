@@ -5,7 +5,6 @@ import static org.treeplan.testkit.simulation.EventQueue.SECOND;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,11 +22,11 @@ import org.treeplan.protocol.authority.DropCounter;
 import org.treeplan.protocol.authority.Grant;
 import org.treeplan.protocol.authority.RunAuthority;
 import org.treeplan.protocol.authority.SignedGrant;
-import org.treeplan.protocol.member.BaseResult;
 import org.treeplan.protocol.member.Member;
 import org.treeplan.protocol.member.MemberPoll;
 import org.treeplan.protocol.message.CohortPoll;
 import org.treeplan.protocol.message.IterationKind;
+import org.treeplan.protocol.message.LookaheadMode;
 import org.treeplan.protocol.message.MaskedReply;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.Party;
@@ -40,7 +39,6 @@ import org.treeplan.protocol.privacy.RosterPolicy;
 import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.run.TreeSettings;
 import org.treeplan.protocol.runtime.Scheduler;
-import org.treeplan.protocol.token.Token;
 import org.treeplan.protocol.token.TokenTable;
 import org.treeplan.protocol.topology.Role;
 import org.treeplan.protocol.topology.RosterIndex;
@@ -133,18 +131,18 @@ final class CohortFixture {
             .orElseThrow());
   }
 
-  long[] getDefaultWatts(int offset) {
+  long[] getDefaultWatts(int position) {
     return Arrays.stream(
-            simulation.getPopulation().generatePlans(topology.getMember(0, offset), 0).getWatts(0))
+            simulation.getPopulation().generatePlans(topology.getMember(0, position), 0).getWatts(0))
         .asLongStream()
         .toArray();
   }
 
-  /** Asks the member at {@code offset} for its join, after a roll call if it has had none. */
-  Optional<MaskedReply> pollJoin(int offset, long iteration, List<Party> polledHolderSet) {
+  /** Asks the member at {@code position} for its join, after a roll call if it has had none. */
+  Optional<MaskedReply> pollJoin(int position, long iteration, List<Party> polledHolderSet) {
     Member member =
         members.computeIfAbsent(
-            topology.getMember(0, offset),
+            topology.getMember(0, position),
             agent -> {
               Population population = simulation.getPopulation();
               Member created =
@@ -152,25 +150,24 @@ final class CohortFixture {
                       getContext(agent),
                       population.getIdentity(agent),
                       population.getSubmittedPlans(),
-                      BaseResult.NONE);
+                      RunHistory.NONE);
               assertThat(
-                      pollMember(
-                          created, IterationKind.ROLL_CALL, SCOPE.iteration() - 1, List.of()))
+                      pollMember(created, agent, IterationKind.ROLL_CALL, SCOPE.iteration() - 1, List.of()))
                   .isEmpty();
               return created;
             });
-    return pollMember(member, IterationKind.JOIN, iteration, polledHolderSet);
+    return pollMember(member, topology.getMember(0, position), IterationKind.UPDATE, iteration, polledHolderSet);
   }
 
   List<MaskedReply> pollJoins(int memberCount) {
     return IntStream.range(0, memberCount)
-        .mapToObj(offset -> pollJoin(offset, SCOPE.iteration(), holderSet).orElseThrow())
+        .mapToObj(position -> pollJoin(position, SCOPE.iteration(), holderSet).orElseThrow())
         .toList();
   }
 
   /** Sends every holder a list of replies to {@link #SCOPE}, {@code age} iterations later. */
-  List<RoleResult> checkList(int age, int... offsets) {
-    long[] ages = new long[offsets.length];
+  List<RoleResult> checkList(int age, int... positions) {
+    long[] ages = new long[positions.length];
     Arrays.fill(ages, age);
     List<Party> keys = Arrays.stream(topology.getMembers(0)).mapToObj(this::getParty).toList();
     Scope scope = new Scope(SCOPE.iteration() + age, 0, 0);
@@ -178,7 +175,7 @@ final class CohortFixture {
     for (int side = 0; side < holders.size(); side++) {
       holders
           .get(side)
-          .checkList(new RoleTask.CheckList(scope, offsets, ages, true, keys, side), results::add);
+          .checkList(new RoleTask.CheckList(scope, positions, ages, keys, side), results::add);
     }
     return results;
   }
@@ -204,7 +201,7 @@ final class CohortFixture {
                             ReplyLayout.getCountWord(sumWords(replies)),
                             countMasks,
                             replies.stream()
-                                .mapToLong(reply -> reply.lookaheadCounts()[side])
+                                .mapToLong(reply -> reply.hiddenCounts()[side])
                                 .sum(),
                             List.of(),
                             0,
@@ -224,19 +221,22 @@ final class CohortFixture {
   }
 
   private Optional<MaskedReply> pollMember(
-      Member member, IterationKind kind, long iteration, List<Party> polledHolderSet) {
-    Poll poll = new Poll(grant, iteration, kind, 0, false, Optional.empty(), new BitSet());
+      Member member, int agent, IterationKind kind, long iteration, List<Party> polledHolderSet) {
+    Poll poll = new Poll(grant, iteration, kind, 0, false, Optional.empty(), 1, 0);
     CohortPoll cohort =
         new CohortPoll(
             0,
             polledHolderSet,
             new long[0],
-            new int[0],
-            TokenTable.create(0),
+            new int[] {agent},
+            TokenTable.create(1),
             ZoneSignal.NONE,
+            Optional.empty(),
+            LookaheadMode.DAY_ONLY,
             Optional.empty());
-    return member
-        .answerPoll(MemberPoll.create(run.spec().request(), poll, cohort), Token.STANDARD_PROFILE)
+    MemberPoll memberPoll = MemberPoll.create(new RunSlots(run.spec().request()), poll, cohort);
+    assertThat(member.prepareAnswer(memberPoll, 0)).isCompleted();
+    return member.answerPoll(memberPoll, 0)
         .flatMap(Message.MemberAnswer::reply);
   }
 

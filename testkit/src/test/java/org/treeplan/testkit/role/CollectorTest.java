@@ -135,7 +135,7 @@ class CollectorTest {
     RoleTask.Collect task =
         new RoleTask.Collect(
             SCOPE,
-            IterationKind.JOIN,
+            IterationKind.UPDATE,
             Optional.empty(),
             pools,
             reports,

@@ -4,23 +4,57 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.treeplan.testkit.role.CohortFixture.MIN_MOVERS;
 import static org.treeplan.testkit.role.CohortFixture.ROOT;
 
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.treeplan.protocol.authority.DropReason;
+import org.treeplan.protocol.message.MaskedReply;
+import org.treeplan.protocol.message.ReplyLayout;
 import org.treeplan.protocol.message.RoleResult;
 import org.treeplan.protocol.message.RoleTask.Release;
+import org.treeplan.protocol.privacy.Change;
+import org.treeplan.protocol.privacy.Part;
 
 class HolderTest {
+  private static final int LOAD = Change.getBit(Part.LOAD);
+
   private final CohortFixture cohort = new CohortFixture();
+
+  @Test
+  void refusesASmallUpdate() {
+    assertDeclined(
+        DropReason.PRIVACY, cohort.releaseToRoot(Release.DELTA, cohort.pollJoins(MIN_MOVERS - 1)));
+  }
 
   @ParameterizedTest
   @EnumSource(names = {"DELTA", "STATISTICS"})
-  void refusesASmallSum(Release release) {
+  void refusesASmallSumOfMoves(Release release) {
     assertDeclined(
-        DropReason.PRIVACY, cohort.releaseToRoot(release, cohort.pollJoins(MIN_MOVERS - 1)));
+        DropReason.PRIVACY,
+        cohort.releaseToRoot(release, createMoves(MIN_MOVERS - 1, new Change(LOAD, LOAD, false))));
+  }
+
+  @Test
+  void refusesMoversThatAreNotAnonymous() {
+    assertDeclined(
+        DropReason.PRIVACY,
+        cohort.releaseToRoot(Release.DELTA, createMoves(MIN_MOVERS, new Change(LOAD, 0, false))));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void opensLookaheadMovesOnlyIfTheyAreAnonymous(boolean isAnonymous) {
+    int parts = LOAD | Change.getBit(Part.LOOKAHEAD);
+    List<MaskedReply> moves =
+        createMoves(MIN_MOVERS, new Change(parts, isAnonymous ? parts : LOAD, false));
+
+    assertThat(cohort.releaseToRoot(Release.DELTA, moves))
+        .map(result -> ((RoleResult.SealedOutput) result).opensDelta())
+        .containsOnly(isAnonymous);
   }
 
   @Test
@@ -78,6 +112,23 @@ class HolderTest {
         .allMatch(RoleResult.SealedOutput.class::isInstance);
 
     assertDeclined(DropReason.PRIVACY, cohort.checkList(1, 3, 4, 5, 6));
+  }
+
+  /** Replaces the counts of the first members' joins by those of a move, under the same masks. */
+  private List<MaskedReply> createMoves(int memberCount, Change change) {
+    int joinParts = LOAD | Change.getBit(Part.ENERGY);
+    Change join = new Change(joinParts, joinParts, false);
+    long[] joinWords = new long[ReplyLayout.getWidth(CohortFixture.SLOT_COUNT)];
+    long[] moveWords = joinWords.clone();
+    ReplyLayout.completeUpdate(joinWords, 0, join);
+    ReplyLayout.complete(moveWords, 0, new long[0], change);
+    long hiddenChange = ReplyLayout.encodeHiddenCounts(change) - ReplyLayout.encodeHiddenCounts(join);
+    List<MaskedReply> replies = cohort.pollJoins(memberCount);
+    for (MaskedReply reply : replies) {
+      Arrays.setAll(reply.words(), word -> reply.words()[word] + moveWords[word] - joinWords[word]);
+      Arrays.setAll(reply.hiddenCounts(), side -> reply.hiddenCounts()[side] + hiddenChange);
+    }
+    return replies;
   }
 
   private void assertDeclined(DropReason expectedReason, List<RoleResult> results) {

@@ -25,7 +25,7 @@ class MemberTest {
             cohort.checkList(0, 0).stream()
                 .mapToLong(result -> ((RoleResult.ListChecked) result).residuals()[0])
                 .toArray());
-    long[] counts = reply.lookaheadCounts();
+    long[] counts = reply.hiddenCounts();
     long countResidual =
         IntStream.range(0, counts.length)
             .mapToLong(side -> ReplyLayout.computeCountResidual(counts[side], side, counts.length))

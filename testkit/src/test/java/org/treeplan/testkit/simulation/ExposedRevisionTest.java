@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 
-/** Sites that have accepted exposure revise while the search waits, in a window of 300 s. */
+/** Sites that have accepted exposure revise in a window of 300 s. */
 @Execution(ExecutionMode.CONCURRENT)
 class ExposedRevisionTest {
   private static final int AGENT_COUNT = 200;
@@ -29,7 +29,7 @@ class ExposedRevisionTest {
     date.raisePlans(IntStream.range(0, SITE_COUNT), -2000);
     date.simulation.getEvents().runFor(10 * SECOND);
 
-    assertThat(date.streamEstimatedAgents()).isEmpty();
+    assertThat(date.streamWaitingAgents()).isEmpty();
   }
 
   @Test
@@ -40,6 +40,6 @@ class ExposedRevisionTest {
     }
     date.cluster.awaitFinalRuns();
 
-    assertThat(date.streamEstimatedAgents()).isEmpty();
+    assertThat(date.streamWaitingAgents()).isEmpty();
   }
 }

@@ -6,7 +6,6 @@ import static org.treeplan.testkit.simulation.EventQueue.SECOND;
 import static org.treeplan.testkit.simulation.WorkloadRun.START_NANOS;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -16,10 +15,9 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.core.plan.PlanSet;
-import org.treeplan.protocol.member.Selection;
+import org.treeplan.protocol.attendance.AgentStatus;
 import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.RoleTask;
@@ -60,28 +58,24 @@ class JoinFaultTest {
 
     assertThat(truth.getRounds().get(0).round().standardProfileCount()).isEqualTo(400);
     assertThat(IntStream.range(0, 400))
-        .allMatch(agent -> truth.getLatestSelection(agent).kind() == Selection.Kind.PLAN);
+        .allMatch(agent -> !truth.isWaiting(agent));
   }
 
   @ParameterizedTest
-  @CsvSource({"25, 0", "32, 32"})
-  void opensLateHomesOnlyIfTheyHideEachOther(int lateCount, int expectedCount) {
+  @CsvSource({"25, 25", "32, 0"})
+  void countsLateHomesOnlyIfTheyHideEachOther(int lateCount, int expectedWaitingCount) {
     WorkloadRun run = new WorkloadRun(homes, 4, agent -> 1);
-    List<int[]> batches = BatchRecorder.attachTo(run.simulation);
 
-    run.executeRun(lateCount);
+    RunTruth truth = run.executeRun(lateCount);
 
-    assertThat(batches.stream().flatMapToInt(Arrays::stream).distinct()).hasSize(expectedCount);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "fewer than min_movers homes move, so no sum has their replies",
-      withExceptions = AssertionError.class)
-  void givesAFewLateHomesASelection() {
-    RunTruth truth = new WorkloadRun(homes, 4, agent -> 1).executeRun(25);
-
-    assertThat(truth.getLatestRound().standardProfileCount()).isZero();
+    assertThat(truth.getLatestRound().standardProfileCount()).isEqualTo(expectedWaitingCount);
+    assertThat(
+            run.simulation
+                .getLog()
+                .getCommittedState()
+                .getAttendance(truth.getId())
+                .countAgents(AgentStatus.WAITING))
+        .isEqualTo(expectedWaitingCount);
   }
 
   @ParameterizedTest
@@ -99,7 +93,7 @@ class JoinFaultTest {
     StepObserver steps = new StepObserver();
     steps.addTrigger(
         1,
-        step -> step.poll().kind() == IterationKind.JOIN && step.type() == stepType,
+        step -> step.poll().kind() == IterationKind.UPDATE && step.type() == stepType,
         step -> {
           hasFailed.set(true);
           Machine host =

@@ -8,10 +8,9 @@ import static org.treeplan.testkit.simulation.SimulatedDate.addLoad;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.core.plan.PlanSet;
 
-/** A batch in which fewer than {@code min_movers} plans have load after midnight. */
+/** An update in which fewer than {@code min_movers} plans have load after midnight. */
 class LateLongPlanTest {
   private static final int AGENT_COUNT = 180;
   private static final int LATE_COUNT = 60;
@@ -21,10 +20,7 @@ class LateLongPlanTest {
   private static final int LOAD_WATTS = 2000;
 
   @Test
-  @ExpectedToFail(
-      value = "only round 0 counts a home by its delivery day alone",
-      withExceptions = AssertionError.class)
-  void anAmendmentCountsTheDeliveryDayOfAFewLongPlans() {
+  void aFewLongPlansWaitAndKeepNoShortPlanOut() {
     var date =
         new SimulatedDate(
             IntStream.range(0, AGENT_COUNT).mapToObj(LateLongPlanTest::createPlans).toList(),
@@ -37,7 +33,8 @@ class LateLongPlanTest {
     assertThat(
             IntStream.range(0, AGENT_COUNT)
                 .filter(agent -> date.getCountedWatts(agent)[EVENING] != LOAD_WATTS))
-        .isEmpty();
+        .containsExactly(0, 1, 2, 3, 4);
+    assertThat(date.getStatus().waitingCount()).isEqualTo(LATE_LONG_COUNT);
   }
 
   private static void executeRun(SimulatedDate date) {

@@ -23,7 +23,6 @@ import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.TreeSettings;
 import org.treeplan.testkit.benchmark.PeakBound;
 import org.treeplan.testkit.benchmark.Workload;
-import org.treeplan.testkit.simulation.check.AmendmentChecker;
 import org.treeplan.testkit.simulation.check.CheckedCluster;
 import org.treeplan.testkit.simulation.check.GroupLimit;
 import org.treeplan.testkit.simulation.check.RunTruth;
@@ -47,7 +46,7 @@ class LatePlanTest {
     Objective capped = createCap(executeRun(PEAK, 120, true), 98);
     IntStream.range(0, 10).forEach(agent -> revisePlans(agent, 5000));
     scheduleRevisions(10, 700, SECOND / 5, 1);
-    // Ten offsets are too few for a batch, so the stream precedes the amendment.
+    // Ten homes are too few for an update, so the stream precedes the amendment.
     simulation.getEvents().runFor(5 * SECOND);
 
     RunTruth amendment = executeRun(capped, 120, true);
@@ -119,7 +118,7 @@ class LatePlanTest {
 
     RunTruth amendment = executeRun(capped, 120, true);
 
-    assertThat(AmendmentChecker.streamChangedAgents(amendment)).isEmpty();
+    assertThat(amendment.streamChangedAgents()).isEmpty();
     assertThat(amendment.getLatestRound().total()).isEqualTo(before);
   }
 
@@ -216,13 +215,7 @@ class LatePlanTest {
   private long computeInstructedPeakWatts() {
     return computePeakWatts(
         agent ->
-            simulation
-                .getHosts()
-                .get(simulation.getShape().getHost(agent))
-                .findInstruction(simulation.getPopulation().getIdentity(agent), date)
-                .orElseThrow()
-                .plan()
-                .watts());
+            simulation.getHost(agent).getFollowedWatts(agent, date));
   }
 
   private long computePeakWatts(IntFunction<int[]> wattsByAgent) {

@@ -10,11 +10,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.treeplan.core.plan.Aggregate;
-import org.treeplan.protocol.admission.Offer;
 import org.treeplan.protocol.authority.DropCounter;
 import org.treeplan.protocol.authority.DropReason;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.ReplyLayout;
+import org.treeplan.protocol.privacy.Change;
 import org.treeplan.protocol.token.LinearChecksum;
 import org.treeplan.testkit.simulation.device.DeviceFault.Defect;
 import org.treeplan.testkit.simulation.device.DeviceFault.Output;
@@ -74,14 +74,13 @@ class DeviceFaultTest {
             0,
             message -> {
               if (!(message instanceof Message.MemberAnswer answer)
-                  || answer.offer().filter(Offer::isReplied).isEmpty()) {
+                  || answer.reply().isEmpty()) {
                 return message;
               }
               long[] words = answer.reply().orElseThrow().words();
               long[] error = new long[words.length];
               error[0] = 1;
-              ReplyLayout.complete(
-                  error, -LinearChecksum.compute(new long[] {1}), new long[0], false, false);
+              ReplyLayout.completeUpdate(error, -LinearChecksum.compute(new long[] {1}), Change.NONE);
               return (Message)
                   RecordField.replaceField(
                       answer, ".reply.words", Aggregate.sum(List.of(words, error)));

@@ -83,9 +83,7 @@ class FaultyRoleTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the coordinator compares the bound only with the root's own copy",
-      withExceptions = AssertionError.class)
+  
   void aMiscomputedBoundDoesNotExceedTheCommittedPeak() {
     steps.addTrigger(
         1,
@@ -153,7 +151,7 @@ class FaultyRoleTest {
         .flatMap(RoundNotice::certificate)
         .map(
             bound ->
-                new Certificate(bound.lowerBoundWatts() ^ (1L << bit), bound.coveredAgentCount()))
+                new Certificate(bound.lowerBoundWatts() ^ (1L << bit), bound.coveredAgentCount(), bound.waitingCount()))
         .map(
             bound ->
                 (Message)
@@ -167,7 +165,7 @@ class FaultyRoleTest {
         .flatMap(revealed -> revealed.round().certificate())
         .map(
             bound ->
-                new Certificate(bound.lowerBoundWatts() ^ (1L << bit), bound.coveredAgentCount()))
+                new Certificate(bound.lowerBoundWatts() ^ (1L << bit), bound.coveredAgentCount(), bound.waitingCount()))
         .map(
             bound ->
                 (Message)

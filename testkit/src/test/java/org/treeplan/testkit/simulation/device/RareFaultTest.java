@@ -73,7 +73,7 @@ class RareFaultTest {
         message -> {
           if (pair[0] < 0
               && message instanceof Message.HostPoll poll
-              && poll.poll().kind() == IterationKind.JOIN
+              && poll.poll().kind() == IterationKind.UPDATE
               && poll.cohorts().get(0).agents().length > 1) {
             System.arraycopy(poll.cohorts().get(0).agents(), 0, pair, 0, 2);
             simulation
@@ -135,7 +135,7 @@ class RareFaultTest {
   @Test
   void deadHolderOfOneCohortDoesNotDelayRoundZero() {
     steps.addTrigger(
-        1, matchStep(IterationKind.JOIN, RoleTask.CheckList.class, 1), this::crashAgent);
+        1, matchStep(IterationKind.UPDATE, RoleTask.CheckList.class, 1), this::crashAgent);
 
     executeRun(createRequest(3));
 
@@ -146,12 +146,12 @@ class RareFaultTest {
   @Test
   void holderThatVoidsTheSumOfJoinsIsReplacedBeforeTheNextAttempt() {
     steps.addTrigger(
-        1, matchStep(IterationKind.JOIN, RoleTask.ReleaseMasks.class, 0), this::crashAgent);
+        1, matchStep(IterationKind.UPDATE, RoleTask.ReleaseMasks.class, 0), this::crashAgent);
     Set<Long> attempts = new HashSet<>();
     observeMessages(
         message -> {
           if (message instanceof Message.RelayPoll relay
-              && relay.poll().kind() == IterationKind.JOIN
+              && relay.poll().kind() == IterationKind.UPDATE
               && !relay.poll().hasRounds()) {
             attempts.add(relay.poll().iteration());
           }

@@ -10,23 +10,22 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.protocol.attendance.AgentStatus;
 
-/** The first run has subtracted a batch of 48 revisions. An amendment must count those homes. */
-class RepeatedBatchTest {
+/** The first run has reverted an update of 48 revisions. An amendment must count those homes. */
+class RevertedUpdateTest {
   private static final int REVISING_COUNT = 48;
 
   private final SimulatedDate date = new SimulatedDate(WorkloadRun.generateHomes(300), 0);
 
   @BeforeEach
-  void subtractBatch() {
+  void revertUpdate() {
     date.startRun(PEAK, 100);
     date.waitUntilStopped();
     date.raisePlans(IntStream.range(0, REVISING_COUNT), 3000);
     date.cluster.awaitFinalRuns();
-    date.waitUntil(() -> date.streamEstimatedAgents().count() == REVISING_COUNT);
+    date.waitUntil(() -> date.streamWaitingAgents().count() == REVISING_COUNT);
   }
 
   @Test
@@ -35,7 +34,7 @@ class RepeatedBatchTest {
 
     date.executeRun(PEAK);
 
-    assertThat(date.streamEstimatedAgents()).isEmpty();
+    assertThat(date.streamWaitingAgents()).isEmpty();
   }
 
   @Test
@@ -44,11 +43,11 @@ class RepeatedBatchTest {
 
     date.executeRun(PEAK);
 
-    assertThat(date.streamEstimatedAgents()).isSubsetOf(0);
+    assertThat(date.streamWaitingAgents()).isSubsetOf(0);
   }
 
   @Test
-  void addsAStoredBatchOnlyToTheUnfrozenSlots() {
+  void changesOnlyTheUnfrozenSlots() {
     date.simulation.getAgentFaults().crashAgent(0, AgentFaultTable.PERMANENT_NANOS);
     long[] before = Aggregate.getWatts(date.getLatestRound().total());
 
@@ -57,34 +56,34 @@ class RepeatedBatchTest {
     long[] after = Aggregate.getWatts(date.getLatestRound().total());
     assertThat(after).startsWith(Arrays.copyOf(before, 40));
     assertThat(Arrays.stream(after).sum() - Arrays.stream(before).sum())
-        .isCloseTo(3000L * REVISING_COUNT * 56, withinPercentage(1));
+        .isCloseTo(3000L * (REVISING_COUNT - 1) * 56, withinPercentage(1));
   }
 
   @Test
-  void addsNoStoredBatchThatMostHomesHaveTakenBack() {
+  void aFewHomesWaitIfTheOthersTakeTheirRevisionsBack() {
     date.raisePlans(IntStream.range(5, REVISING_COUNT), -3000);
 
     date.executeRun(PEAK);
 
-    assertThat(date.streamEstimatedAgents()).containsExactly(0, 1, 2, 3, 4);
+    assertThat(date.streamWaitingAgents()).containsExactly(0, 1, 2, 3, 4);
   }
 
+  /** Reversals that are not novel would reveal the remaining revision, and so must wait. */
   @Test
-  @ExpectedToFail(
-      value = "the sum of the reversals would reveal the remaining revision",
-      withExceptions = AssertionError.class)
-  void countsAllButOneHomeThatTakeACommittedBatchBack() {
+  void reportsAllButOneHomeThatTakeACommittedUpdateBack() {
     date.executeRun(PEAK);
     date.raisePlans(IntStream.range(1, REVISING_COUNT), -3000);
 
     date.executeRun(PEAK);
 
-    assertThat(date.streamEstimatedAgents()).isSubsetOf(0);
+    assertThat(date.getStatus().waitingCount()).isEqualTo(date.streamWaitingAgents().count());
+    assertThat(date.streamWaitingAgents()).doesNotContain(0);
+    date.cluster.checkFinalState();
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void addsNoStoredBatchThatOneHomeHasTakenBack(boolean disconnects) {
+  void countsNoRevisionThatAHomeHasTakenBack(boolean disconnects) {
     date.raisePlans(IntStream.of(0), -3000);
     if (disconnects) {
       date.executeRun(PEAK);
@@ -93,18 +92,16 @@ class RepeatedBatchTest {
 
     date.executeRun(PEAK);
 
-    assertThat(date.streamEstimatedAgents()).doesNotContain(0);
+    assertThat(date.streamWaitingAgents()).doesNotContain(0);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the opened batch and a total without home 0 would reveal its revision",
-      withExceptions = AssertionError.class)
+  
   void countsTheRestAfterOneHomeWithdraws() {
     date.raisePlans(IntStream.of(0), -3000);
     date.executeRun(PEAK);
 
-    assertThat(date.streamEstimatedAgents()).isEmpty();
+    assertThat(date.streamWaitingAgents()).isEmpty();
   }
 
   @Test
@@ -114,7 +111,7 @@ class RepeatedBatchTest {
     date.waitUntil(
         () ->
             !date.cluster.getLatestRun().getRounds().isEmpty()
-                && date.streamEstimatedAgents().findAny().isEmpty());
+                && date.streamWaitingAgents().findAny().isEmpty());
 
     assertThat(
             date.simulation

@@ -4,30 +4,28 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.treeplan.testkit.simulation.EventQueue.SECOND;
 
 import java.util.Arrays;
-import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.optimize.SearchSettings;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.attendance.AgentStatus;
 import org.treeplan.protocol.attendance.RunAttendance;
-import org.treeplan.protocol.member.Selection;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunStatus;
 import org.treeplan.protocol.run.TreeSettings;
 import org.treeplan.testkit.benchmark.Workload;
 import org.treeplan.testkit.simulation.check.CheckedCluster;
 
-class LateAdmissionTest {
+class LateUpdateTest {
   private static final int AGENT_COUNT = 600;
   private static final int LATE_COUNT = 150;
 
-  /** Late plans must follow the search, which waits for an eighth of the window. */
+  /** Late plans must follow the search, which begins at the start. */
   private static final long SEARCH_DELAY_NANOS = 10 * SECOND;
 
   private final CheckedCluster cluster =
@@ -41,20 +39,9 @@ class LateAdmissionTest {
           120 * SECOND,
           false);
 
-  @Test
-  void countsASmallRemainderThatReturnsLastByItsShifts() {
-    assertRemainderIsCountedByItsShifts(40, 55);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "the resumed search does not undercut the committed round, so no round has them",
-      withExceptions = AssertionError.class)
-  void countsASmallRemainderWhateverTheResumedSearchFinds() {
-    assertRemainderIsCountedByItsShifts(30, 45);
-  }
-
-  private void assertRemainderIsCountedByItsShifts(int plansSeconds, int returnSeconds) {
+  @ParameterizedTest
+  @CsvSource({"40, 55", "30, 45"})
+  void reportsASmallRemainderThatReturnsLastAsWaiting(int plansSeconds, int returnSeconds) {
     IntStream.range(0, 20)
         .forEach(agent -> simulation.getAgentFaults().crashAgent(agent, returnSeconds * SECOND));
     startRun(
@@ -66,32 +53,29 @@ class LateAdmissionTest {
     cluster.checkFinalState();
 
     assertThat(listWaitingAgents()).isEqualTo(IntStream.range(0, 20).toArray());
-    assertThat(
-            IntStream.range(0, 20)
-                .mapToObj(agent -> cluster.getLatestRun().getLatestSelection(agent).kind()))
-        .contains(Selection.Kind.ESTIMATE)
-        .doesNotContain(Selection.Kind.PLAN);
+    assertThat(cluster.getLatestRun().getLatestRound().standardProfileCount()).isEqualTo(20);
   }
 
-  /** The offsets are opened, but no round counts them. */
+  /** The root opens the update once, but no round counts it. */
   @Test
-  void reportsABatchThatRaisesTheCostAsWaiting() {
-    List<int[]> batches = BatchRecorder.attachTo(simulation);
+  void reportsAnUpdateThatRaisesTheCostAsWaiting() {
+    UpdateRecorder updates = UpdateRecorder.attachTo(simulation);
     startRun(this::submitExcessivePlans);
 
     cluster.awaitFinalRuns();
     cluster.checkFinalState();
 
     int[] lateAgents = IntStream.range(0, LATE_COUNT).toArray();
-    assertThat(batches).isNotEmpty().containsOnly(lateAgents);
+    assertThat(updates.listUpdates()).containsExactly(lateAgents);
     assertThat(listWaitingAgents()).isEqualTo(lateAgents);
-    assertThat(getAttendance().countOffsets(getStatus().runGrid())).containsExactly(LATE_COUNT);
+    assertThat(getAttendance().countWaitingByZone(getStatus().runGrid())).containsExactly(LATE_COUNT);
     assertThat(getStatus().waitingCount()).isEqualTo(LATE_COUNT);
+    assertThat(getStatus().health().revertedCount()).isEqualTo(LATE_COUNT);
   }
 
   @Test
-  void opensOffsetsThatArriveAfterABatchThatRaisesTheCost() {
-    List<int[]> batches = BatchRecorder.attachTo(simulation);
+  void countsPlansThatArriveAfterAnUpdateThatRaisesTheCost() {
+    UpdateRecorder updates = UpdateRecorder.attachTo(simulation);
     int endAgent = LATE_COUNT + 40;
     startRun(agent -> agent < endAgent, this::submitExcessivePlans);
     PlanSet withoutLoad = new PlanSet(new int[1][request.getSlotCount()], new long[1], 0);
@@ -106,7 +90,7 @@ class LateAdmissionTest {
     cluster.awaitFinalRuns();
 
     cluster.checkFinalState();
-    assertThat(batches.stream().flatMapToInt(Arrays::stream).distinct()).hasSize(endAgent);
+    assertThat(updates.listUpdates().stream().flatMapToInt(Arrays::stream).distinct()).hasSize(endAgent);
     assertThat(listWaitingAgents()).isEqualTo(IntStream.range(0, LATE_COUNT).toArray());
   }
 
@@ -138,31 +122,31 @@ class LateAdmissionTest {
     assertThat(cluster.getLatestRun().getLatestRound().standardProfileCount()).isZero();
   }
 
+  /** Another local cost changes no part of a plan, so it needs no other home. */
   @ParameterizedTest
-  @CsvSource({"31, 31", "32, 0"})
-  void opensOtherCostsOfDefaultPlansInABatch(int revisingCount, int expectedWaitingCount) {
-    List<int[]> batches = BatchRecorder.attachTo(simulation);
+  @ValueSource(ints = {31, 32})
+  void countsOtherLocalCosts(int revisingCount) {
     startRun(
         agent -> false, () -> IntStream.range(0, revisingCount).forEach(this::lowerDefaultCost));
 
     cluster.awaitFinalRuns();
+    cluster.checkFinalState();
 
-    assertThat(listWaitingAgents()).hasSize(expectedWaitingCount);
-    assertThat(batches.stream().flatMapToInt(Arrays::stream).distinct())
-        .hasSize(revisingCount - expectedWaitingCount);
+    assertThat(listWaitingAgents()).isEmpty();
+    assertThat(IntStream.range(0, revisingCount)).noneMatch(cluster.getLatestRun()::isWaiting);
   }
 
-  /** Each batch with other members is another equation about their offsets. */
+  /** Each update with other members is another equation about their changes. */
   @Test
-  void slowAgentsAreOpenedInOneBatch() {
+  void slowAgentsAreOpenedInOneUpdate() {
     IntStream.range(0, LATE_COUNT)
         .forEach(agent -> simulation.getAgentFaults().setPermanentDelay(agent, SECOND / 2));
-    List<int[]> batches = BatchRecorder.attachTo(simulation);
+    UpdateRecorder updates = UpdateRecorder.attachTo(simulation);
     startRun(this::submitExcessivePlans);
 
     cluster.awaitFinalRuns();
 
-    assertThat(batches).isNotEmpty().containsOnly(IntStream.range(0, LATE_COUNT).toArray());
+    assertThat(updates.listUpdates()).containsExactly(IntStream.range(0, LATE_COUNT).toArray());
   }
 
   private int[] listWaitingAgents() {

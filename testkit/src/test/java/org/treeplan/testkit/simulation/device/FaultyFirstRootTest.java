@@ -20,7 +20,7 @@ import org.treeplan.testkit.simulation.device.DeviceFault.Output;
 import org.treeplan.testkit.simulation.scenario.Scenario;
 
 /** Members of round 0 fail as the root after its release. Its 15 homes are too few to split. */
-class FaultyBatchMemberTest {
+class FaultyFirstRootTest {
   private static final int HOME_COUNT = 16;
   private static final int MIN_MOVERS = 8;
 
