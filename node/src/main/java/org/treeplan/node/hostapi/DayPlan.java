@@ -56,6 +56,10 @@ record DayPlan(
     return OffsetDateTime.ofInstant(getDay().getStart(), getDay().timeZone());
   }
 
+  PlanCurve getDefaultCurve() {
+    return getVersion().getCurve(getVersion().getPlans().getDefaultIndex(), getSlotSeconds());
+  }
+
   int[] computeWatts() {
     return curve.power().computeSlotMeans(getSlotSeconds());
   }

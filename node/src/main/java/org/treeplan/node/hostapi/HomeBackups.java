@@ -155,7 +155,7 @@ final class HomeBackups {
     return IntStream.of(0, backedUp.continuation().fixedSecond(), Acceptance.IGNORES_ELAPSED)
         .mapToObj(
             comparedSecond ->
-                new Acceptance(dates, instruction, second, comparedSecond, nowMillis)
+                new Acceptance(dates, instruction, PlanCurve.EMPTY, second, comparedSecond, nowMillis)
                     .checkSubmission(own.getSubmitted(), merged))
         .filter(result -> result.findRefusal().isEmpty())
         .map(Acceptance.Result::version)

@@ -1,5 +1,7 @@
 package org.treeplan.node.hostapi;
 
+import org.treeplan.core.plan.PlanSet;
+import org.treeplan.protocol.member.Candidates;
 import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.Instant;
@@ -266,9 +268,7 @@ record HomeSchedule(ClusterConfig cluster, HostQueries host, PlanStore store, Ro
                 carryOver.withNight(
                     previous.getNight(Optional.of(version)),
                     () ->
-                        previous
-                            .eligibility()
-                            .getNight(previous.getVersion().getPlans().getDefaultIndex())))
+                        previous.eligibility().dates().extractNight(previous.getDefaultCurve())))
         .map(carryOver -> version.withTerms(terms -> terms.withCarryOver(carryOver)))
         .orElse(version);
   }
@@ -368,6 +368,16 @@ record HomeSchedule(ClusterConfig cluster, HostQueries host, PlanStore store, Ro
 
   Optional<KnownRound> findRound(DeliveryDay day) {
     return rounds.getRounds(day.date().toString()).findInForce(getNow().toEpochMilli());
+  }
+
+  /** Returns whether the newest known round counts one of {@code plans}. */
+  boolean isCounted(AgentConfig agent, DeliveryDay day, PlanSet plans) {
+    return createFinder(agent, day)
+        .findInstruction(
+            rounds.getRounds(day.date().toString()).rounds().stream().findFirst(),
+            Optional.of(Candidates.of(plans)))
+        .filter(CandidateChooser::isSelection)
+        .isPresent();
   }
 
   InstructionFinder createFinder(AgentConfig agent, DeliveryDay day) {

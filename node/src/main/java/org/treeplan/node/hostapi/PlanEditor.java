@@ -1,5 +1,6 @@
 package org.treeplan.node.hostapi;
 
+import java.util.function.Predicate;
 import java.io.IOException;
 import java.time.LocalDate;
 import java.util.List;
@@ -168,21 +169,18 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
    * lowers a reservation that it has made. Call it once the ledger's time is known.
    */
   void correctFastClock(AgentConfig agent, DeliveryDay day) throws IOException {
-    // The delay of the ledger's messages explains one slot.
-    long maxMillis = schedule.getNow().toEpochMilli() + 1000L * day.slotSeconds();
+    // The delay of the ledger's messages explains a minute.
+    long maxMillis = schedule.getNow().toEpochMilli() + 60_000;
+    Predicate<PlanVersion> isAhead =
+        version -> version.getTerms().continuation().acceptedMillis() > maxMillis;
     if (host.hasEnrolledSecret(agent.number())
-        && store.listLatest(agent.number(), day.date().toString()).stream()
-            .anyMatch(version -> version.getTerms().continuation().acceptedMillis() > maxMillis)) {
+        && store.listLatest(agent.number(), day.date().toString()).stream().anyMatch(isAhead)) {
       changeVersions(
           agent,
           day,
           latest ->
               latest.stream()
-                  .map(
-                      version ->
-                          version.getTerms().continuation().acceptedMillis() > maxMillis
-                              ? repeatAcceptance(agent, day, version)
-                              : version)
+                  .map(each -> isAhead.test(each) ? repeatAcceptance(agent, day, each) : each)
                   .toList());
     }
   }
@@ -198,8 +196,9 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
   void requireCurrentPlans(AgentConfig agent, DeliveryDay day) {
     String date = day.date().toString();
     Reason.CONFLICT.require(
-        store.findLatest(agent.number(), date).filter(PlanVersion::isRestored).isEmpty(),
-        "the data directory is new or an old copy, and lacks the latest plans for %s; submit them again",
+        store.findLatest(agent.number(), date).filter(PlanVersion::isRestored).isEmpty()
+            || store.getVersions(agent.number(), date).size() == 1,
+        "the data directory is an old copy without the latest plans for %s; submit them again",
         date);
   }
 
@@ -335,14 +334,14 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
   private Acceptance createAcceptance(
       AgentConfig agent, DeliveryDay day, int frozenSecond, int comparedSecond) {
     FollowedPlan followed = schedule.findFollowedPlan(agent, day);
-    Optional<PlanCurve> instruction =
+    Optional<DayPlan> instruction =
         schedule
             .findPlan(agent, day)
-            .filter(plan -> plan.hasCalendarSlots() && !schedule.hasEnded(day))
-            .map(DayPlan::curve);
+            .filter(plan -> plan.hasCalendarSlots() && !schedule.hasEnded(day));
     return new Acceptance(
         schedule.findAdjacentDates(agent, day),
-        instruction,
+        instruction.map(DayPlan::curve),
+        instruction.map(DayPlan::getDefaultCurve).orElse(PlanCurve.EMPTY),
         Math.max(followed.nowSecond(), frozenSecond),
         comparedSecond,
         schedule.getNow().toEpochMilli());

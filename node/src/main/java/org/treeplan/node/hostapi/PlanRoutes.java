@@ -77,6 +77,7 @@ final class PlanRoutes {
         schedule
             .store()
             .findLatest(agent.number(), day.date().toString())
+.filter(version -> !version.isRestored())
             .orElseThrow(() -> refuseMissingPlans(agent, day));
     context.json(PlanView.listRemainingPlans(latest, writes.findKeptIndex(agent, day, latest), day));
   }

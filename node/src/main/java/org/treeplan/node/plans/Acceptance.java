@@ -16,12 +16,14 @@ import org.treeplan.node.plans.VersionTerms.Source;
  * remains, or if its meaning for an adjacent date is ambiguous.
  *
  * @param instruction empty for a date's first plans
+ * @param defaultPlan of the instruction's submission; empty if it is lost
  * @param fixedSecond the instruction stays until the step that contains it
  * @param comparedSecond the candidates need not repeat the instruction before it
  */
 public record Acceptance(
     AdjacentDates dates,
     Optional<PlanCurve> instruction,
+    PlanCurve defaultPlan,
     int fixedSecond,
     int comparedSecond,
     long nowMillis) {
@@ -72,7 +74,8 @@ public record Acceptance(
             || (source.overlap() == Overlap.REPLACE
                 && curves.stream().noneMatch(PlanCurve::hasNamedLoads));
     Optional<String> ambiguity =
-        continuesPower ? Optional.empty() : findUnnamedChange(submitted, curves);
+        source.overlap() == Overlap.REPLACE
+ ? Optional.empty() : findUnnamedChange(submitted, curves, continuesPower);
     if (ambiguity.isPresent()) {
       IntStream.range(0, planCount).forEach(index -> reasons.putIfAbsent(index, ambiguity.get()));
     }
@@ -141,33 +144,62 @@ public record Acceptance(
     }
   }
 
-  /** Compares the power where both {@code curve} and the instruction have it. */
+  /** Compares the power after midnight with the instruction, and past its end the next date's. */
   private Optional<PlanCurve.Difference> findNightChange(PlanCurve curve) {
     int midnight = FollowedPlan.getDaySeconds(getDay());
-    int from = Math.max(midnight, fixedSecond);
+    StepSeries next =
+        dates
+            .next()
+            .map(plan -> plan.version().getCurve(plan.planIndex(), getDay().slotSeconds()).power())
+            .orElse(StepSeries.EMPTY)
+            .shift(midnight);
     return instruction.flatMap(
-        served ->
-            new PlanCurve(curve.power(), List.of())
-                .findDifference(served, from, midnight + dates.nightSeconds()));
+        served -> comparePower(curve, served.power().fillGaps(next), Math.max(midnight, fixedSecond)));
   }
 
-  /** The next date's power has the night's loads, and a change without a name may be one. */
-  private Optional<String> findUnnamedChange(Submission submitted, List<PlanCurve> curves) {
+  private Optional<PlanCurve.Difference> comparePower(
+      PlanCurve curve, StepSeries other, int fromSecond) {
+    return curve.findDifference(
+        new PlanCurve(other, List.of()),
+        fromSecond,
+        FollowedPlan.getDaySeconds(getDay()) + dates.nightSeconds());
+  }
+
+  /**
+   * The next date's power has the night's loads. A change without a name may be one, and a plan that
+   * ends before a moved load may have moved it again.
+   */
+  private Optional<String> findUnnamedChange(
+      Submission submitted, List<PlanCurve> curves, boolean continuesPower) {
     if (dates.next().isEmpty() || curves.stream().anyMatch(PlanCurve::hasNamedLoads)) {
       return Optional.empty();
     }
-    int defaultIndex = submitted.plans().getDefaultIndex();
-    return findNightChange(curves.get(defaultIndex))
+    int index = submitted.plans().getDefaultIndex();
+    PlanCurve curve = curves.get(index);
+    return findNightChange(curve)
+        .filter(unused -> !continuesPower)
+        .map(difference -> FollowedPlan.describeDifference(getDay(), difference))
+        .or(
+            () ->
+                instruction
+                    .filter(served -> !served.hasNamedLoads())
+                    .flatMap(
+                        served ->
+                            comparePower(
+                                served,
+                                defaultPlan.power(),
+                                Math.max(curve.getEndSecond(), fixedSecond)))
+                    .map(
+                        moved ->
+                            "it ends before %s, where the instruction has moved a load"
+                                .formatted(FollowedPlan.describeSlot(getDay(), moved.second()))))
         .map(
-            difference ->
-                ("%s: %s. That may be a load or a forecast, and %s has plans; name the loads as"
-                        + " P_deferrable0, P_deferrable1, ..., keep the instruction's power after"
-                        + " midnight in one plan, or submit with overlap=replace to add the"
-                        + " difference to that date")
-                    .formatted(
-                        describePlan(submitted, defaultIndex),
-                        FollowedPlan.describeDifference(getDay(), difference),
-                        getDay().date().plusDays(1)));
+            cause ->
+                ("%s: %s. The plans for %s include that night, and a load cannot be told from a"
+                        + " forecast; name the loads as P_deferrable0, P_deferrable1, ..., keep the"
+                        + " instruction's power after midnight in one plan, or submit with"
+                        + " overlap=replace and then submit that date's plans again")
+                    .formatted(describePlan(submitted, index), cause, getDay().date().plusDays(1)));
   }
 
   /** Returns the refusal, if the submission has not stated its overlap or no candidate remains. */

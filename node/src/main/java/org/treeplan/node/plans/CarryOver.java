@@ -35,12 +35,17 @@ public record CarryOver(
     if (night.equals(Optional.of(next))) {
       return this;
     }
-    Night last = night.orElseGet(() -> next.withCurve(getDefaultNight.get()));
-    boolean isExact = last.submissionDigest() == next.submissionDigest() || next.continuesPower();
+    // Where the previous date had no instruction, the plans include its default plan.
+    StepSeries defaultWatts = getDefaultNight.get().subtractLoads();
+    StepSeries lastWatts = getNightCurve().subtractLoads();
+    boolean isExact =
+        next.continuesPower()
+            || night.filter(last -> last.submissionDigest() == next.submissionDigest()).isPresent();
     StepSeries change =
-        isExact
-            ? next.curve().subtractLoads().combine(last.curve().subtractLoads(), (a, b) -> a - b)
-            : StepSeries.EMPTY;
+        next.curve()
+            .subtractLoads()
+            .combine(lastWatts.fillGaps(defaultWatts), (watts, earlier) -> watts - earlier)
+            .crop(isExact ? 0 : lastWatts.getEndSecond(), Integer.MAX_VALUE);
     return new CarryOver(
         included, Optional.of(next), addedWatts.addScaled(change, 1), powerLimitWatts);
   }

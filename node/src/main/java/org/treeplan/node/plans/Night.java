@@ -13,11 +13,7 @@ public record Night(
     boolean continuesPower,
     boolean isLater,
     Overlap overlap) {
-    Night withCurve(PlanCurve other) {
-    return new Night(other, submissionDigest, continuesPower, isLater, overlap);
-  }
-
-  Night asEarlier() {
+    Night asEarlier() {
     return new Night(curve, submissionDigest, continuesPower, false, overlap);
   }
 

@@ -114,7 +114,7 @@ public record PlanCurve(StepSeries power, List<Setpoint> setpoints) {
 
   /**
    * Compares this curve with {@code other} in a period: by its named loads if both have some, and
-   * otherwise by the power. A named load that {@code other} lacks is off there.
+   * otherwise by the power. A named load is off before its first value and after its last.
    */
   Optional<Difference> findDifference(PlanCurve other, int fromSecond, int toSecond) {
     if (fromSecond >= toSecond) {
@@ -129,8 +129,8 @@ public record PlanCurve(StepSeries power, List<Setpoint> setpoints) {
             name ->
                 findDifference(
                     name,
-                    getSeries(name),
-                    other.getSeries(name).padWithZeros(0, other.getEndSecond()),
+ getSeries(name).padWithZeros(0, getEndSecond()),
+ other.getSeries(name).padWithZeros(0, other.getEndSecond()),
                     fromSecond,
                     toSecond)
                     .stream())
