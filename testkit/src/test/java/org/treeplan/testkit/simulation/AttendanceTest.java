@@ -104,7 +104,7 @@ class AttendanceTest {
       RunAttendance attendance =
           simulation.getLog().getCommittedState().getAttendance(request.date() + "-" + number);
       assertThat(attendance.countAgents(AgentStatus.OFFLINE)).as("run %s", number).isEqualTo(49);
-      assertThat(attendance.countWaitingByZone(RunGrid.NONE)).containsExactly(1);
+      assertThat(attendance.countWaitingAgents(RunGrid.NONE)).containsExactly(1);
       assertThat(attendance.getLastSeenSeconds(AGENT_COUNT - 1, 0)).isLessThan(finalSeconds);
     }
   }

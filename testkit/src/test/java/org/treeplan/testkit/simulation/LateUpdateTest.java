@@ -68,7 +68,7 @@ class LateUpdateTest {
     int[] lateAgents = IntStream.range(0, LATE_COUNT).toArray();
     assertThat(updates.listUpdates()).containsExactly(lateAgents);
     assertThat(listWaitingAgents()).isEqualTo(lateAgents);
-    assertThat(getAttendance().countWaitingByZone(getStatus().runGrid())).containsExactly(LATE_COUNT);
+    assertThat(getAttendance().countWaitingAgents(getStatus().runGrid())).containsExactly(LATE_COUNT);
     assertThat(getStatus().waitingCount()).isEqualTo(LATE_COUNT);
     assertThat(getStatus().health().revertedCount()).isEqualTo(LATE_COUNT);
   }
