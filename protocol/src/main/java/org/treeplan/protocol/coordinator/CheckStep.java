@@ -45,15 +45,15 @@ final class CheckStep {
     CohortSum sum = cohort.sum();
     Layout layout = context.layout();
     int[] deliveredKeyIds = layout.getSeat(sum.cohort(), side).getDeliveredKeyIds();
-    int[] positions = new int[sum.agents().length];
-    long[] nonceAges = new long[positions.length];
+    int[] memberIndexes = new int[sum.agents().length];
+    long[] nonceAges = new long[memberIndexes.length];
     List<Party> newKeys = new ArrayList<>();
-    for (int row = 0; row < positions.length; row++) {
+    for (int row = 0; row < memberIndexes.length; row++) {
       int agent = sum.agents()[row];
-      positions[row] = layout.getPosition(agent);
+      memberIndexes[row] = layout.getMemberIndex(agent);
       nonceAges[row] = context.getReplyAge(sum, row);
-      if (deliveredKeyIds[positions[row]] != attendance.getKeyId(agent)) {
-        deliveredKeyIds[positions[row]] = 0;
+      if (deliveredKeyIds[memberIndexes[row]] != attendance.getKeyId(agent)) {
+        deliveredKeyIds[memberIndexes[row]] = 0;
         newKeys.add(attendance.getParty(agent));
       }
     }
@@ -61,7 +61,7 @@ final class CheckStep {
         cohort.holders().get(side),
         new RoleTask.CheckList(
             context.createScope(sum.cohort()),
-            positions,
+            memberIndexes,
             nonceAges,
             
             newKeys,
@@ -69,7 +69,7 @@ final class CheckStep {
         () ->
             newKeys.forEach(
                 key ->
-                    deliveredKeyIds[layout.getPosition(key.agent())] =
+                    deliveredKeyIds[layout.getMemberIndex(key.agent())] =
                         Party.computeKeyId(key.publicKey())));
   }
 

@@ -30,7 +30,7 @@ final class Layout {
     private int keyId;
     private boolean isDisputed;
 
-    /** By member position, the key that the holder is known to have. */
+    /** By member index, the key that the holder is known to have. */
     private int[] deliveredKeyIds = {};
 
     /** Gives the seat to any other candidate before the next poll. */
@@ -47,7 +47,7 @@ final class Layout {
   private final int number;
   private final Topology topology;
   private final int[][] members;
-  private final int[] positions;
+  private final int[] memberIndexes;
   private final List<List<Seat>> seats;
   private final int[] seatCountsByAgent;
   private final int[] replacementCounts;
@@ -64,11 +64,11 @@ final class Layout {
             .mapToObj(topology::getMembers)
             .toArray(int[][]::new);
     
-    positions = new int[placement.roster().getSize()];
+    memberIndexes = new int[placement.roster().getSize()];
     for (int[] agents : members) {
-      IntStream.range(0, agents.length).forEach(position -> positions[agents[position]] = position);
+      IntStream.range(0, agents.length).forEach(memberIndex -> memberIndexes[agents[memberIndex]] = memberIndex);
     }
-    seatCountsByAgent = new int[positions.length];
+    seatCountsByAgent = new int[memberIndexes.length];
     replacementCounts = new int[members.length];
     int holderCount = run.rosterPolicy.getHolderCount();
     seats =
@@ -103,8 +103,8 @@ final class Layout {
     return members[cohort];
   }
 
-  int getPosition(int agent) {
-    return positions[agent];
+  int getMemberIndex(int agent) {
+    return memberIndexes[agent];
   }
 
   Seat getSeat(int cohort, int side) {

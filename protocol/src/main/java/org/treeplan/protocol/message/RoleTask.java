@@ -19,14 +19,14 @@ public sealed interface RoleTask {
   /**
    * To a holder: the list of an iteration's replies.
    *
-   * @param positions the members' positions in the cohort
+   * @param memberIndexes the members' indexes in the cohort
    * @param nonceAges per member, the iteration minus the reply's nonce; 0 unless it is late
    * @param side the rank of this holder among those of the cohort
    * @param newKeys the listed members whose current key the holder may not have
    */
   record CheckList(
       Scope scope,
-      int[] positions,
+      int[] memberIndexes,
       long[] nonceAges,
       
       List<Party> newKeys,

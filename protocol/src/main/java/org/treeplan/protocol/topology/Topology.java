@@ -65,14 +65,14 @@ public final class Topology {
     return cohorts.getCohort(zones.getZone(agent), getPosition(agent));
   }
 
-  /** Returns an agent's offset in its cohort. */
-  public int getOffset(int agent) {
+  /** Returns an agent's index in its cohort. */
+  public int getMemberIndex(int agent) {
     return getPosition(agent) / cohorts.getCohortCount(zones.getZone(agent));
   }
 
-  public int getMember(int cohort, int offset) {
+  public int getMember(int cohort, int memberIndex) {
     int zone = cohorts.getZone(cohort);
-    return zones.getAgent(zone, orders.get(zone).apply(cohorts.getPosition(cohort, offset)));
+    return zones.getAgent(zone, orders.get(zone).apply(cohorts.getPosition(cohort, memberIndex)));
   }
 
   public int getMemberCount(int cohort) {
@@ -87,7 +87,7 @@ public final class Topology {
 
   public int[] getMembers(int cohort) {
     return IntStream.range(0, getMemberCount(cohort))
-        .map(offset -> getMember(cohort, offset))
+        .map(memberIndex -> getMember(cohort, memberIndex))
         .toArray();
   }
 

@@ -50,9 +50,9 @@ public final class ZoneCohorts {
                 item -> getZone(cohorts.applyAsInt(item)), TreeMap::new, Collectors.toList()));
   }
 
-  /** Reverses {@link #getCohort} for the member at {@code offset}. */
-  int getPosition(int cohort, int offset) {
+  /** Reverses {@link #getCohort} for the member at {@code memberIndex}. */
+  int getPosition(int cohort, int memberIndex) {
     int zone = getZone(cohort);
-    return offset * getCohortCount(zone) + cohort - firstCohorts[zone];
+    return memberIndex * getCohortCount(zone) + cohort - firstCohorts[zone];
   }
 }

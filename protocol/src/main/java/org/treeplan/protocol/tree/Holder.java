@@ -110,8 +110,8 @@ public final class Holder {
     if (!hasOnlyUnreleasedNonces(list) || !canRelease(task, size)) {
       return decline(DropReason.PRIVACY);
     }
-    for (int row = 0; row < list.positions().length; row++) {
-      releasedNonces[list.positions()[row]] = getNonce(list, row);
+    for (int row = 0; row < list.memberIndexes().length; row++) {
+      releasedNonces[list.memberIndexes()[row]] = getNonce(list, row);
     }
     SealedContent.MaskSum masks = new SealedContent.MaskSum(words, residual);
     return task.release() == RoleTask.Release.FORWARD
@@ -129,12 +129,12 @@ public final class Holder {
   private Optional<SumSize> countMembers(CheckedList own, RoleTask.ReleaseMasks task) {
     RoleTask.CheckList list = own.list();
     int[] hidingRows =
-        IntStream.range(0, list.positions().length)
-            .filter(row -> hidingMembers.get(list.positions()[row]))
+        IntStream.range(0, list.memberIndexes().length)
+            .filter(row -> hidingMembers.get(list.memberIndexes()[row]))
             .toArray();
     int lateCount =
         (int) Arrays.stream(hidingRows).filter(row -> list.nonceAges()[row] > 0).count();
-    int replyCount = list.positions().length;
+    int replyCount = list.memberIndexes().length;
     if (Arrays.stream(task.countMasks()).noneMatch(mask -> mask == own.result().countMask())) {
       return Optional.empty();
     }
@@ -222,17 +222,17 @@ public final class Holder {
   }
 
   private void agreeKey(Scope scope, Party member) {
-    int position = topology.getOffset(member.agent());
+    int memberIndex = topology.getMemberIndex(member.agent());
     int keyId = Party.computeKeyId(member.publicKey());
-    if (topology.getCohort(member.agent()) == scope.cohort() && keyIds[position] != keyId) {
+    if (topology.getCohort(member.agent()) == scope.cohort() && keyIds[memberIndex] != keyId) {
       maskKeys.setKey(
-          position,
+          memberIndex,
           context
               .getKey()
               .agreeMaskKey(
                   member.publicKey(), scope.layout(), member.agent(), context.getIndex()));
-      keyIds[position] = keyId;
-      hidingMembers.set(position, context.getRosterPolicy().countsTowardMinMovers(member.agent()));
+      keyIds[memberIndex] = keyId;
+      hidingMembers.set(memberIndex, context.getRosterPolicy().countsTowardMinMovers(member.agent()));
     }
   }
 
@@ -247,11 +247,11 @@ public final class Holder {
       return decline(DropReason.PRIVACY);
     }
     long[] masks = new long[ReplyLayout.getWidth(context.getRequest().getSlotCount())];
-    long[] residuals = new long[list.positions().length];
+    long[] residuals = new long[list.memberIndexes().length];
     long hiddenMask = 0;
     long residualSum = 0;
     for (int row = 0; row < residuals.length; row++) {
-      maskKeys.addMask(masks, list.positions()[row], getNonce(list, row));
+      maskKeys.addMask(masks, list.memberIndexes()[row], getNonce(list, row));
       hiddenMask += ReplyLayout.takeSpareWord(masks);
       residuals[row] =
           ReplyLayout.computeResidual(masks)
@@ -271,19 +271,19 @@ public final class Holder {
 
   private boolean hasDistinctKnownMembers(RoleTask.CheckList list) {
     BitSet listed = new BitSet();
-    for (int position : list.positions()) {
-      if (position < 0 || position >= keyIds.length || keyIds[position] == 0 || listed.get(position)) {
+    for (int memberIndex : list.memberIndexes()) {
+      if (memberIndex < 0 || memberIndex >= keyIds.length || keyIds[memberIndex] == 0 || listed.get(memberIndex)) {
         return false;
       }
-      listed.set(position);
+      listed.set(memberIndex);
     }
-    return list.nonceAges().length == list.positions().length;
+    return list.nonceAges().length == list.memberIndexes().length;
   }
 
   private boolean hasOnlyUnreleasedNonces(RoleTask.CheckList list) {
-    for (int row = 0; row < list.positions().length; row++) {
+    for (int row = 0; row < list.memberIndexes().length; row++) {
       if (list.nonceAges()[row] < 0
-          || getNonce(list, row) <= releasedNonces[list.positions()[row]]) {
+          || getNonce(list, row) <= releasedNonces[list.memberIndexes()[row]]) {
         return false;
       }
     }

@@ -51,7 +51,7 @@ class TopologyTest {
                 .toArray())
         .isEqualTo(IntStream.range(0, roster.getSize()).toArray());
     for (int agent = 0; agent < roster.getSize(); agent++) {
-      assertThat(topology.getMember(topology.getCohort(agent), topology.getOffset(agent)))
+      assertThat(topology.getMember(topology.getCohort(agent), topology.getMemberIndex(agent)))
           .isEqualTo(agent);
       assertThat(topology.getZoneCohorts().getZone(topology.getCohort(agent)))
           .isEqualTo(agent % zoneCount);

@@ -131,18 +131,18 @@ final class CohortFixture {
             .orElseThrow());
   }
 
-  long[] getDefaultWatts(int position) {
+  long[] getDefaultWatts(int memberIndex) {
     return Arrays.stream(
-            simulation.getPopulation().generatePlans(topology.getMember(0, position), 0).getWatts(0))
+            simulation.getPopulation().generatePlans(topology.getMember(0, memberIndex), 0).getWatts(0))
         .asLongStream()
         .toArray();
   }
 
-  /** Asks the member at {@code position} for its join, after a roll call if it has had none. */
-  Optional<MaskedReply> pollJoin(int position, long iteration, List<Party> polledHolderSet) {
+  /** Asks the member at {@code memberIndex} for its join, after a roll call if it has had none. */
+  Optional<MaskedReply> pollJoin(int memberIndex, long iteration, List<Party> polledHolderSet) {
     Member member =
         members.computeIfAbsent(
-            topology.getMember(0, position),
+            topology.getMember(0, memberIndex),
             agent -> {
               Population population = simulation.getPopulation();
               Member created =
@@ -156,18 +156,18 @@ final class CohortFixture {
                   .isEmpty();
               return created;
             });
-    return pollMember(member, topology.getMember(0, position), IterationKind.UPDATE, iteration, polledHolderSet);
+    return pollMember(member, topology.getMember(0, memberIndex), IterationKind.UPDATE, iteration, polledHolderSet);
   }
 
   List<MaskedReply> pollJoins(int memberCount) {
     return IntStream.range(0, memberCount)
-        .mapToObj(position -> pollJoin(position, SCOPE.iteration(), holderSet).orElseThrow())
+        .mapToObj(memberIndex -> pollJoin(memberIndex, SCOPE.iteration(), holderSet).orElseThrow())
         .toList();
   }
 
   /** Sends every holder a list of replies to {@link #SCOPE}, {@code age} iterations later. */
-  List<RoleResult> checkList(int age, int... positions) {
-    long[] ages = new long[positions.length];
+  List<RoleResult> checkList(int age, int... memberIndexes) {
+    long[] ages = new long[memberIndexes.length];
     Arrays.fill(ages, age);
     List<Party> keys = Arrays.stream(topology.getMembers(0)).mapToObj(this::getParty).toList();
     Scope scope = new Scope(SCOPE.iteration() + age, 0, 0);
@@ -175,7 +175,7 @@ final class CohortFixture {
     for (int side = 0; side < holders.size(); side++) {
       holders
           .get(side)
-          .checkList(new RoleTask.CheckList(scope, positions, ages, keys, side), results::add);
+          .checkList(new RoleTask.CheckList(scope, memberIndexes, ages, keys, side), results::add);
     }
     return results;
   }
