@@ -136,6 +136,12 @@ class AmendmentFiguresIT {
             .formatted(today, cap, lowerLimit));
     browser.assertText("#run-warnings", "above the upper limit: slots 56-59 (14:00-15:00).");
     browser.assertText("#run-warnings", "below the lower limit: slots 60-63 (15:00-16:00).");
+    String status =
+        cluster
+            .runCommand("run --cutoff PT4M --finalize converged --no-limits --wait --date " + today)
+            .output();
+    assertThat(status).contains("Lifted limits  in 8 of the slots");
+    browser.assertText("#run-notes", "which were stricter in 8 slots between 14:00 and 16:00.");
   }
 
   /** No home has plans for the next day, and all had plans today. */

@@ -69,6 +69,17 @@ class LookaheadIT {
       var selection = cluster.firstHost.getJson("/v1/agents/0/selection/" + DATE);
       assertThat(selection.get("duration").asText()).isEqualTo("PT49H");
       assertThat(selection.get("values")).hasSize(196);
+      try (TestBrowser browser = new TestBrowser()) {
+        browser.page.navigate(
+            cluster.manifest.listProcesses(ClusterManifest.Role.LEDGER).get(0).url());
+        browser.signIn(cluster.manifest.operatorToken());
+        browser.assertText("#tiles", "Peak after midnight");
+        browser.assertText("#tiles", "of the peak before optimization, until midnight");
+        assertThat(browser.page.evaluate("charts.get('load-chart').plot.data[2].length"))
+            .isEqualTo(100 + 24 + 1);
+        browser.saveScreenshot("lookahead");
+        assertThat(browser.scriptErrors).isEmpty();
+      }
     }
   }
 

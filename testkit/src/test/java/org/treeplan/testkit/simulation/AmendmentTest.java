@@ -23,7 +23,6 @@ import org.treeplan.protocol.run.Amendment;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.TreeSettings;
 import org.treeplan.testkit.privacy.PrivacyAudit;
-import org.treeplan.testkit.simulation.check.AmendmentChecker;
 import org.treeplan.testkit.simulation.check.CheckedCluster;
 import org.treeplan.testkit.simulation.check.RunTruth;
 
@@ -55,7 +54,7 @@ class AmendmentTest {
     assertThat(capped.limits().findViolations(second.getLatestRound().total())).isEmpty();
     assertThat(second.getRounds().get(0).round().total()).isEqualTo(first.getLatestRound().total());
     assertThat(second.getLatestRound().standardProfileCount()).isZero();
-    assertThat(AmendmentChecker.streamChangedAgents(second))
+    assertThat(second.streamChangedAgents())
         .allMatch(agent -> agent >= 100)
         .hasSizeLessThan(AGENT_COUNT / 2);
     assertThat(audit.verifyOpenableSums()).isNotEmpty();
@@ -84,7 +83,7 @@ class AmendmentTest {
 
     RunTruth third = cluster.getLatestRun();
     assertThat(capped.limits().findViolations(third.getLatestRound().total())).isEmpty();
-    assertThat(AmendmentChecker.streamChangedAgents(third))
+    assertThat(third.streamChangedAgents())
         .anyMatch(agent -> simulation.getShape().getHost(agent) == 0);
     cluster.checkFinalState();
   }
@@ -197,7 +196,7 @@ class AmendmentTest {
 
     RunTruth third = executeRun(createAmendment(createCap(second, 42)));
 
-    assertThat(AmendmentChecker.streamChangedAgents(third))
+    assertThat(third.streamChangedAgents())
         .anyMatch(agent -> simulation.getShape().getHost(agent) == 0);
     for (int lossCount = 0; lossCount < 2; lossCount++) {
       assertThat(cluster.getQueries().fetchSelections(third, List.of(host)))
@@ -250,7 +249,7 @@ class AmendmentTest {
     assertThat(second.getRequest().getSlotCount()).isEqualTo(SLOT_COUNT + 8);
     assertThat(second.getRequest().search().objective().frozenSlotCount())
         .isEqualTo(FROZEN_SLOT_COUNT);
-    assertThat(AmendmentChecker.streamChangedAgents(second)).isNotEmpty();
+    assertThat(second.streamChangedAgents()).isNotEmpty();
     cluster.checkFinalState();
   }
 

@@ -37,7 +37,7 @@ class RetentionTest {
 
     cluster.checkFinalState();
     assertThat(cluster.getRounds().getRuns()).hasSize(365);
-    // An old run keeps its request and three totals; its digests alone would add 384 bytes.
+    // An old run keeps its request and three totals; its tokens alone would add 768 bytes.
     assertThat((getSnapshotBytes() - earlierBytes) / 300)
         .isLessThan(3 * Long.BYTES * Aggregate.getWidth(SLOT_COUNT) + 300);
   }

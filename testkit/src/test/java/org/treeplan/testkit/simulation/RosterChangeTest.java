@@ -87,8 +87,8 @@ class RosterChangeTest {
   }
 
   @Test
-  void countsThreeRevisionsAfterARestoreThatLostNothing() {
-    assertThat(amendAfterRevisions(true)).isZero();
+  void reportsThreeRevisionsAsWaitingOnADateThatARestoreMayHaveCut() {
+    assertThat(amendAfterRevisions(true)).isEqualTo(3);
   }
 
   /** Returns the number of revisions that still wait after an amendment. */
@@ -111,13 +111,12 @@ class RosterChangeTest {
     String household = Population.formatAgentId(0);
     removeDevice(household);
     enrollDevice(household);
-    checker.dropShift(0, simulation.getPopulation().generatePlans(0, revision));
 
     checker.checkResult(completeRun(0, true), devicesByHousehold);
   }
 
   @Test
-  void aRunAfterABatchUnderAFreezeEqualsTheSelectionsAndInstructions() {
+  void aRunAfterAnUpdateUnderAFreezeEqualsTheSelectionsAndInstructions() {
     HouseholdChecker checker = completeRevisedDay(12);
     assertThatThrownBy(() -> completeRun(0, true)).hasMessageContaining("frozen slots");
 
@@ -127,15 +126,7 @@ class RosterChangeTest {
     RunStatus run = state.getRun(id);
     long[] instructed = new long[DAY.getSlotCount()];
     for (int device = 0; device < HOME_COUNT; device++) {
-      int[] watts =
-          simulation
-              .getHosts()
-              .get(device)
-              .findInstruction(
-                  simulation.getPopulation().getIdentity(device), DAY.date().toString())
-              .orElseThrow()
-              .plan()
-              .watts();
+      int[] watts = simulation.getHost(device).getFollowedWatts(device, DAY.date().toString());
       Arrays.setAll(instructed, slot -> instructed[slot] + watts[slot]);
     }
     Objective objective = run.request().search().objective();
