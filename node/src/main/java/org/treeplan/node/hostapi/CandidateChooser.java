@@ -52,17 +52,13 @@ record CandidateChooser(
       narrowed = applyRule(selectNight(eligible, served.get(), nextRound.get()));
     }
     // A round that has moved the night was committed before the freeze.
-    return isSelection(free) && !isSelection(narrowed) ? free : narrowed;
+    return !free.isWaiting() && narrowed.isWaiting() ? free : narrowed;
   }
 
   Instruction applyRule(int... indexes) {
     PlanVersion version = eligibility.version();
     return rule.apply(
         new Candidates(version.getPlans(), indexes, version.isOptedOut() && indexes.length == 1));
-  }
-
-  static boolean isSelection(Instruction instruction) {
-    return instruction.source() == Instruction.Source.SELECTION;
   }
 
   /**

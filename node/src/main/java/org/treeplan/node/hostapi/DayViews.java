@@ -20,7 +20,6 @@ import org.treeplan.node.hostapi.InstructionReader.InstructionView;
 import org.treeplan.node.hostapi.InstructionReader.Resolved;
 import org.treeplan.node.plans.PlanStore;
 import org.treeplan.node.plans.PlanVersion;
-import org.treeplan.protocol.host.InstructionFinder;
 import org.treeplan.protocol.host.KnownRound;
 import org.treeplan.protocol.member.Selection;
 import org.treeplan.protocol.run.RunRequest;
@@ -115,16 +114,11 @@ final class DayViews {
   private Optional<Change> findLastChange(AgentConfig agent, DayPlan plan) {
     int[] watts = plan.computeWatts();
     Optional<KnownRound> round =
-        plan.round().filter(unused -> CandidateChooser.isSelection(plan.instruction()));
+        plan.round().filter(unused -> !plan.instruction().isWaiting());
     for (; round.isPresent(); round = findBase(round.get())) {
       int[] previous = findPreviousValues(agent, plan, round.get()).orElse(watts);
       if (!Arrays.equals(previous, watts)) {
-        long changedMillis =
-            round
-                .get()
-                .confirmation()
-                .map(KnownRound.Confirmation::timeMillis)
-                .orElse(round.get().request().cutoffMillis());
+        long changedMillis = round.get().confirmation().timeMillis();
         return Optional.of(new Change(Instant.ofEpochMilli(changedMillis), previous));
       }
     }
@@ -135,11 +129,7 @@ final class DayViews {
   private Optional<int[]> findPreviousValues(AgentConfig agent, DayPlan plan, KnownRound amendment) {
     PlanSet plans = plan.getVersion().getPlans();
     return findBase(amendment)
-        .flatMap(
-            base ->
-                schedule
-                    .createFinder(agent, plan.getDay())
-                    .findInstruction(Optional.of(base), Optional.of(Candidates.of(plans))))
+        .map(base -> schedule.applyRound(agent, Optional.of(base), Candidates.of(plans)))
         .map(
             previous -> {
               int[] candidate = plans.getWatts(previous.plan().planIndex());
@@ -158,9 +148,7 @@ final class DayViews {
         .findBase()
         .flatMap(
             base ->
-                schedule.rounds().getRounds(amendment.request().date()).rounds().stream()
-                    .filter(known -> known.run() == base)
-                    .findFirst());
+                schedule.rounds().getRounds(amendment.request().date()).findRound(base));
   }
 
   private static int[] computeDefaultValues(PlanVersion version, int slotSeconds) {

@@ -39,11 +39,9 @@ final class HomeBackups {
     served = schedule.rounds().getServed();
   }
 
-  /** Empty for imported plans, which their counted plan restores. Waits for no write. */
+  /** Empty without an instruction. Waits for no write. */
   Optional<HomeBackup> createBackup(AgentConfig agent, DeliveryDay day, KnownRound round) {
-    if (schedule.findVersion(agent, day).filter(PlanVersion::isImported).isPresent()) {
-      return Optional.empty();
-    }
+    
     synchronized (served.getLock(agent.number())) {
       ServedPlan record = schedule.getServedPlan(agent, day);
       long number = Math.max(record.backupMillis() + 1, schedule.getNow().toEpochMilli());

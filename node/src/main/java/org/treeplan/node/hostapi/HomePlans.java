@@ -1,5 +1,7 @@
 package org.treeplan.node.hostapi;
 
+import org.treeplan.node.plans.HomeStates;
+import java.io.UncheckedIOException;
 import java.io.IOException;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
@@ -36,10 +38,10 @@ import org.treeplan.protocol.runtime.RefusedException;
  * Connects the plans of a host's homes to its runs: it offers their candidates and backups, and
  * passes rounds, run openings and the ledger's time to the {@link PlanEditor}. Thread-safe.
  */
-public final class HomePlans implements PlanSource {
+public final class HomePlans implements PlanSource, HomeStates {
   private static final Logger LOG = LoggerFactory.getLogger(HomePlans.class);
 
-  private record HomeDate(int agent, String date) {}
+  
 
   private record Services(HomeSchedule schedule, PlanEditor editor, HomeBackups backups) {}
 
@@ -51,7 +53,7 @@ public final class HomePlans implements PlanSource {
   private final Map<Integer, AgentConfig> agentsByNumber;
   private final PlanStore store;
   private final RoundFiles rounds;
-  private final Map<HomeDate, byte[]> pendingBackups = new ConcurrentHashMap<>();
+  
   private volatile @Nullable Services services;
   private boolean hasLedgerTime;
   private boolean hasCorrectedPlans;
@@ -75,18 +77,21 @@ public final class HomePlans implements PlanSource {
             Math.floorDiv(
                 HomeSchedule.toSecond(schedule.createDay(LocalDate.parse(date)), schedule.getNow()),
                 config.cluster().slotSeconds()));
-    rounds.setInterceptor(
-        (dateText, update) -> {
-          LocalDate date = LocalDate.parse(dateText);
-          try {
-            schedule.recordPlans(config.agents(), date);
-          } finally {
-            update.run();
-          }
-          schedule.recordPlans(config.agents(), date);
-          editor.updateCarryOvers(config.agents(), date.plusDays(1));
-        });
+    rounds.setHomeStates(this);
     return editor;
+  }
+
+  @Override
+  public void applyRounds(String dateText, Runnable update) {
+    LocalDate date = LocalDate.parse(dateText);
+    HomeSchedule schedule = getServices().schedule();
+    try {
+      schedule.recordPlans(config.agents(), date);
+    } finally {
+      update.run();
+    }
+    schedule.recordPlans(config.agents(), date);
+    getServices().editor().updateCarryOvers(config.agents(), date.plusDays(1));
   }
 
   PlanStore getStore() {
@@ -123,12 +128,14 @@ public final class HomePlans implements PlanSource {
   /** Returns the candidates that equal the instruction wherever the run cannot change it. */
   private static int[] listOffered(DayPlan plan, RunRequest request, boolean isNightFrozen) {
     Eligibility eligibility = plan.eligibility();
-    int frozenSecond = request.getFrozenSlotCount() * request.slotSeconds();
-    int endSecond = frozenSecond == 0 ? 0 : Math.max(frozenSecond, plan.nowSecond() + 1);
-    int[] eligible = eligibility.listEligible(eligibility.listExclusions(plan.planIndex(), endSecond));
     if (plan.getVersion().isOptedOut()) {
-      return new int[] {endSecond == 0 ? eligibility.findDefault(eligible).orElse(plan.planIndex()) : plan.planIndex()};
+      return new int[] {plan.planIndex()};
     }
+    int frozenSecond = request.getFrozenSlotCount() * request.slotSeconds();
+    boolean replansDay = frozenSecond == 0 && request.cutoffMillis() > request.dayStartMillis();
+    int endSecond = replansDay ? 0 : Math.max(frozenSecond, plan.nowSecond() + 1);
+    int[] eligible =
+        eligibility.listEligible(eligibility.listExclusions(plan.planIndex(), endSecond));
     return isNightFrozen
         ? eligibility.selectSharingNight(
             eligible, plan.getVersion().getCurve(plan.planIndex(), plan.getSlotSeconds()))
@@ -159,7 +166,6 @@ public final class HomePlans implements PlanSource {
             (unused, failure) ->
                 store.runOnLoader(
                     () -> {
-                      restorePendingBackups();
                       for (AgentConfig agent : config.agents()) {
                         applyUpdate(
                             request.date(),
@@ -175,10 +181,22 @@ public final class HomePlans implements PlanSource {
   }
 
   @Override
-  public byte[] exportHomeState(int agent, String date, KnownRound round) {
-    byte[] pending = pendingBackups.get(new HomeDate(agent, date));
-    return pending != null
-        ? pending
+  public boolean hasHomeState(int agent, String date) {
+    try {
+      return store.findCurrent(agent, date).filter(PlanVersion::isImported).isEmpty();
+    } catch (RefusedException unreadable) {
+      return true;
+    }
+  }
+
+  @Override
+  public byte[] exportHomeState(int agent, KnownRound round) {
+    String date = round.request().date();
+    boolean isReplaced =
+        rounds.getRounds(date).rounds().stream()
+            .anyMatch(known -> known.isFinal() && known.run() > round.run());
+    return isReplaced || !hasHomeState(agent, date)
+        ? new byte[0]
         : getServices()
             .backups()
             .createBackup(getAgent(agent), getServices().schedule().parseDay(date), round)
@@ -187,28 +205,25 @@ public final class HomePlans implements PlanSource {
   }
 
   @Override
-  public void restoreHomeState(int agent, String date, byte[] state) {
-    if (state.length > 0) {
-      pendingBackups.put(new HomeDate(agent, date), state);
-      var unused = store.runOnLoader(this::restorePendingBackups, Runnable::run);
-    }
-  }
-
-  /** Call it before a request changes plans. A backup stays pending after a disk error. */
-  void restorePendingBackups() {
-    pendingBackups.forEach(
-        (key, state) ->
-            applyUpdate(
-                key.date(),
-                () -> {
-                  getServices()
-                      .backups()
-                      .restoreBackup(
-                          getAgent(key.agent()),
-                          getServices().schedule().parseDay(key.date()),
-                          HomeBackup.decode(state));
-                  pendingBackups.remove(key, state);
-                }));
+  public CompletableFuture<?> restoreHomeState(int agent, String date, byte[] state) {
+    return store.runOnLoader(
+        () -> {
+          try {
+            getServices()
+                .backups()
+                .restoreBackup(
+                    getAgent(agent),
+                    getServices().schedule().parseDay(date),
+                    HomeBackup.decode(state));
+          } catch (IOException e) {
+            var refusal =
+                new RefusedException(
+                    RefusedException.Reason.UNAVAILABLE, "cannot store the backup for " + date);
+            refusal.initCause(e);
+            throw refusal;
+          }
+        },
+        Runnable::run);
   }
 
   /**
@@ -236,7 +251,6 @@ public final class HomePlans implements PlanSource {
 
   /** Repeats the updates that a crash or a full disk has prevented, and stores the elapsed time. */
   void repeatUpdates() {
-    restorePendingBackups();
     HomeSchedule schedule = getServices().schedule();
     LocalDate today = schedule.getToday();
     LongStream.of(0, 1)

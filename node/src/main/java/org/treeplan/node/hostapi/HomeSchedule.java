@@ -1,5 +1,7 @@
 package org.treeplan.node.hostapi;
 
+import org.treeplan.protocol.member.FollowRule;
+import org.treeplan.protocol.member.Selection;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.member.Candidates;
 import java.time.DateTimeException;
@@ -30,7 +32,7 @@ import org.treeplan.node.plans.StepSeries;
 import org.treeplan.node.plans.VersionTerms;
 import org.treeplan.protocol.host.HostQueries;
 import org.treeplan.protocol.host.Instruction;
-import org.treeplan.protocol.host.InstructionFinder;
+import org.treeplan.protocol.host.RoundReader;
 import org.treeplan.protocol.host.KnownRound;
 import org.treeplan.protocol.runtime.RefusedException;
 
@@ -123,11 +125,11 @@ record HomeSchedule(ClusterConfig cluster, HostQueries host, PlanStore store, Ro
   private Optional<DayPlan> derivePlan(
       AgentConfig agent, DeliveryDay day, Optional<KnownRound> round, Optional<DayPlan> previous) {
     ServedPlan stored = getServedPlan(agent, day);
-    InstructionFinder finder = createFinder(agent, day);
+    
     Optional<PlanVersion> found =
         findVersion(agent, day)
             .map(current -> previous.map(plan -> addCarryOver(current, plan)).orElse(current))
-            .or(() -> findLostVersion(day, stored, finder, round));
+            .or(() -> findLostVersion(agent, day, stored, round));
     if (found.isEmpty()) {
       return Optional.empty();
     }
@@ -137,9 +139,9 @@ record HomeSchedule(ClusterConfig cluster, HostQueries host, PlanStore store, Ro
     var chooser =
         new CandidateChooser(
             eligibility,
-            candidates -> finder.findInstruction(round, Optional.of(candidates)).orElseThrow(),
+            candidates -> applyRound(agent, round, candidates),
             findRound(createDay(day.date().plusDays(1))),
-            () -> agent.toIdentity().deriveRecommendationSeed(day.date().toEpochDay()));
+            () -> agent.toIdentity().deriveNightSeed(day.date().toString()));
 
     boolean isNewRound = round.filter(known -> !isRecordedRound(stored, known)).isPresent();
     boolean replansDay =
@@ -190,8 +192,7 @@ record HomeSchedule(ClusterConfig cluster, HostQueries host, PlanStore store, Ro
     PlanVersion version = eligibility.version();
     Instruction free = chooser.applyRule(eligibility.listEligible(eligibility.listExclusions(-1, 0)));
     int index =
-        CandidateChooser.isSelection(free)
-            ? free.plan().planIndex()
+        !free.isWaiting() ? free.plan().planIndex()
             : version.getPlans().getDefaultIndex();
     return eligibility.listExclusions(
         index, version.findStepStart(index, firstSecond, eligibility.slotSeconds()));
@@ -199,14 +200,13 @@ record HomeSchedule(ClusterConfig cluster, HostQueries host, PlanStore store, Ro
 
   /** Returns the recorded instruction, or the counted plan, of a home that has lost its plans. */
   private Optional<PlanVersion> findLostVersion(
-      DeliveryDay day, ServedPlan stored, InstructionFinder finder, Optional<KnownRound> round) {
+      AgentConfig agent, DeliveryDay day, ServedPlan stored, Optional<KnownRound> round) {
     return stored
         .curve()
         .map(curve -> PlanVersion.ofInstruction(curve, day.slotSeconds(), -1))
         .or(
             () ->
-                finder
-                    .findInstruction(round, Optional.empty())
+                round.flatMap(known -> createReader(known).findInstruction(agent.toIdentity(), Optional.empty()))
                     .map(Instruction::plan)
                     .map(
                         plan -> {
@@ -372,17 +372,35 @@ record HomeSchedule(ClusterConfig cluster, HostQueries host, PlanStore store, Ro
 
   /** Returns whether the newest known round counts one of {@code plans}. */
   boolean isCounted(AgentConfig agent, DeliveryDay day, PlanSet plans) {
-    return createFinder(agent, day)
-        .findInstruction(
-            rounds.getRounds(day.date().toString()).rounds().stream().findFirst(),
-            Optional.of(Candidates.of(plans)))
-        .filter(CandidateChooser::isSelection)
-        .isPresent();
+    Optional<KnownRound> newest =
+        rounds.getRounds(day.date().toString()).rounds().stream().findFirst();
+    return !applyRound(agent, newest, Candidates.of(plans)).isWaiting();
   }
 
-  InstructionFinder createFinder(AgentConfig agent, DeliveryDay day) {
-    String date = day.date().toString();
-    return new InstructionFinder(agent.toIdentity(), store, date, rounds.getRounds(date));
+  /** Returns the one of {@code candidates} that the protocol's rule selects under {@code round}. */
+  Instruction applyRound(AgentConfig agent, Optional<KnownRound> round, Candidates candidates) {
+    return round
+        .flatMap(
+            known ->
+                createReader(known).findInstruction(agent.toIdentity(), Optional.of(candidates)))
+        .orElseGet(
+            () -> {
+              int index = FollowRule.findStartIndex(candidates);
+              PlanSet plans = candidates.plans();
+              return new Instruction(
+                  Instruction.Source.DEFAULT,
+                  new Selection(
+                      agent.number(),
+                      Selection.Kind.PLAN,
+                      index,
+                      plans.getWatts(index),
+                      Optional.of(plans)),
+                  Selection.Kind.STANDARD_PROFILE);
+            });
+  }
+
+  private RoundReader createReader(KnownRound round) {
+    return new RoundReader(round, rounds.getRounds(round.request().date()), store);
   }
 
   DeliveryDay createDay(LocalDate date) {

@@ -56,7 +56,7 @@ public final class HostApi implements HttpApi {
     health = new HostHealth(config.agents(), host, store, rounds);
     PlanEditor editor = homePlans.connectHost(host);
     HomeSchedule schedule = editor.schedule();
-    var writes = new PlanWrites(schedule, homePlans::restorePendingBackups);
+    var writes = new PlanWrites(schedule);
     plans = new PlanRoutes(schedule, editor, writes);
     optOuts = new OptOutRoutes(schedule, editor, writes);
     selections = new SelectionRoutes(config.agents(), host, store);

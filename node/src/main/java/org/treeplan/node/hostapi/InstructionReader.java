@@ -14,7 +14,6 @@ import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.node.config.AgentConfig;
 import org.treeplan.node.plans.PlanVersion;
 import org.treeplan.protocol.host.Instruction;
-import org.treeplan.protocol.host.InstructionFinder;
 import org.treeplan.protocol.host.KnownRound;
 import org.treeplan.protocol.host.KnownRound.Confirmation;
 import org.treeplan.protocol.member.Selection;
@@ -112,7 +111,7 @@ public final class InstructionReader {
   private InstructionView describeInstruction(AgentConfig agent, DayPlan plan) {
     Instruction instruction = plan.instruction();
     Optional<KnownRound> round = plan.round();
-    Optional<Confirmation> confirmation = round.flatMap(KnownRound::confirmation);
+    Optional<Confirmation> confirmation = round.map(KnownRound::confirmation);
     return new InstructionView(
         agent.id(),
         instruction.source().name().toLowerCase(Locale.ROOT),

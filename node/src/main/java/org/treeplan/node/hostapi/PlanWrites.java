@@ -64,16 +64,15 @@ final class PlanWrites {
   }
 
   private final HomeSchedule schedule;
-  private final Runnable prepareWrite;
+  
   private final HostQueries host;
   private final PlanStore store;
   private final RequestOrder order = new RequestOrder();
   private final Map<Integer, Bucket> rateLimits = new ConcurrentHashMap<>();
 
-  /** {@code prepareWrite} runs before each change of plans. */
-  PlanWrites(HomeSchedule schedule, Runnable prepareWrite) {
+  PlanWrites(HomeSchedule schedule) {
     this.schedule = schedule;
-    this.prepareWrite = prepareWrite;
+    
     host = schedule.host();
     store = schedule.store();
   }
@@ -107,7 +106,7 @@ final class PlanWrites {
       long sequence,
       Set<RequestOrder.Target> targets,
       PlanWriter<T> writer) {
-    prepareWrite.run();
+    
     return order.applyRequest(
         agent.number(), day.date(), sequence, targets, () -> storePlans(day, writer));
   }

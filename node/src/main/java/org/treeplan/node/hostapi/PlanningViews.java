@@ -77,8 +77,8 @@ record PlanningViews(HomeSchedule schedule) {
     if (run.policy().roster().findIndex(agent.number()) < 0) {
       return "enrolled_later";
     }
-    if (!identity.accepts(run.policy())) {
-      return identity.accepts(run.policy().settings()) ? "too_few_homes" : "min_movers";
+    if (!identity.accepts(run.spec(), run.policy())) {
+      return identity.acceptsMinMovers(run.spec(), run.policy().roster()) ? "too_few_homes" : "min_movers";
     }
     return schedule
             .store()

@@ -29,11 +29,9 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.treeplan.core.plan.FixedLoad;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.node.plans.VersionTerms.OptOut;
 import org.treeplan.node.storage.DurableFiles;
-import org.treeplan.protocol.member.PlanSetpoints;
 import org.treeplan.protocol.member.PlanSource;
 import org.treeplan.protocol.runtime.RefusedException;
 
@@ -41,7 +39,7 @@ import org.treeplan.protocol.runtime.RefusedException;
  * The durable plan sets of a host's agents, in one subdirectory per date. A version is synced to
  * disk before it is visible. Thread-safe.
  */
-public final class PlanStore {
+public final class PlanStore implements PlanSource {
 
   static final int MAX_DATE_COUNT = 128;
   private static final int UNLIMITED_DAYS_AHEAD = 7;
@@ -89,6 +87,7 @@ public final class PlanStore {
     countElapsedSlots = counter;
   }
 
+  @Override
   public CompletableFuture<?> loadDate(String date, Executor scheduler) {
     DateStore store = dates.get(date);
     if (store == null || store.retainIfPreloaded()) {
@@ -97,6 +96,7 @@ public final class PlanStore {
     return runOnLoader(store::preloadVersions, scheduler);
   }
 
+  @Override
   public CompletableFuture<?> scanDateAsync(String date, Runnable reader, Executor scheduler) {
     return runOnLoader(
         () ->
@@ -125,11 +125,13 @@ public final class PlanStore {
     return loaded;
   }
 
+  @Override
   public List<PlanSet> getVersions(int agent, String date) {
     DateStore store = dates.get(date);
     return store == null ? List.of() : store.listPlans(agent);
   }
 
+  @Override
   public boolean pinVersion(int agent, String date, PlanSet plans) {
     if (date.compareTo(latestJoinDate) > 0) {
       latestJoinDate = date;

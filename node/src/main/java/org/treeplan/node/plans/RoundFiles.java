@@ -1,5 +1,7 @@
 package org.treeplan.node.plans;
 
+import java.util.Optional;
+import org.treeplan.protocol.host.KnownRound;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -75,7 +77,7 @@ public final class RoundFiles implements RoundStore, AutoCloseable {
   private final HostClock clock;
   private final Map<String, List<UnaryOperator<KnownRounds>>> pendingUpdates =
       new ConcurrentHashMap<>();
-  private volatile BiConsumer<String, Runnable> interceptor = (date, update) -> update.run();
+  private volatile Optional<HomeStates> homes = Optional.empty();
 
   public RoundFiles(Path directory) throws IOException {
     this(directory, InstantSource.system());
@@ -145,9 +147,41 @@ public final class RoundFiles implements RoundStore, AutoCloseable {
     return lastWrite.thenRunAsync(reader, WRITERS);
   }
 
-  /** Passes each update, with its ISO date, to {@code onUpdate}, which must run it once. */
-  public void setInterceptor(BiConsumer<String, Runnable> onUpdate) {
-    interceptor = onUpdate;
+  @Override
+  public CompletableFuture<?> syncRounds(String date) {
+    if (pendingUpdates.containsKey(date) || sync.isBehind()) {
+      updateRounds(date, UnaryOperator.identity());
+    }
+    return runAfterUpdates(
+        () -> {
+          if (isUnwritten(date)) {
+            throw new RefusedException(
+                RefusedException.Reason.UNAVAILABLE, "cannot write " + getFile(date));
+          }
+        });
+  }
+
+  private boolean isUnwritten(String date) {
+    return unwrittenDates.containsKey(date) || pendingUpdates.containsKey(date);
+  }
+
+  public void setHomeStates(HomeStates states) {
+    homes = Optional.of(states);
+  }
+
+  @Override
+  public boolean hasHomeState(int agent, String date) {
+    return homes.filter(states -> states.hasHomeState(agent, date)).isPresent();
+  }
+
+  @Override
+  public byte[] exportHomeState(int agent, KnownRound round) {
+    return homes.map(states -> states.exportHomeState(agent, round)).orElse(new byte[0]);
+  }
+
+  @Override
+  public CompletableFuture<?> restoreHomeState(int agent, String date, byte[] state) {
+    return homes.orElseThrow().restoreHomeState(agent, date, state);
   }
 
   private void applyUpdates(String date, List<UnaryOperator<KnownRounds>> added) {
@@ -163,7 +197,11 @@ public final class RoundFiles implements RoundStore, AutoCloseable {
     }
     for (UnaryOperator<KnownRounds> update : updates) {
       KnownRounds updated = update.apply(rounds);
-      interceptor.accept(date, () -> writeRounds(date, updated));
+      if (homes.isPresent() && !updated.rounds().equals(rounds.rounds())) {
+        homes.get().applyRounds(date, () -> writeRounds(date, updated));
+      } else {
+        writeRounds(date, updated);
+      }
       rounds = updated;
     }
   }

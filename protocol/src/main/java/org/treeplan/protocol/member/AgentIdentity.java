@@ -89,6 +89,11 @@ public final class AgentIdentity {
             .anyMatch(index -> computeRmsWatts(plans.getWatts(index)) > MAX_HIDDEN_RMS_WATTS);
   }
 
+  /** Returns a secret seed for the choice of the load after the ISO {@code date}'s midnight. */
+  public long deriveNightSeed(String date) {
+    return ByteBuffer.wrap(deriveDateKey("night", date)).getLong();
+  }
+
   /** Returns a secret constant from 0 to 1 that determines on which days this agent rests. */
   public double deriveRestPhase() {
     return new SplittableRandom(ByteBuffer.wrap(deriveKey("rest")).getLong()).nextDouble();
