@@ -9,16 +9,14 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.LongStream;
-import org.treeplan.core.plan.Aggregate;
-import org.treeplan.protocol.admission.Offer;
-import org.treeplan.protocol.member.Selection;
 import org.treeplan.protocol.message.Command;
+import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.message.MaskedReply;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.ReplyLayout;
 import org.treeplan.protocol.token.LinearChecksum;
 import org.treeplan.protocol.token.Token;
+import org.treeplan.testkit.simulation.check.UnmaskedReply;
 
 /**
  * Checks that the members of one run reuse no keystream, and that movers and non-movers send
@@ -28,6 +26,8 @@ final class CiphertextChecker {
 
   /** Uniform bits exceed this many standard deviations with probability below 10^-13. */
   private static final double MAX_DEVIATIONS = 8;
+
+ private static final int BACKUP_NONCE_BYTES = 12;
 
   private record Sample(String field, boolean isMover) {}
 
@@ -39,47 +39,40 @@ final class CiphertextChecker {
   private final Map<ByteBuffer, Long> noncesByKey = new HashMap<>();
   private final Set<Long> blindings = new HashSet<>();
   private final Set<Long> maskChecksums = new HashSet<>();
-  private final Map<Long, Map<Integer, Byte>> tokensByIteration = new HashMap<>();
-  private final Map<Integer, ByteBuffer> backupsByAgent = new HashMap<>();
+  private final Map<Long, Map<Integer, Long>> tokensByNonce = new HashMap<>();
+  private final Map<ByteBuffer, ByteBuffer> backupsByNonce = new HashMap<>();
   private final Map<Sample, BitCounts> bitCounts = new HashMap<>();
   private final Set<Integer> replyLengths = new HashSet<>();
-  private final Map<Selection.Kind, Integer> backupLengths = new HashMap<>();
+  private final Set<Integer> backupLengths = new HashSet<>();
+ 
 
-  void checkReply(boolean isDryRun, Token polled, Message.MemberAnswer answer, ReplyTruth truth) {
+  void checkReply(Message.MemberAnswer answer, UnmaskedReply unmasked, ReplyTruth truth) {
+ Token polled = unmasked.polledToken();
     int agent = truth.agent();
     MaskedReply reply = answer.reply().orElseThrow();
     Token token = reply.token();
     require(truth.computeMaskChecksum() != 0, PRIVATE, () -> "agent " + agent + " has zero masks");
     Long lastNonce =
-        noncesByKey.put(ByteBuffer.wrap(answer.member().publicKey()), token.iteration());
+        noncesByKey.put(ByteBuffer.wrap(answer.member().publicKey()), token.getIteration(answer.run()));
     require(
-        lastNonce == null || lastNonce < token.iteration(),
+        lastNonce == null || lastNonce < token.getIteration(answer.run()),
         PRIVATE,
         () -> "agent " + agent + " repeats a nonce");
     require(
         maskChecksums.add(truth.computeMaskChecksum()),
         PRIVATE,
         () -> "agent " + agent + " repeats a mask");
+    
+    if (unmasked.poll().hasRounds()) {
+ replyLengths.add(reply.words().length);
+}
     require(
-        isOnlyValue(
-            tokensByIteration.computeIfAbsent(token.iteration(), unused -> new HashMap<>()),
-            agent,
-            token.ciphertext()),
-        PRIVATE,
-        () -> "agent " + agent + " encrypts two plan indexes with one pad");
-    replyLengths.add(reply.words().length);
-    require(
-        replyLengths.size() == 1
-            && truth.isJoin() == answer.offer().filter(Offer::isReplied).isPresent(),
-        PRIVATE,
-        () -> "the reply of agent " + agent + " differs from others in its length or status");
+        replyLengths.size() <= 1, PRIVATE, () -> "the reply of agent " + agent + " differs from others in its length");
     boolean isMover = truth.isMover();
     long oneCount = Arrays.stream(reply.words()).map(Long::bitCount).sum();
     addBits(new Sample("words", isMover), oneCount, Long.SIZE * reply.words().length);
-    if (!isDryRun) {
-      addByte(new Sample("token", isMover), token.ciphertext());
-      addByte(
-          new Sample("token XOR polled token", isMover), token.ciphertext() ^ polled.ciphertext());
+    if (unmasked.poll().kind() != IterationKind.DRY_RUN) {
+      checkToken(token, unmasked, truth);
     }
     for (long word : ReplyLayout.getStatisticsSection(reply.words())) {
       addWord(new Sample("statistics", isMover), word);
@@ -90,9 +83,15 @@ final class CiphertextChecker {
         token.getBlindedChecksum() - polled.getBlindedChecksum());
   }
 
-  /** A token's checksum would identify the plan unless its blinding value is fresh. */
-  void checkBlinding(Selection selection, Token token, ReplyTruth truth) {
-    long blinding = token.getBlindedChecksum() - computePlanChecksum(selection);
+  /** A token would identify its plan unless its pad and its blinding value are fresh. */
+  private void checkToken(Token token, UnmaskedReply unmasked, ReplyTruth truth) {
+    require(
+        isOnlyValue(tokensByNonce.computeIfAbsent(token.nonce(), unused -> new HashMap<>()), truth.agent(), token.ciphertext()),
+        PRIVATE,
+        () -> "agent " + truth.agent() + " encrypts two plans with one pad");
+    addWord(new Sample("token", truth.isMover()), token.ciphertext());
+    addWord(new Sample("token XOR polled token", truth.isMover()), token.ciphertext() ^ unmasked.polledToken().ciphertext());
+    long blinding = token.getBlindedChecksum() - LinearChecksum.compute(unmasked.next().toAggregate());
     require(
         blinding != 0 && blindings.add(blinding),
         PRIVATE,
@@ -100,36 +99,22 @@ final class CiphertextChecker {
     addWord(new Sample("blinding", truth.isMover()), blinding);
   }
 
-  /** A backup has a constant nonce, so its key must encrypt only one plaintext. */
-  void checkBackup(Command.Backup backup, Selection.Kind kind) {
-    // The operator knows which homes are counted by an estimate, whose backups are longer.
+  /** A backup starts with its nonce. Simulated homes have no setpoints, whose length would vary. */
+  void checkBackup(Command.Backup backup) {
+    byte[] bytes = backup.ciphertext();
+    backupLengths.add(bytes.length);
     require(
-        isOnlyValue(backupLengths, kind, backup.ciphertext().length),
+        backupLengths.size() == 1,
         PRIVATE,
         () -> "the backup of agent " + backup.agent() + " differs from others in its length");
     require(
-        isOnlyValue(backupsByAgent, backup.agent(), ByteBuffer.wrap(backup.ciphertext())),
+        isOnlyValue(backupsByNonce, ByteBuffer.wrap(bytes, 0, BACKUP_NONCE_BYTES), ByteBuffer.wrap(bytes)),
         PRIVATE,
         () -> "agent " + backup.agent() + " encrypts two backups with one nonce");
   }
 
-  static long computePlanChecksum(Selection selection) {
-    int slotCount = selection.watts().length;
-    long[] whole = new long[Aggregate.getWidth(slotCount)];
-    selection.plans().orElseThrow().addTo(whole, selection.planIndex(), 1);
-    return LinearChecksum.compute(
-        LongStream.concat(
-                Arrays.stream(selection.countedWatts()).asLongStream(),
-                Arrays.stream(whole, slotCount, whole.length))
-            .toArray());
-  }
-
   private void addWord(Sample sample, long word) {
     addBits(sample, Long.bitCount(word), Long.SIZE);
-  }
-
-  private void addByte(Sample sample, int value) {
-    addBits(sample, Integer.bitCount(value & 0xff), Byte.SIZE);
   }
 
   private void addBits(Sample sample, long oneCount, int bitCount) {

@@ -12,8 +12,8 @@ import java.util.stream.Stream;
 import org.treeplan.protocol.message.CohortPoll;
 import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.message.Message;
-import org.treeplan.testkit.simulation.ClusterShape;
 import org.treeplan.testkit.simulation.Observer;
+import org.treeplan.testkit.simulation.Simulation;
 
 /** Counts the sets of holders under whose masks each home of one run has sent plan data. */
 final class HolderSets implements Observer {
@@ -23,10 +23,10 @@ final class HolderSets implements Observer {
   private final Map<PollId, Set<Integer>> unansweredPolls = new HashMap<>();
   private final List<Set<Set<Integer>>> setsByAgent;
 
-  HolderSets(ClusterShape shape) {
-    parties = new Parties(shape);
+  HolderSets(Simulation simulation) {
+ parties = new Parties(simulation);
     setsByAgent =
-        Stream.<Set<Set<Integer>>>generate(HashSet::new).limit(shape.agentCount()).toList();
+        Stream.<Set<Set<Integer>>>generate(HashSet::new).limit(simulation.getShape().agentCount()).toList();
   }
 
   @Override

@@ -6,12 +6,14 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.treeplan.protocol.privacy.Part;
 import org.treeplan.testkit.simulation.Violation;
 import org.treeplan.testkit.simulation.check.RunTruth;
 
@@ -20,17 +22,17 @@ final class Knowledge {
   private final RunTruth run;
   private final Parties parties;
   private final List<ReplyTruth> replies;
-  private final int minMovers;
+  
   private final Map<Integer, List<int[]>> readingsByParty = new TreeMap<>();
 
-  private final Map<Integer, List<ReplyTruth>> batchesByFirstReply = new HashMap<>();
+  private final Map<Integer, List<ReplyTruth>> listsByFirstReply = new HashMap<>();
 
   /** {@code replies} is a view of all replies of the run. */
   Knowledge(RunTruth run, Parties parties, List<ReplyTruth> replies) {
     this.run = run;
     this.parties = parties;
     this.replies = replies;
-    minMovers = run.getRequest().tree().minMovers();
+    
   }
 
   void addReply(int relayParty, ReplyTruth reply) {
@@ -47,10 +49,10 @@ final class Knowledge {
   }
 
   /** Records a list whose masks a holder has released. */
-  void addBatch(List<ReplyTruth> batch) {
-    List<ReplyTruth> secret = batch.stream().filter(this::isSecret).toList();
+  void addList(List<ReplyTruth> list) {
+    List<ReplyTruth> secret = list.stream().filter(this::isSecret).toList();
     if (!secret.isEmpty()) {
-      batchesByFirstReply.put(secret.get(0).index(), secret);
+      listsByFirstReply.put(secret.get(0).index(), secret);
     }
   }
 
@@ -75,20 +77,22 @@ final class Knowledge {
 
   void checkStatistics(int party, List<ReplyTruth> summed) {
     requireHiddenFromOperator(party, summed, "masks");
-    long memberCount = summed.stream().filter(this::isSecret).count();
+    int minMovers = getMinMovers(summed);
+ long memberCount = summed.stream().filter(this::isSecret).count();
     requireInvariant(
-        memberCount == 0 || memberCount >= minMovers || isExposedBatch(summed),
+        memberCount == 0 || memberCount >= minMovers || hasOnlyExposedSites(summed),
         () ->
             "%s can open the statistics of %d members"
                 .formatted(Parties.describeParty(party), memberCount));
   }
 
-  /** Offsets are exempt: a relay keeps them until their batch. */
+  /** An update awaits its members, and names them to the operator. */
   void checkPunctualReplies(List<ReplyTruth> summed, Predicate<ReplyTruth> isPunctual) {
-    long punctualCount = summed.stream().filter(this::isSecret).filter(isPunctual).count();
+    int minMovers = getMinMovers(summed);
+ long punctualCount = summed.stream().filter(this::isSecret).filter(isPunctual).count();
     requireInvariant(
         minMovers == 1
-            || summed.stream().allMatch(ReplyTruth::isJoin)
+            || summed.stream().allMatch(ReplyTruth::isUpdate)
             || punctualCount >= minMovers
             || summed.stream().noneMatch(this::isSecret),
         () -> "late replies are opened with " + punctualCount + " punctual ones");
@@ -96,7 +100,7 @@ final class Knowledge {
 
   /**
    * Returns what each party can open with all of its roles in all iterations, and checks that these
-   * sums are disjoint, consist of whole batches and have {@code min_movers} movers. Every
+   * sums are disjoint, consist of whole lists and have {@code min_movers} movers. Every
    * combination of them then has as many.
    */
   List<OpenedSum> verifyOpenableSums() {
@@ -107,24 +111,38 @@ final class Knowledge {
           String subject = Parties.describeParty(party) + " can open ";
           for (int[] sum : OpenableSums.computeBasis(readings)) {
             List<ReplyTruth> movers = listMovers(Arrays.stream(sum).mapToObj(replies::get));
-            requireInvariant(
-                movers.size() >= minMovers || isExposedBatch(movers),
-                () -> subject + "a sum of " + movers.size() + " movers");
-            long lookaheadCount =
-                movers.stream().filter(reply -> reply.isLookaheadMover(run.getRequest())).count();
-            requireInvariant(
-                lookaheadCount == 0 || lookaheadCount >= minMovers || isExposedBatch(movers),
-                () -> subject + "the lookahead of " + lookaheadCount + " movers");
+            checkChangeCounts(subject, movers);
             requireInvariant(
                 Arrays.stream(sum).noneMatch(covered::get), () -> subject + "overlapping sums");
             requireInvariant(
-                countRepliesInWholeBatches(sum) == sum.length, () -> subject + "a part of a batch");
+                countRepliesInWholeLists(sum) == sum.length, () -> subject + "a part of a list");
             Arrays.stream(sum).forEach(covered::set);
-            sums.add(new OpenedSum(party, movers));
+            if (!movers.isEmpty()) {
+ sums.add(new OpenedSum(party, movers));
+}
           }
         });
     sums.sort(Comparator.comparingInt(sum -> sum.movers().get(sum.movers().size() - 1).index()));
     return sums;
+  }
+
+  /** Each part needs no change or k of them. Exposed sites hide nobody, and the energy of moves is exempt. */
+  private void checkChangeCounts(String subject, List<ReplyTruth> movers) {
+    for (Part part : Part.values()) {
+      long count =
+          movers.stream()
+              .filter(reply -> !reply.isExposed() && reply.changedParts().contains(part))
+              .filter(reply -> part != Part.ENERGY || reply.isUpdate())
+              .count();
+      requireInvariant(
+          count == 0 || count >= getMinMovers(movers),
+          () -> "%sa sum of %d changes of the %s".formatted(subject, count, part.name().toLowerCase(Locale.ROOT)));
+    }
+  }
+
+  /** Returns k of the zone of {@code summed}. */
+  int getMinMovers(List<ReplyTruth> summed) {
+    return run.getSpec().getMinMovers(summed.isEmpty() ? 0 : run.getGrid().getZone(summed.get(0).agent()));
   }
 
   void requireInvariant(boolean condition, Supplier<String> message) {
@@ -132,8 +150,8 @@ final class Knowledge {
         condition, Violation.Invariant.PRIVATE, () -> "run " + run.getId() + ": " + message.get());
   }
 
-  /** Returns whether {@code summed} has only offsets of sites that a sum cannot hide. */
-  private static boolean isExposedBatch(List<ReplyTruth> summed) {
+  /** Returns whether {@code summed} has only updates of sites that a sum cannot hide. */
+  private static boolean hasOnlyExposedSites(List<ReplyTruth> summed) {
     return !summed.isEmpty() && summed.stream().allMatch(ReplyTruth::isExposed);
   }
 
@@ -171,11 +189,11 @@ final class Knowledge {
         () -> "the operator can read " + vector + " of enrolled homes");
   }
 
-  private int countRepliesInWholeBatches(int[] sum) {
+  private int countRepliesInWholeLists(int[] sum) {
     return Arrays.stream(sum)
-        .mapToObj(reply -> batchesByFirstReply.getOrDefault(reply, List.of()))
+        .mapToObj(reply -> listsByFirstReply.getOrDefault(reply, List.of()))
         .filter(
-            batch -> batch.stream().allMatch(reply -> Arrays.binarySearch(sum, reply.index()) >= 0))
+            list -> list.stream().allMatch(reply -> Arrays.binarySearch(sum, reply.index()) >= 0))
         .mapToInt(List::size)
         .sum();
   }

@@ -8,24 +8,21 @@ import org.treeplan.protocol.message.ReplyLayout;
 import org.treeplan.protocol.message.RoleResult;
 import org.treeplan.protocol.message.RoleTask;
 import org.treeplan.protocol.message.Scope;
-import org.treeplan.protocol.run.RunRequest;
-import org.treeplan.testkit.simulation.check.RunTruth;
 
 /**
  * Checks what the release of a cohort's list shows to the operator: counts, pads and message
  * lengths. It also checks the lists that the operator could open with a pool's leading holders.
  */
 final class ListChecker {
-  private final RunTruth run;
+  
   private final Knowledge knowledge;
-  private final int minMovers;
+  
   private final Map<Scope, Integer> unpaddedCounts = new HashMap<>();
   private final Map<Long, Integer> forwardedLengthsByIteration = new HashMap<>();
 
-  ListChecker(RunTruth run, Knowledge knowledge) {
-    this.run = run;
+  ListChecker(Knowledge knowledge) {
     this.knowledge = knowledge;
-    minMovers = run.getRequest().tree().minMovers();
+    
   }
 
   /**
@@ -36,11 +33,11 @@ final class ListChecker {
       RoleResult.SealedOutput output,
       List<ReplyTruth> list,
       List<ReplyTruth> pool) {
-    if (minMovers == 1) {
+    if (knowledge.getMinMovers(pool) == 1) {
       return;
     }
-    // An offset's traits are public.
-    boolean hasMoves = list.stream().noneMatch(ReplyTruth::isJoin);
+    // The parts that an update changes are public.
+    boolean hasMoves = list.stream().noneMatch(ReplyTruth::isUpdate);
     if (hasMoves) {
       checkCounts(task, output, list, pool);
     }
@@ -78,11 +75,11 @@ final class ListChecker {
   }
 
   private void checkUnpaddedList(List<ReplyTruth> list, boolean hasMoves) {
-    RunRequest request = run.getRequest();
+    
     knowledge.requireInvariant(
         list.stream().allMatch(ReplyTruth::isExposed)
             || !(isSmallGroup(list, ReplyTruth::isMover)
-                || isSmallGroup(list, reply -> reply.isLookaheadMover(request))),
+                || isSmallGroup(list, ReplyTruth::isLookaheadMover)),
         () -> "the operator and a pool's leading holders can open a small forwarded list");
     knowledge.requireInvariant(
         !hasMoves || !isSmallGroup(list, ReplyTruth::isLong),
@@ -91,6 +88,6 @@ final class ListChecker {
 
   private boolean isSmallGroup(List<ReplyTruth> replies, Predicate<ReplyTruth> isMember) {
     long count = replies.stream().filter(knowledge::isSecret).filter(isMember).count();
-    return count > 0 && count < minMovers;
+    return count > 0 && count < knowledge.getMinMovers(replies);
   }
 }

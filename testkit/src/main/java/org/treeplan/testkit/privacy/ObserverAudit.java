@@ -1,93 +1,75 @@
 package org.treeplan.testkit.privacy;
 
-import java.nio.DoubleBuffer;
-import java.nio.LongBuffer;
+import static org.treeplan.testkit.simulation.Violation.require;
+
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
-import java.util.Comparator;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
-import java.util.Set;
+import java.util.OptionalInt;
+import java.util.function.IntUnaryOperator;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.treeplan.core.plan.Aggregate;
+import org.treeplan.protocol.message.Call;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.Reply;
+import org.treeplan.protocol.message.RoleResult;
+import org.treeplan.protocol.runtime.Peers;
 import org.treeplan.testkit.simulation.Observer;
+import org.treeplan.testkit.simulation.Simulation;
+import org.treeplan.testkit.simulation.Violation.Invariant;
 import org.treeplan.testkit.simulation.check.CheckedCluster;
+import org.treeplan.testkit.simulation.check.CountedPlan;
 import org.treeplan.testkit.simulation.check.RoundChecker;
 import org.treeplan.testkit.simulation.check.RunTruth;
+import org.treeplan.testkit.simulation.check.TotalTruth;
 
 /**
- * Subtracts every pair of totals that a party sees on one date, and compares the difference with
- * the homes' true plans. A party sees a working total if any vector that it can read, in whichever
- * field, is an affine function of that total.
+ * Lists the totals that the operator sees, and audits their combinations. It sees each total that
+ * the ledger has recorded, and a working total if any unsealed vector, in whichever field, is an
+ * affine function of it.
  */
 final class ObserverAudit implements Observer {
-  /** Each reads all that the previous one reads, because every message passes a gateway. */
-  enum Viewer {
-    API_CLIENT,
-    HOME,
-    ROLE,
-    OPERATOR
-  }
-
-  /** An isolation, and the least informed viewer that sees both of its totals. */
-  record Leak(Viewer viewer, String sources, TotalPair.Isolation isolation) {
-    String describe() {
-      return "%s reads %s: %s".formatted(viewer, sources, isolation.describe());
-    }
-  }
-
-  private record Source(Viewer viewer, String field) {}
-
-  private record Sighting(Source source, TotalTruth total) {}
+  /** A working total that {@code field} of some message shows. */
+  record Sighting(String field, WorkingTotal total) {}
 
   private static final double MAX_FIT_ERROR_WATTS = 1;
 
+  private final Simulation simulation;
   private final RoundChecker rounds;
   private final Parties parties;
-  private final int agentCount;
-  private final boolean hasEnrolledHomes;
   private final BitSet vectorLengths = new BitSet();
   private final Map<RunTruth, TotalLog> logsByRun = new LinkedHashMap<>();
-  private final Map<DoubleBuffer, Source> sourcesByVector = new LinkedHashMap<>();
+  private final Map<DoubleBuffer, String> fieldsByVector = new LinkedHashMap<>();
 
   ObserverAudit(CheckedCluster cluster, Parties parties) {
     this.parties = parties;
+    simulation = cluster.getSimulation();
     rounds = cluster.getRounds();
-    agentCount = cluster.getSimulation().getShape().agentCount();
-    hasEnrolledHomes = cluster.getSimulation().getShape().enrolledCount() > 0;
   }
 
   @Override
   public void onSend(int from, int to, Message message, byte[] bytes) {
     if (message instanceof Message.RelayPoll poll) {
-      getLog(rounds.getRun(poll.poll().getRun())).recordPoll(poll);
+      logsByRun.computeIfAbsent(rounds.getRun(poll.poll().getRun()), TotalLog::new).recordPoll(poll);
+    } else if (Peers.isHost(from)
+        && message instanceof Message.Forwarded forwarded
+        && forwarded.call() instanceof Call.RoleResponse response
+        && response.result() instanceof RoleResult.RevealedRound revealed) {
+      checkRecorded(rounds.getRun(response.run()), response.sender().agent(), revealed.round().total());
     }
-    Viewer viewer =
-        parties.getParty(to) == Parties.OPERATOR
-            ? Viewer.OPERATOR
-            : message instanceof Message.HostPoll ? Viewer.HOME : Viewer.ROLE;
-    new VectorScanner(
-            vectorLengths::get,
-            (field, vector) ->
-                sourcesByVector.merge(
-                    DoubleBuffer.wrap(vector),
-                    new Source(viewer, field),
-                    ObserverAudit::selectFirst))
+    new VectorScanner(vectorLengths::get, (field, vector) -> fieldsByVector.putIfAbsent(DoubleBuffer.wrap(vector), field))
         .scanRecord((Record) message);
   }
 
   @Override
   public void onCommit(Command command, Reply reply, byte[] entry) {
     for (RunTruth run : rounds.getRuns()) {
-      getLog(run).recordLatestRound();
       int slotCount = run.getRequest().getSlotCount();
       for (int length : List.of(slotCount, slotCount - run.getRequest().getFrozenSlotCount())) {
         vectorLengths.set(length);
@@ -96,100 +78,95 @@ final class ObserverAudit implements Observer {
     }
   }
 
-  List<TotalTruth> listTotals() {
+  /** The homes know a total only from the ledger, so no root may reveal one that it lacks. */
+  private void checkRecorded(RunTruth run, int root, long[] aggregate) {
+    long[] watts = Aggregate.getWatts(aggregate);
+    List<TotalTruth> totals = new ArrayList<>(rounds.getRecordedTotals());
+    Collections.reverse(totals);
+    require(
+        simulation.getDeviceFaults().isFaulty(root)
+            || totals.stream()
+                .filter(total -> getScope(total.run()).equals(getScope(run)))
+                .anyMatch(total -> Arrays.equals(total.computeWatts(), watts) || Arrays.equals(sumJoinedWatts(total), watts))
+            || Arrays.equals(watts, new TotalTruth(run, "", IntStream.range(0, run.getAgentCount()).mapToObj(run::getCountedPlan).toArray(CountedPlan[]::new)).computeWatts()),
+        Invariant.PRIVATE,
+        () -> "the root of run " + run.getId() + " reveals a total whose tokens the ledger lacks");
+  }
+
+  /** The root reveals round 0 without the standard profiles. */
+  private static long[] sumJoinedWatts(TotalTruth total) {
+    long[] sum = new long[Aggregate.getWidth(total.run().getRequest().getSlotCount())];
+    Arrays.stream(total.plans()).filter(CountedPlan::isJoined).forEach(plan -> plan.addTo(sum));
+    return Aggregate.getWatts(sum);
+  }
+
+  List<WorkingTotal> listWorkingTotals() {
     return logsByRun.values().stream().flatMap(log -> log.listTotals().stream()).toList();
   }
 
-  /** Returns the leaks of the least informed viewer first. */
-  List<Leak> findLeaks() {
-    List<Sighting> sightings = listSightings();
-    List<Leak> leaks = new ArrayList<>();
-    for (int index = 1; index < sightings.size(); index++) {
-      Sighting later = sightings.get(index);
-      for (Sighting earlier : sightings.subList(0, index)) {
-        if (getScope(earlier.total().run()).equals(getScope(later.total().run()))) {
-          Viewer viewer =
-              Collections.max(List.of(earlier.source().viewer(), later.source().viewer()));
-          String sources = earlier.source().field() + " and " + later.source().field();
-          createPair(earlier.total(), later.total())
-              .findIsolations(agent -> !parties.isKnownToOperator(agent))
-              .forEach(isolation -> leaks.add(new Leak(viewer, sources, isolation)));
-        }
-      }
-    }
-    leaks.sort(Comparator.comparing(Leak::viewer));
-    return leaks;
+  /** Returns the working totals that some field shows, although the ledger has not recorded them. */
+  List<Sighting> listUnrecordedSightings() {
+    List<WorkingTotal> known =
+        rounds.getRecordedTotals().stream().map(total -> new WorkingTotal(total, 0, total.computeWatts())).toList();
+    List<WorkingTotal> working = listWorkingTotals();
+    List<Sighting> sightings = new ArrayList<>();
+    fieldsByVector.forEach(
+        (vector, field) -> {
+          Predicate<WorkingTotal> isShown = total -> total.computeFitError(vector.array()) <= MAX_FIT_ERROR_WATTS;
+          if (known.stream().noneMatch(isShown)) {
+            working.stream().filter(isShown).findFirst().ifPresent(total -> sightings.add(new Sighting(field, total)));
+          }
+        });
+    return sightings;
   }
 
-  /** Returns the isolations of a root that has seen every working total. */
-  List<TotalPair.Isolation> findRootIsolations() {
-    List<TotalPair.Isolation> isolations = new ArrayList<>();
-    for (TotalLog log : logsByRun.values()) {
-      Set<LongBuffer> distinctWatts = new HashSet<>();
-      List<TotalTruth> totals =
-          log.listTotals().stream()
-              .filter(total -> distinctWatts.add(LongBuffer.wrap(total.watts())))
-              .toList();
-      for (int later = 1; later < totals.size(); later++) {
-        for (TotalTruth earlier : totals.subList(0, later)) {
-          isolations.addAll(createPair(earlier, totals.get(later)).findIsolations(agent -> true));
-        }
-      }
-    }
-    return isolations;
-  }
-
-  /** Returns the fields from which some party reads a total. */
-  List<String> listTotalFields() {
-    return listSightings().stream().map(sighting -> sighting.source().field()).distinct().toList();
-  }
-
-  private List<Sighting> listSightings() {
-    List<TotalTruth> totals = listTotals();
-    Map<TotalTruth, Source> sourcesByTotal = new HashMap<>();
-    totals.stream()
-        .filter(TotalTruth::isPublished)
-        .forEach(total -> sourcesByTotal.put(total, new Source(Viewer.API_CLIENT, "Round.total")));
-    sourcesByVector.forEach(
-        (vector, source) ->
-            findTotal(totals, vector.array())
-                .ifPresent(
-                    total -> sourcesByTotal.merge(total, source, ObserverAudit::selectFirst)));
-    return totals.stream()
-        .filter(sourcesByTotal::containsKey)
-        .map(total -> new Sighting(Objects.requireNonNull(sourcesByTotal.get(total)), total))
+  /** Returns each remainder below {@code limitByMinMovers} of its zone's {@code min_movers}. */
+  List<DisclosureAudit.Remainder> findRemainders(IntUnaryOperator limitByMinMovers) {
+    List<TotalTruth> totals = new ArrayList<>(rounds.getRecordedTotals());
+    listUnrecordedSightings().stream().map(sighting -> sighting.total().truth()).distinct().forEach(totals::add);
+    return IntStream.range(0, totals.size())
+        .mapToObj(index -> findRemainders(totals.subList(0, index), totals.get(index), limitByMinMovers))
+        .flatMap(List::stream)
         .toList();
   }
 
-  /** Returns the total that {@code vector} determines, and a published one if there is a choice. */
-  private static Optional<TotalTruth> findTotal(List<TotalTruth> totals, double[] vector) {
-    return totals.stream()
-        .filter(total -> total.computeFitError(vector) <= MAX_FIT_ERROR_WATTS)
-        .min(Comparator.comparing(total -> !total.isPublished()));
+  private List<DisclosureAudit.Remainder> findRemainders(
+      List<TotalTruth> all, TotalTruth latest, IntUnaryOperator limitByMinMovers) {
+    RunTruth run = latest.run();
+    List<TotalTruth> earlier = all.stream().filter(total -> getScope(total.run()).equals(getScope(run))).toList();
+    int maxMinMovers =
+        earlier.stream().mapToInt(total -> total.run().getRequest().tree().minMovers()).min().orElse(Integer.MAX_VALUE);
+    BitSet secretAgents = new BitSet();
+    IntStream.range(0, simulation.getShape().agentCount())
+        .filter(agent -> !parties.isKnownToOperator(agent) && !parties.isExposed(agent, run))
+        .forEach(secretAgents::set);
+    return new DisclosureAudit(earlier, latest, secretAgents::get)
+        .findRemainders(zone -> limitByMinMovers.applyAsInt(Math.min(maxMinMovers, run.getSpec().getMinMovers(zone))));
   }
 
-  private TotalLog getLog(RunTruth run) {
-    return logsByRun.computeIfAbsent(run, unused -> new TotalLog(run, agentCount));
+  /** Returns the fewest homes in which two different working totals of one run differ. */
+  OptionalInt findMinWorkingDifference() {
+    return logsByRun.values().stream()
+        .map(TotalLog::listTotals)
+        .flatMapToInt(
+            totals ->
+                IntStream.range(0, totals.size())
+                    .flatMap(later -> IntStream.range(0, later).map(earlier -> countDifferences(totals.get(earlier).truth(), totals.get(later).truth()))))
+        .filter(count -> count > 0)
+        .min();
   }
 
-  private static TotalPair createPair(TotalTruth earlier, TotalTruth later) {
-    int minMovers =
-        Math.min(
-            earlier.run().getRequest().tree().minMovers(),
-            later.run().getRequest().tree().minMovers());
-    return new TotalPair(earlier, later, minMovers);
+  private static int countDifferences(TotalTruth first, TotalTruth second) {
+    return (int)
+        IntStream.range(0, first.plans().length)
+            .filter(agent -> !Arrays.equals(first.plans()[agent].getWatts(), second.plans()[agent].getWatts()))
+            .count();
   }
 
-  private static Source selectFirst(Source left, Source right) {
-    return right.viewer().compareTo(left.viewer()) < 0 ? right : left;
-  }
-
-  /**
-   * Totals are paired within a scope. Without enrolled homes, a fresh run opens all plans again.
-   */
-  String getScope(RunTruth run) {
-    return hasEnrolledHomes
+  /** Totals are combined within a scope. Without enrolled homes, a fresh run opens all plans again. */
+  private Object getScope(RunTruth run) {
+    return simulation.getShape().enrolledCount() > 0
         ? run.getRequest().date()
-        : run.findBase().map(this::getScope).orElse(run.getId());
+        : run.findBase().map(this::getScope).orElse(run);
   }
 }

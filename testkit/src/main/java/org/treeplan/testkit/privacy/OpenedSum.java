@@ -9,8 +9,8 @@ import java.util.List;
  * @param movers the replies with a nonzero delta
  */
 public record OpenedSum(int party, List<ReplyTruth> movers) {
-  /** Returns whether the sum contains a join or a revision. */
-  public boolean hasJoin() {
-    return movers.stream().anyMatch(ReplyTruth::isJoin);
+  /** Returns whether the sum is an update, such as round 0. */
+  public boolean isUpdate() {
+    return movers.stream().anyMatch(ReplyTruth::isUpdate);
   }
 }

@@ -1,7 +1,5 @@
 package org.treeplan.testkit.privacy;
 
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,7 +8,6 @@ import org.treeplan.protocol.message.Call;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.RoleTask;
-import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.runtime.Peers;
 import org.treeplan.testkit.simulation.Observer;
 import org.treeplan.testkit.simulation.Violation;
@@ -29,7 +26,7 @@ public final class PrivacyAudit implements Observer {
 
   private PrivacyAudit(CheckedCluster cluster) {
     rounds = cluster.getRounds();
-    parties = new Parties(cluster.getSimulation().getShape());
+    parties = new Parties(cluster.getSimulation());
     observer = new ObserverAudit(cluster, parties);
   }
 
@@ -64,24 +61,12 @@ public final class PrivacyAudit implements Observer {
 
   /**
    * Returns every sum that a party can open so far, in order of time. Throws a {@link Violation} if
-   * one of them, a combination of batches or a difference of totals has too few homes.
+   * one of them or a combination of seen totals has too few homes.
    */
   public List<OpenedSum> verifyOpenableSums() {
-    List<OpenedSum> sums = new ArrayList<>();
-    Map<String, List<List<ReplyTruth>>> batchesByScope = new HashMap<>();
-    Map<String, Integer> minMoversByScope = new HashMap<>();
-    for (RunTranscript transcript : transcriptsByRun.values()) {
-      List<OpenedSum> runSums = transcript.verifyOpenableSums();
-      sums.addAll(runSums);
-      String scope = observer.getScope(transcript.getRun());
-      RunRequest request = transcript.getRun().getRequest();
-      List<List<ReplyTruth>> batches =
-          batchesByScope.computeIfAbsent(scope, unused -> new ArrayList<>());
-      runSums.stream().filter(OpenedSum::hasJoin).map(OpenedSum::movers).forEach(batches::add);
-      BatchAudit.checkBatches(
-          batches, request, minMoversByScope.merge(scope, request.tree().minMovers(), Math::min));
-    }
-    List<ObserverAudit.Leak> leaks = observer.findLeaks();
+    List<OpenedSum> sums =
+        transcriptsByRun.values().stream().flatMap(run -> run.verifyOpenableSums().stream()).toList();
+    List<DisclosureAudit.Remainder> leaks = observer.findRemainders(DisclosureAudit::getMinHomeCount);
     Violation.require(leaks.isEmpty(), Violation.Invariant.PRIVATE, () -> leaks.get(0).describe());
     return sums;
   }

@@ -1,33 +1,32 @@
 package org.treeplan.testkit.privacy;
 
 import java.util.Arrays;
-import java.util.function.IntPredicate;
+import java.util.Set;
 import java.util.stream.IntStream;
-import org.treeplan.protocol.run.RunRequest;
+import org.treeplan.protocol.privacy.Part;
+import org.treeplan.testkit.simulation.check.CountedPlan;
 
 /**
- * One member's reply, decrypted with that member's secret.
+ * One member's unmasked reply, as the audit keeps it.
  *
  * @param index its rank among the replies of its run
- * @param previousWatts zeros before the first join
+ * @param changedParts those in which the reply changes the home's plan
  * @param isLong whether the chosen plan goes past midnight
+ * @param isExposed whether it is the update of a site that a sum cannot hide
  * @param maskedChecksum the {@link #computeChecksum checksum} of the slots as they were sent
  */
 public record ReplyTruth(
     int index,
     int agent,
-    Kind kind,
+    boolean isUpdate,
     HolderSet holderSet,
-    int[] previousWatts,
-    int[] chosenWatts,
+    CountedPlan previous,
+    CountedPlan next,
+    Set<Part> changedParts,
     boolean isLong,
+    boolean isExposed,
+    long deltaChecksum,
     long maskedChecksum) {
-  /** A dry run's reply is a {@code MOVE} with a zero delta. */
-  public enum Kind {
-    JOIN,
-    REVISION,
-    MOVE
-  }
 
   /** By side, the holders that the member was told, and the parties that own their keys. */
   public record HolderSet(int[] agents, int[] parties) {}
@@ -50,10 +49,6 @@ public record ReplyTruth(
     return delta;
   }
 
-  boolean isJoin() {
-    return kind != Kind.MOVE;
-  }
-
   int getMaskTerm(int holder) {
     return Terms.getMaskTerm(
         index,
@@ -66,49 +61,24 @@ public record ReplyTruth(
   /** Returns the {@link Terms} whose sum is the masked reply. */
   IntStream streamTerms() {
     return IntStream.rangeClosed(0, holderSet.agents().length)
-        .map(
-            side ->
-                side < holderSet.agents().length
-                    ? Terms.getMaskTerm(index, side)
-                    : Terms.getDeltaTerm(index));
-  }
-
-  /** Returns whether this is the offset of a site that a sum cannot hide. */
-  boolean isExposed() {
-    return isJoin() && !(HomeLoad.isProtected(chosenWatts) && HomeLoad.isProtected(previousWatts));
+        .map(side -> side < holderSet.agents().length ? Terms.getMaskTerm(index, side) : Terms.getDeltaTerm(index));
   }
 
   boolean isMover() {
-    return !Arrays.equals(previousWatts, chosenWatts);
+    return changedParts.contains(Part.LOAD);
   }
 
-  /**
-   * Returns whether this delta remains after the extension of short plans is subtracted from a sum.
-   */
-  boolean isLookaheadMover(RunRequest request) {
-    int daySlotCount = request.getDaySlotCount();
-    if (chosenWatts.length == daySlotCount || (request.countsUnderPrices() && !isLong)) {
-      return false;
-    }
-    long[] delta = computeDelta();
-    int[] daySlots = request.getHorizon().mapToDaySlots();
-    IntPredicate differsFromMorning = slot -> delta[slot] != delta[daySlots[slot]];
-    IntPredicate isUnexplained =
-        request.countsUnderPrices() && kind == Kind.MOVE
-            ? slot -> delta[slot] != 0
-            : differsFromMorning;
-    return IntStream.range(daySlotCount, delta.length).anyMatch(isUnexplained);
+  boolean isLookaheadMover() {
+    return changedParts.contains(Part.LOOKAHEAD);
   }
 
+  /** Returns the change of the plan, in which a standard profile counts as zero. */
   long[] computeDelta() {
-    return subtractWatts(chosenWatts, previousWatts);
-  }
-
-  long computeDeltaChecksum() {
-    return isMover() ? computeChecksum(computeDelta(), chosenWatts.length) : 0;
+    int[] watts = next.getWatts();
+    return subtractWatts(watts, previous.isJoined() || !next.isJoined() ? previous.getWatts() : new int[watts.length]);
   }
 
   long computeMaskChecksum() {
-    return maskedChecksum - computeDeltaChecksum();
+    return maskedChecksum - deltaChecksum;
   }
 }

@@ -3,10 +3,9 @@ package org.treeplan.testkit.privacy;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
-import org.treeplan.testkit.privacy.SignalExposure.Estimate;
 import org.treeplan.testkit.simulation.ClusterShape;
 import org.treeplan.testkit.simulation.check.CheckedCluster;
+import org.treeplan.testkit.simulation.check.TotalTruth;
 
 /** Audits one run, and measures what remains exposed although the audit passes. */
 final class RunExposure {
@@ -27,46 +26,21 @@ final class RunExposure {
 
   Map<String, Number> computeFigures() {
     addStepMatching(audit.verifyOpenableSums());
-    addIsolations(
-        "operator",
-        audit.getObserver().findLeaks().stream().map(ObserverAudit.Leak::isolation).toList());
-    addIsolations("root", audit.getObserver().findRootIsolations());
-    List<Estimate> estimates = signals.estimateTotals(audit.getObserver().listTotals());
-    addSignalErrors("working", estimates);
-    addSignalErrors(
-        "unpublished", estimates.stream().filter(estimate -> !estimate.isPublished()).toList());
+    ObserverAudit observer = audit.getObserver();
+    List<TotalTruth> recorded = cluster.getRounds().getRecordedTotals();
+    figures.put("seen_totals", recorded.size());
+    observer.findRemainders(minMovers -> 8 * minMovers).stream()
+        .mapToInt(remainder -> remainder.agents().length)
+        .min()
+        .ifPresent(count -> figures.put("min_homes_in_a_combination", count));
+    observer.findMinWorkingDifference().ifPresent(count -> figures.put("min_homes_between_working_totals", count));
+    double[] errors = signals.computeErrorWatts(observer.listWorkingTotals(), recorded);
+    figures.put("unpublished_totals", errors.length);
+    if (errors.length > 0) {
+      figures.put("unpublished_min_error_watts", Math.round(errors[0]));
+      figures.put("unpublished_median_error_watts", Math.round(errors[errors.length / 2]));
+    }
     return figures;
-  }
-
-  private void addIsolations(String party, List<TotalPair.Isolation> isolations) {
-    for (boolean ignoresShifts : new boolean[] {true, false}) {
-      String name = party + (ignoresShifts ? "_isolated_defaults" : "_isolated_changes");
-      List<int[]> groups =
-          isolations.stream()
-              .filter(isolation -> isolation.ignoresShifts() == ignoresShifts)
-              .map(TotalPair.Isolation::agents)
-              .toList();
-      figures.put(
-          name + "_below_min_movers",
-          groups.stream().flatMapToInt(IntStream::of).distinct().count());
-      figures.put(
-          name + "_alone",
-          groups.stream()
-              .filter(agents -> agents.length == 1)
-              .map(agents -> agents[0])
-              .distinct()
-              .count());
-    }
-  }
-
-  private void addSignalErrors(String name, List<Estimate> estimates) {
-    figures.put(name + "_totals", estimates.size());
-    if (!estimates.isEmpty()) {
-      figures.put(name + "_min_error_watts", Math.round(estimates.get(0).errorWatts()));
-      figures.put(
-          name + "_median_error_watts",
-          Math.round(estimates.get(estimates.size() / 2).errorWatts()));
-    }
   }
 
   private void addStepMatching(List<OpenedSum> sums) {

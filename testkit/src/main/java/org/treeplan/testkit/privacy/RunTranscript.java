@@ -23,7 +23,6 @@ import org.treeplan.protocol.message.Scope;
 import org.treeplan.protocol.message.Sealed;
 import org.treeplan.protocol.message.SealedContent;
 import org.treeplan.protocol.runtime.Peers;
-import org.treeplan.protocol.token.Token;
 import org.treeplan.protocol.topology.Topology;
 import org.treeplan.testkit.simulation.SimulatedCryptography;
 import org.treeplan.testkit.simulation.check.RoundChecker;
@@ -66,7 +65,7 @@ final class RunTranscript {
     this.parties = parties;
     replies = new ReplyLog(run, parties);
     knowledge = new Knowledge(run, parties, replies.getReplies());
-    lists = new ListChecker(run, knowledge);
+    lists = new ListChecker(knowledge);
   }
 
   void recordMessage(int from, int to, Message message) {
@@ -74,19 +73,14 @@ final class RunTranscript {
       pollsByIteration.putIfAbsent(poll.poll().iteration(), poll.poll());
       topologiesByLayout.computeIfAbsent(
           poll.poll().layout(), unused -> rounds.getTopology(poll.poll()));
-    } else if (message instanceof Message.HostPoll poll) {
-      replies.recordPoll(poll);
+    
     } else if (message instanceof Message.MemberAnswer answer && answer.reply().isPresent()) {
-      knowledge.addReply(parties.getParty(to), replies.recordReply(answer));
+      knowledge.addReply(parties.getParty(to), replies.recordReply(answer, rounds.getReplies().findCurrentReply().orElseThrow()));
     } else if (message instanceof Message.RelayReply reply) {
       reply.sums().forEach(replies::recordRelaySum);
     } else if (message instanceof Message.Forwarded forwarded) {
       recordCall(from, to, forwarded.call());
     }
-  }
-
-  RunTruth getRun() {
-    return run;
   }
 
   List<OpenedSum> verifyOpenableSums() {
@@ -138,12 +132,12 @@ final class RunTranscript {
         content instanceof SealedContent.ForwardedMasks forwarded
             ? forwarded.masks().words()
             : ((SealedContent.ReleasedMasks) content).masks().words();
-    List<ReplyTruth> batch = resolveList(Objects.requireNonNull(checkedLists.get(id)));
-    knowledge.addBatch(batch);
-    List<ReplyTruth> summed = new ArrayList<>(batch);
+    List<ReplyTruth> listed = resolveList(Objects.requireNonNull(checkedLists.get(id)));
+    knowledge.addList(listed);
+    List<ReplyTruth> summed = new ArrayList<>(listed);
     IntStream.Builder terms = IntStream.builder();
     int holderParty = parties.getKeyOwner(holder.publicKey());
-    for (ReplyTruth reply : batch) {
+    for (ReplyTruth reply : listed) {
       int term = reply.getMaskTerm(holder.agent());
       knowledge.requireInvariant(
           !releasedMasks.get(term),
@@ -156,7 +150,7 @@ final class RunTranscript {
       terms.add(term);
     }
     if (output.padCiphertext().length > 0) {
-      terms.add(recordPad(id, batch, output.padCiphertext()));
+      terms.add(recordPad(id, listed, output.padCiphertext()));
     } else if (task.release() == RoleTask.Release.FORWARD) {
       // A faulty device can extend its empty pad, which the coordinator then passes on.
       pads.put(id, new MaskSum(List.of(), new int[0], 0));
@@ -166,7 +160,7 @@ final class RunTranscript {
       summed.addAll(part.replies());
       Arrays.stream(part.terms()).forEach(terms);
     }
-    lists.checkRelease(task, output, batch, summed);
+    lists.checkRelease(task, output, listed, summed);
     MaskSum masks = new MaskSum(summed, terms.build().toArray(), computeChecksum(words));
     maskSums.put(id, masks);
     int recipient = getRecipient(ciphertext);
@@ -187,11 +181,11 @@ final class RunTranscript {
   }
 
   /** Returns the term of a pad that a holder has split off its forwarded masks. */
-  private int recordPad(HolderId id, List<ReplyTruth> batch, byte[] ciphertext) {
+  private int recordPad(HolderId id, List<ReplyTruth> listed, byte[] ciphertext) {
     var content = (SealedContent.ReleasedMasks) SimulatedCryptography.decodeContent(ciphertext);
-    int[] terms = {Terms.getPadTerm(batch.get(0).index())};
+    int[] terms = {Terms.getPadTerm(listed.get(0).index())};
     pads.put(id, new MaskSum(List.of(), terms, computeChecksum(content.masks().words())));
-    knowledge.addMasks(getRecipient(ciphertext), batch, terms);
+    knowledge.addMasks(getRecipient(ciphertext), listed, terms);
     return terms[0];
   }
 
@@ -232,7 +226,7 @@ final class RunTranscript {
             "proposal",
             computeChecksum(proposal.words()) + sumReplacedProfiles(iteration, summed),
             summed,
-            ReplyTruth::computeDeltaChecksum);
+            ReplyTruth::deltaChecksum);
         knowledge.addProposal(getRecipient(output.ciphertext()), summed);
       }
     } else if (result instanceof RoleResult.Decision decision) {
@@ -272,13 +266,10 @@ final class RunTranscript {
       return 0;
     }
     return summed.stream()
-        .filter(reply -> reply.kind() == ReplyTruth.Kind.JOIN)
-        .map(reply -> run.resolveToken(reply.agent(), Token.STANDARD_PROFILE).watts())
-        .map(watts -> Arrays.stream(watts).asLongStream().toArray())
-        .mapToLong(
-            watts ->
-                Quantity.LOAD.computeChecksum(
-                    watts, run.getRequest().getFrozenSlotCount(), run.getRequest()))
+        .filter(reply -> reply.next().isJoined() && !reply.previous().isJoined())
+        .map(reply -> reply.previous().getWatts())
+        .map(watts -> IntStream.range(0, watts.length).mapToLong(slot -> run.getRequest().getFreeze().isFrozen(slot) ? 0 : watts[slot]).toArray())
+        .mapToLong(this::computeChecksum)
         .sum();
   }
 

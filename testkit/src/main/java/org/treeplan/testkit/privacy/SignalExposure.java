@@ -2,16 +2,17 @@ package org.treeplan.testkit.privacy;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.DoubleStream;
 import java.util.stream.Stream;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.protocol.message.Call;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.RoleResult;
 import org.treeplan.testkit.simulation.Observer;
+import org.treeplan.testkit.simulation.check.TotalTruth;
 
 /**
  * Measures how well signals give the working totals of one run without frozen slots. It fits each
@@ -19,8 +20,7 @@ import org.treeplan.testkit.simulation.Observer;
  * observer: the coefficients come from the true total, and only the best half of the slots count.
  */
 final class SignalExposure implements Observer {
-  /** The RMS error of the estimate of one total, which {@code isPublished} as a round or not. */
-  record Estimate(double errorWatts, boolean isPublished) {}
+  
 
   private static final int ORDER_COUNT = 2;
 
@@ -48,31 +48,28 @@ final class SignalExposure implements Observer {
     }
   }
 
-  /** Returns the estimates of the working {@code totals}, from the best. */
-  List<Estimate> estimateTotals(List<TotalTruth> totals) {
-    List<double[]> rounds = new ArrayList<>();
-    List<Estimate> estimates = new ArrayList<>();
-    for (TotalTruth total : totals) {
-      double[] watts = Arrays.stream(total.watts()).asDoubleStream().toArray();
-      if (total.isPublished()) {
-        rounds.add(0, watts);
-      } else {
-        Stream<double[]> otherRound =
-            rounds.stream().filter(round -> !Arrays.equals(round, watts)).limit(1);
-        Stream<double[]> signals =
-            vectorsByIteration.headMap(total.iteration(), true).descendingMap().values().stream()
-                .limit(ORDER_COUNT)
-                .flatMap(List::stream);
-        estimates.add(
-            new Estimate(
-                TrimmedFit.computeError(watts, Stream.concat(otherRound, signals).toList()),
-                totals.stream()
-                    .anyMatch(
-                        other ->
-                            other.isPublished() && Arrays.equals(other.watts(), total.watts()))));
+  /** Returns the ascending RMS errors of the fits of the {@code totals} that are no round. */
+  double[] computeErrorWatts(List<WorkingTotal> totals, List<TotalTruth> recorded) {
+    List<long[]> published = recorded.stream().map(TotalTruth::computeWatts).toList();
+    long[] round = published.get(0);
+    DoubleStream.Builder errors = DoubleStream.builder();
+    for (WorkingTotal total : totals) {
+      if (published.stream().anyMatch(watts -> Arrays.equals(watts, total.watts()))) {
+        round = total.watts();
+        continue;
       }
+      Stream<double[]> signals =
+          vectorsByIteration.headMap(total.iteration(), true).descendingMap().values().stream()
+              .limit(ORDER_COUNT)
+              .flatMap(List::stream);
+      errors.add(
+          TrimmedFit.computeError(
+              toDoubles(total.watts()), Stream.concat(Stream.of(toDoubles(round)), signals).toList()));
     }
-    estimates.sort(Comparator.comparingDouble(Estimate::errorWatts));
-    return estimates;
+    return errors.build().sorted().toArray();
+  }
+
+  private static double[] toDoubles(long[] watts) {
+    return Arrays.stream(watts).asDoubleStream().toArray();
   }
 }

@@ -36,7 +36,7 @@ final class TranscriptAnalysis {
     Exposure exposure = new Exposure();
     for (List<OpenedSum> opened :
         sums.stream()
-            .collect(Collectors.groupingBy(sum -> List.of(sum.party(), sum.hasJoin())))
+            .collect(Collectors.groupingBy(sum -> List.of(sum.party(), sum.isUpdate())))
             .values()) {
       Map<Integer, Integer> lastSumByAgent = new HashMap<>();
       for (int index = 0; index < opened.size(); index++) {

@@ -8,8 +8,8 @@ import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import org.treeplan.core.search.SearchState;
 import org.treeplan.protocol.message.RoundProposal;
-import org.treeplan.protocol.root.RootCheckpoint;
 import org.treeplan.protocol.schema.Codec;
 import org.treeplan.protocol.schema.MalformedDataException;
 
@@ -18,7 +18,7 @@ import org.treeplan.protocol.schema.MalformedDataException;
  * is audited without a change here.
  */
 final class VectorScanner {
-  private static final Codec<RootCheckpoint> CHECKPOINT = Codec.of(RootCheckpoint.class);
+  private static final Codec<SearchState> CHECKPOINT = Codec.of(SearchState.class);
 
   /** A masked word is below this with probability 2^-13. */
   private static final long MAX_UNMASKED_WORD = 1L << 50;
@@ -82,7 +82,7 @@ final class VectorScanner {
   }
 
   /** A faulty root can send a damaged checkpoint. */
-  private static Optional<RootCheckpoint> decodeCheckpoint(byte[] bytes) {
+  private static Optional<SearchState> decodeCheckpoint(byte[] bytes) {
     try {
       return Optional.of(CHECKPOINT.decode(bytes));
     } catch (MalformedDataException e) {

@@ -31,7 +31,7 @@ final class YearlyExposure {
 
   Map<String, Number> computeFigures() {
     Simulation simulation = field.getCluster().getSimulation();
-    HolderSets holders = new HolderSets(simulation.getShape());
+    HolderSets holders = new HolderSets(simulation);
     simulation.addObserver(holders);
     Map<String, Number> figures = new LinkedHashMap<>(field.execute());
     figures.put("mean_holder_sets", (float) holders.summarizeSetCounts().getAverage());
@@ -57,10 +57,10 @@ final class YearlyExposure {
           IntStream.range(1, rounds.size())
               .mapToObj(
                   number ->
-                      findBatch(rounds.get(number - 1), rounds.get(number), latecomers, varies))
+                      findUpdate(rounds.get(number - 1), rounds.get(number), latecomers, varies))
               .filter(sum -> sum.members().length > 0)
               .toList();
-      figures.put("batches", sums.size());
+      figures.put("updates", sums.size());
       if (!sums.isEmpty()) {
         figures.put(
             (varies ? "varying" : "constant") + "_latecomer_r_squared",
@@ -71,28 +71,20 @@ final class YearlyExposure {
   }
 
   /**
-   * Returns the batch of {@code latecomers} that {@code after} adds. The operator gets its exact
-   * sum. A latecomer that {@code varies} differs from day to day as much as homes differ.
+   * Returns the update of {@code latecomers} that {@code after} adds. This takes its sum as known, although the round also has moves. A latecomer that {@code varies} differs from day to day as much as homes differ.
    */
-  private DailySum findBatch(
+  private DailySum findUpdate(
       RunTruth.CommittedRound before,
       RunTruth.CommittedRound after,
       int[] latecomers,
       boolean varies) {
     IntPredicate isAdded =
-        agent -> !isCountedExactly(before, agent) && isCountedExactly(after, agent);
+        agent -> before.planIndexes()[agent] < 0 && after.planIndexes()[agent] >= 0;
     return new DailySum(
         IntStream.range(0, latecomers.length)
             .filter(rank -> isAdded.test(latecomers[rank]))
             .toArray(),
         varies ? List.of(listProfiles(Arrays.stream(latecomers).filter(isAdded))) : List.of());
-  }
-
-  private boolean isCountedExactly(RunTruth.CommittedRound round, int agent) {
-    int index = round.planIndexes()[agent];
-    return index >= 0
-        && index < plans.get(agent).getPlanCount()
-        && Arrays.equals(round.watts()[agent], plans.get(agent).getWatts(index));
   }
 
   /** Returns what is not public: each default plan less the home's standard profile. */
@@ -103,7 +95,7 @@ final class YearlyExposure {
             agent ->
                 ReplyTruth.subtractWatts(
                     plans.get(agent).getWatts(plans.get(agent).getDefaultIndex()),
-                    run.resolveToken(agent, Token.STANDARD_PROFILE).watts()))
+                    run.resolveToken(agent, Token.STANDARD_PROFILE).getWatts()))
         .toList();
   }
 

@@ -29,6 +29,9 @@ public interface Observer {
   /** A replica writes {@code snapshot} to its disk. */
   default void onSnapshot(byte[] snapshot) {}
 
+  /** The ledger has returned to a backup, and its next entry abandons the active runs. */
+  default void onRestore() {}
+
   /** A scenario injects a fault. */
   default void onFault(String description) {}
 }

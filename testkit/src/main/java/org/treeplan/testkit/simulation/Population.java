@@ -35,6 +35,7 @@ public final class Population {
   private final Map<Integer, Integer> powerLimitWatts = new HashMap<>();
   private final List<AgentTable.Row> enrollments = new ArrayList<>();
   private final PlanDisk submittedPlans = new PlanDisk();
+  private final Set<List<Object>> optOuts = new HashSet<>();
   private final Registry.Snapshot registry;
 
   Population(
@@ -76,7 +77,7 @@ public final class Population {
     registry = enrolled.createSnapshot();
   }
 
-  RegistryCommand createHostCommand(int host, List<AgentTable.Row> agents) {
+  public RegistryCommand createHostCommand(int host, List<AgentTable.Row> agents) {
     String name = "host-" + host;
     return new RegistryCommand.AddHost(
         name,
@@ -143,6 +144,15 @@ public final class Population {
       localCosts[index] = home.getLocalCost(plan);
     }
     return new PlanSet(watts, localCosts, revision % watts.length);
+  }
+
+  /** Returns whether {@code agent} has opted out of the ISO {@code date} at any time. */
+  public boolean hasEverOptedOut(int agent, String date) {
+    return optOuts.contains(List.of(agent, date));
+  }
+
+  void recordOptOut(int agent, String date) {
+    optOuts.add(List.of(agent, date));
   }
 
   LedgerState createLedgerState() {

@@ -72,9 +72,12 @@ public final class SimulatedCryptography implements Cryptography, LedgerKey {
 
   @Override
   public byte[] agreeSecret(byte[] privateKey, byte[] peerPublicKey) {
-    return new BigInteger(computePublicKey(privateKey))
-        .xor(new BigInteger(peerPublicKey))
-        .toByteArray();
+    return computeSecret(computePublicKey(privateKey), peerPublicKey);
+  }
+
+  /** Returns the secret that the owners of two public keys agree on. */
+  public static byte[] computeSecret(byte[] firstPublicKey, byte[] secondPublicKey) {
+    return new BigInteger(firstPublicKey).xor(new BigInteger(secondPublicKey)).toByteArray();
   }
 
   @Override

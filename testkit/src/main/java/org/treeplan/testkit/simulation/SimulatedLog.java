@@ -3,6 +3,7 @@ package org.treeplan.testkit.simulation;
 import static org.treeplan.testkit.simulation.EventQueue.MILLISECOND;
 import static org.treeplan.testkit.simulation.EventQueue.SECOND;
 
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -32,6 +33,9 @@ public final class SimulatedLog {
   private static final long RETRY_NANOS = 200 * MILLISECOND;
   private static final int ATTEMPT_COUNT = 12;
 
+  /** The ledger's state after {@code entryCount} entries. */
+  public record Backup(int entryCount, byte[] snapshot) {}
+
   private record Entry(byte[] command, long leaderTimeMillis, byte[] result) {}
 
   private final Simulation simulation;
@@ -45,6 +49,7 @@ public final class SimulatedLog {
 
   private Optional<SimulatedReplica> leader = Optional.empty();
   private boolean electing;
+  private int restoreCount;
   private double anomalyRate;
   private long maxLagNanos = MAX_STEP_NANOS;
 
@@ -72,6 +77,38 @@ public final class SimulatedLog {
   /** Returns a state that applies each entry at the instant of its commit, and never restarts. */
   public LedgerState getCommittedState() {
     return committedState;
+  }
+
+  public Backup createBackup() {
+    return new Backup(entries.size(), encodeSnapshot(committedState));
+  }
+
+  /** Returns whether the ledger has ever returned to a backup. */
+  public boolean isRestored() {
+    return restoreCount > 0;
+  }
+
+  /**
+   * Stops all replicas for {@code durationNanos}, and restores {@code backup} on them. No earlier
+   * restore may have dropped an entry of that backup.
+   */
+  public void restoreBackup(Backup backup, long durationNanos) {
+    for (SimulatedReplica replica : simulation.getReplicas()) {
+      replica.killFor(durationNanos);
+      replica.eraseDisk();
+    }
+    restoreCount++;
+    uncommitted.clear();
+    entries.subList(backup.entryCount(), entries.size()).clear();
+    try {
+      committedState.readSnapshot(new ByteArrayInputStream(backup.snapshot()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    simulation.notifyObservers(Observer::onRestore);
+    commitEntry(
+        LedgerFormat.encodeCommand(new Command.MarkRestored(random.nextLong())),
+        simulation.getWallClockMillis());
   }
 
   public int getEntryCount() {
@@ -103,17 +140,20 @@ public final class SimulatedLog {
         ATTEMPT_COUNT,
         () -> {
           SimulatedReplica proposer = leader.orElseThrow();
+ int restoresBefore = restoreCount;
           events.schedule(
               drawStepNanos(),
               () -> {
-                if (!leader.equals(Optional.of(proposer))) {
+                if (restoreCount != restoresBefore) {
+ return;
+ } else if (!leader.equals(Optional.of(proposer))) {
                   uncommitted.add(command);
                 } else {
                   byte[] result = commitEntry(command);
                   if (random.nextDouble() < anomalyRate) {
                     events.schedule(
                         random.nextLong(SECOND),
-                        () -> leader.ifPresent(current -> commitEntry(command)));
+                        () -> leader.filter(current -> restoreCount == restoresBefore).ifPresent(current -> commitEntry(command)));
                   }
                   if (random.nextDouble() >= anomalyRate) {
                     process.schedule(drawStepNanos(), () -> outcome.complete(result));
@@ -203,7 +243,10 @@ public final class SimulatedLog {
   }
 
   private byte[] commitEntry(byte[] command) {
-    long leaderTimeMillis = leader.orElseThrow().getWallClockMillis();
+    return commitEntry(command, leader.orElseThrow().getWallClockMillis());
+  }
+
+  private byte[] commitEntry(byte[] command, long leaderTimeMillis) {
     byte[] result = committedState.apply(command, leaderTimeMillis);
     entries.add(new Entry(command, leaderTimeMillis, result));
     Command decoded = LedgerFormat.decodeCommand(command);

@@ -41,11 +41,8 @@ public final class Simulation {
   }
 
   /** The last {@code spareHostCount} hosts are neither enrolled nor started with the others. */
-  Simulation(
-      long seed,
-      ClusterShape shape,
-      Optional<IntToLongFunction> declaredWattHours,
-      int spareHostCount) {
+  public Simulation(
+      long seed, ClusterShape shape, Optional<IntToLongFunction> declaredWattHours, int spareHostCount) {
     this.spareHostCount = spareHostCount;
     this.shape = shape;
     submittedAtMillis = new long[shape.agentCount()];
@@ -89,6 +86,19 @@ public final class Simulation {
     hosts.get(shape.getHost(agent)).notifyPlans(agent, date);
   }
 
+  /** Makes {@code agent} opt out of the ISO {@code date}, or in again. */
+  public void setOptedOut(int agent, String date, boolean isOptedOut) {
+    submittedAtMillis[agent] = getWallClockMillis();
+    population.recordOptOut(agent, date);
+    getHost(agent).getDisk().setOptedOut(agent, date, isOptedOut);
+    getHost(agent).notifyPlans(agent, date);
+  }
+
+  /** Starts a spare {@code host}. Its agents must have been enrolled. */
+  public void startHost(int host) {
+    hosts.get(host).startNode();
+  }
+
   /** Returns the time of the latest submission of {@code agent}, or 0. */
   public long getSubmittedAtMillis(int agent) {
     return submittedAtMillis[agent];
@@ -106,6 +116,10 @@ public final class Simulation {
 
   public Machine getMachine(int peer) {
     return peer < 0 ? replicas.get(-1 - peer) : hosts.get(peer);
+  }
+
+  public SimulatedHost getHost(int agent) {
+    return hosts.get(shape.getHost(agent));
   }
 
   public List<SimulatedHost> getHosts() {

@@ -38,7 +38,7 @@ public final class CheckedCluster {
   private final LedgerChecker ledger;
   private final QueryChecker queries;
   private final LivenessChecker liveness;
-  private final OffsetChecker offsets;
+  private final WaitingChecker waiting;
   private final ContainmentChecker containment;
   private final CRC32C messageChecksum = new CRC32C();
   private Optional<GridDefinition> grid = Optional.empty();
@@ -56,9 +56,9 @@ public final class CheckedCluster {
     ledger = new LedgerChecker(simulation, rounds);
     queries = new QueryChecker(simulation, rounds);
     liveness = new LivenessChecker(simulation, rounds);
-    offsets = new OffsetChecker(simulation, rounds);
+    waiting = new WaitingChecker(simulation, rounds);
     containment = new ContainmentChecker(simulation);
-    List.of(rounds, ledger, queries, liveness, offsets, containment)
+    List.of(rounds, ledger, queries, liveness, waiting, containment)
         .forEach(simulation::addObserver);
     simulation.addObserver(
         new Observer() {
@@ -70,6 +70,11 @@ public final class CheckedCluster {
           @Override
           public void onFault(String description) {
             hasInjectedFaults = true;
+          }
+
+          @Override
+          public void onRestore() {
+            requestCount = rounds.getRuns().size();
           }
         });
   }
@@ -169,6 +174,7 @@ public final class CheckedCluster {
   /** Sends {@code request} after {@code delayNanos}, and repeats it until its run is open. */
   public void openRun(RunRequest request, long delayNanos) {
     requestCount++;
+    simulation.getHosts().forEach(host -> host.recordElapsedSlots(request.date(), request.getFrozenSlotCount()));
     lastCutoffNanos =
         Math.max(
             lastCutoffNanos,
@@ -205,7 +211,7 @@ public final class CheckedCluster {
       IntPredicate isAvailable = agent -> awaitsAgents && liveness.isAvailable(run, agent);
       LimitChecker.checkFinal(run, getStopReason(run), isAvailable);
       ClaimChecker.checkFinal(simulation, run, isAvailable);
-      offsets.checkFinal(run, isAvailable);
+      waiting.checkFinal(run, isAvailable);
       liveness.checkParticipation(run, getStopReason(run), isAvailable);
     }
   }
@@ -215,7 +221,11 @@ public final class CheckedCluster {
    * up.
    */
   public void checkFinalState() {
-    queries.fetchSelections(getLatestRun(), simulation.getHosts());
+    RunTruth run = getLatestRun();
+    queries.fetchSelections(run, queries.listRunningHosts(run));
+    if (!rounds.hasUnfinishedRuns()) {
+      waiting.checkInstructions(run, agent -> liveness.isAvailable(run, agent) && simulation.getHost(agent).knowsResult(run.getRequest().date(), run.getId()));
+    }
     ledger.checkReplicas();
     containment.checkNamed();
   }

@@ -1,6 +1,5 @@
 package org.treeplan.testkit.simulation.check;
 
-import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.treeplan.core.optimize.Certificate;
@@ -10,11 +9,10 @@ import org.treeplan.core.search.StopReport;
 import org.treeplan.protocol.run.Round;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.testkit.benchmark.PeakBound;
-import org.treeplan.testkit.benchmark.Workload;
 import org.treeplan.testkit.simulation.Simulation;
 import org.treeplan.testkit.simulation.Violation;
 
-/** Compares a final run's proofs, bound and {@code optimal} with the homes' real plan sets. */
+/** Compares a final run's proofs, bound and {@code optimal} with the homes' real plan sets. Unavailable and waiting homes are fixed. */
 final class ClaimChecker {
   /** The central bound of a larger roster takes seconds. */
   private static final int MAX_AGENT_COUNT = 1000;
@@ -34,39 +32,28 @@ final class ClaimChecker {
         || request.lookahead().isPresent()) {
       return;
     }
-    List<int[][]> options =
-        IntStream.range(0, round.agentCount())
-            .mapToObj(
-                agent ->
-                    isAvailable.test(agent)
-                        ? Workload.listWatts(
-                            simulation
-                                .getHosts()
-                                .get(simulation.getShape().getHost(agent))
-                                .getDisk()
-                                .getVersions(agent, request.date())
-                                .get(0))
-                        : new int[][] {run.getLatestSelection(agent).countedWatts()})
-            .toList();
+    SelectionSpace space = SelectionSpace.createForResult(run, 0, isAvailable);
     StopReport report =
         simulation.getLog().getCommittedState().getRun(run.getId()).findStopReport().orElseThrow();
     requireClaim(
         run,
         report.proofs().isEmpty()
-            || !new SelectionSpace(options).canMeet(LimitChecker.listLimits(run)),
+            || !space.canMeet(LimitChecker.listLimits(run)),
         "proves a limit infeasible that a central search meets");
-    if (request.search().objective().isPlainPeak() && run.getSpec().getGrid().isEmpty()) {
-      checkPeak(run, report.reason(), PeakBound.computeBound(options));
+    int waitingCount = (int) IntStream.range(0, round.agentCount()).filter(isAvailable).filter(run::isWaiting).count();
+    requireClaim(run, report.reason() != StopReason.OPTIMAL || waitingCount == 0, "is optimal while " + waitingCount + " homes wait");
+    if (request.search().objective().isPlainPeak() && run.getGrid().grid().isEmpty()) {
+      checkPeak(run, report.reason(), waitingCount, PeakBound.computeBound(space.options()));
     }
   }
 
-  private static void checkPeak(RunTruth run, StopReason reason, double boundWatts) {
+  private static void checkPeak(RunTruth run, StopReason reason, int waitingCount, double boundWatts) {
     Round round = run.getLatestRound();
     long peakWatts = Aggregate.getPeakWatts(round.total());
     double maxBoundWatts = boundWatts + BOUND_TOLERANCE * Math.abs(peakWatts) + 1;
     round
         .certificate()
-        .filter(bound -> bound.coveredAgentCount() == round.agentCount())
+        .filter(bound -> bound.coveredAgentCount() + Math.min(bound.waitingCount(), waitingCount) >= round.agentCount())
         .map(Certificate::lowerBoundWatts)
         .ifPresent(
             watts ->

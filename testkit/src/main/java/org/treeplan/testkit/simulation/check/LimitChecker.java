@@ -16,7 +16,6 @@ import org.treeplan.core.search.StopReason;
 import org.treeplan.protocol.grid.GridDefinition;
 import org.treeplan.protocol.run.Round;
 import org.treeplan.protocol.run.RunGrid;
-import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.testkit.simulation.Violation;
 
 /** Compares a final run's shortfall with what a central search achieves. */
@@ -83,14 +82,14 @@ public final class LimitChecker {
 
   /** A run without a grid has one zone. */
   static List<long[]> listZoneTotals(RunTruth run, Round round) {
-    return run.getSpec().getGrid().isEmpty() ? List.of(round.total()) : round.listZoneTotals();
+    return run.getGrid().grid().isEmpty() ? List.of(round.total()) : round.listZoneTotals();
   }
 
   private static long findMaxShortfall(RunTruth run, GroupLimit limit, List<long[]> zoneTotals) {
     List<long[]> includedTotals =
         IntStream.range(0, run.getLatestRound().agentCount())
             .filter(limit.includesAgent())
-            .map(run.getSpec().runGrid()::getZone)
+            .map(run.getGrid()::getZone)
             .distinct()
             .mapToObj(zoneTotals::get)
             .toList();
@@ -98,7 +97,7 @@ public final class LimitChecker {
   }
 
   private static boolean mustMeetLimits(RunTruth run) {
-    int[] zoneSizes = run.findSpec().map(RunSpec::runGrid).orElse(RunGrid.NONE).zoneSizes();
+    int[] zoneSizes = run.getGrid().zoneSizes();
     return run.getRequest().search().maxIterations() >= SearchSettings.DEFAULT_MAX_ITERATIONS
         && Arrays.stream(zoneSizes).min().orElse(run.getLatestRound().agentCount())
             >= GridDefinition.MIN_HOME_COUNT;
@@ -114,7 +113,7 @@ public final class LimitChecker {
             agent -> true,
             slot -> Math.max(-UNLIMITED_WATTS, total.getLowerWatts(slot)),
             slot -> Math.min(UNLIMITED_WATTS, total.getUpperWatts(slot))));
-    RunGrid grid = run.findSpec().map(RunSpec::runGrid).orElse(RunGrid.NONE);
+    RunGrid grid = run.getGrid();
     for (int index = 0; index < grid.grid().nodes().size(); index++) {
       int nodeIndex = index;
       Grid.Node node = grid.grid().nodes().get(index);

@@ -25,6 +25,7 @@ import org.treeplan.protocol.runtime.Peers;
 import org.treeplan.protocol.topology.Topology;
 import org.treeplan.testkit.simulation.ClusterShape;
 import org.treeplan.testkit.simulation.Observer;
+import org.treeplan.testkit.simulation.PlanDisk;
 import org.treeplan.testkit.simulation.Simulation;
 import org.treeplan.testkit.simulation.Violation.Invariant;
 
@@ -83,7 +84,7 @@ public final class LivenessChecker implements Observer {
         () -> "run " + run.getId() + " is not final at its cutoff");
   }
 
-  /** Requires a turn for each agent that {@code isAvailable}, whether it has an offset or not. */
+  /** Requires a turn for each agent that {@code isAvailable} and does not wait. */
   public void checkParticipation(RunTruth run, StopReason reason, IntPredicate isAvailable) {
     if (run.findBase().isPresent()
         && (reason == StopReason.OPTIMAL || reason == StopReason.STALLED)) {
@@ -92,8 +93,8 @@ public final class LivenessChecker implements Observer {
     }
     BitSet listed = getListedAgents(run);
     BitSet excluded =
-        IntStream.range(0, simulation.getShape().agentCount())
-            .filter(agent -> isAvailable.test(agent) && !listed.get(agent))
+        IntStream.range(0, run.getAgentCount())
+.filter(agent -> isAvailable.test(agent) && !listed.get(agent) && !run.isWaiting(agent))
             .collect(BitSet::new, BitSet::set, BitSet::or);
     require(
         excluded.isEmpty(),
@@ -111,17 +112,14 @@ public final class LivenessChecker implements Observer {
         && shape.enrolledCount() < 2 * run.getRequest().tree().minMovers()) {
       return false;
     }
-    List<PlanSet> stored =
-        simulation
-            .getHosts()
-            .get(simulation.getShape().getHost(agent))
-            .getDisk()
-            .getVersions(agent, run.getRequest().date());
+    PlanDisk disk = simulation.getHost(agent).getDisk();
+ List<PlanSet> stored = disk.getVersions(agent, run.getRequest().date());
     return !simulation.getDeviceFaults().isFaulty(agent)
         && simulation.getAgentFaults().getDelayNanos(agent) != AgentFaults.OFFLINE
         && !simulation.getPopulation().mayRefuse(agent, run.getRequest().tree().minMovers())
         && !stored.isEmpty()
-        && run.listCountedPlans(agent).stream().allMatch(stored::contains)
+        && simulation.getHost(agent).isRunning()
+        && (!disk.isDamaged() || (run.getRequest().getFrozenSlotCount() == 0 && run.getCountedPlan(agent).findCandidate().stream().map(CountedPlan.Candidate::plans).allMatch(stored::contains)))
         && simulation.getSubmittedAtMillis(agent)
             <= Math.max(
                 run.findSpec().map(RunSpec::openedAtMillis).orElse(0L),

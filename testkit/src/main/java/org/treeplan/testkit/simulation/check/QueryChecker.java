@@ -17,6 +17,7 @@ import org.treeplan.protocol.message.Reply;
 import org.treeplan.protocol.run.Round;
 import org.treeplan.protocol.runtime.RefusedException;
 import org.treeplan.testkit.simulation.EventQueue;
+import org.treeplan.testkit.simulation.Machine;
 import org.treeplan.testkit.simulation.Observer;
 import org.treeplan.testkit.simulation.SimulatedHost;
 import org.treeplan.testkit.simulation.SimulatedReplica;
@@ -75,6 +76,12 @@ public final class QueryChecker implements Observer {
     return answers;
   }
 
+  /** Returns the hosts of the roster of {@code run} that are up. */
+  List<SimulatedHost> listRunningHosts(RunTruth run) {
+    return simulation.getHosts().subList(0, simulation.getShape().getHost(run.getAgentCount() - 1) + 1)
+        .stream().filter(Machine::isRunning).toList();
+  }
+
   private void queryPeriodically() {
     simulation.getEvents().schedule(random.nextLong(MAX_INTERVAL_NANOS), this::queryPeriodically);
     sendRandomQueries();
@@ -87,9 +94,9 @@ public final class QueryChecker implements Observer {
     }
     RunTruth run = runs.get(Math.max(0, runs.size() - 1 - random.nextInt(2)));
     int roundCount = run.getRounds().size();
-    queryHost(
-        simulation.getHosts().get(random.nextInt(simulation.getHosts().size())),
-        run,
+    List<SimulatedHost> hosts = simulation.getHosts();
+ SimulatedHost host = hosts.get(random.nextInt(simulation.getShape().getHost(run.getAgentCount() - 1) + 1));
+ queryHost(host, run,
         roundCount > 0 && random.nextInt(4) == 0
             ? OptionalInt.of(random.nextInt(roundCount))
             : OptionalInt.empty(),
@@ -158,12 +165,9 @@ public final class QueryChecker implements Observer {
           () -> "agent " + agent + " cannot resolve round " + round + " with an intact disk");
     } else {
       require(
-          selection.planIndex() == run.getRounds().get(round).planIndexes()[agent]
-              && Arrays.equals(
-                  selection.kind() == Selection.Kind.ESTIMATE
-                      ? selection.countedWatts()
-                      : selection.watts(),
-                  run.getWatts(round, agent)),
+          selection.kind()
+                  == (run.getRounds().get(round).planIndexes()[agent] < 0 ? Selection.Kind.STANDARD_PROFILE : Selection.Kind.PLAN)
+              && Arrays.equals(selection.countedWatts(), run.getWatts(round, agent)),
           Invariant.LINEARIZABLE,
           () -> "agent " + agent + " returned a plan that round " + round + " does not count");
     }
@@ -178,7 +182,9 @@ public final class QueryChecker implements Observer {
                     .getEvents()
                     .runChecked(
                         () -> {
-                          if (failure == null) {
+                          if (invocation.run().isLost()) {
+ return;
+ } else if (failure == null) {
                             answerCount++;
                             checkAnswer.accept(answer);
                           } else {

@@ -8,12 +8,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.treeplan.core.cost.Cost;
 import org.treeplan.core.plan.Aggregate;
-import org.treeplan.core.plan.PlanSet;
+import org.treeplan.core.plan.Freeze;
 import org.treeplan.protocol.ledger.LedgerState;
-import org.treeplan.protocol.member.Selection;
 import org.treeplan.protocol.message.Call;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.Message;
@@ -21,11 +23,9 @@ import org.treeplan.protocol.message.Poll;
 import org.treeplan.protocol.message.Reply;
 import org.treeplan.protocol.privacy.RosterPolicy;
 import org.treeplan.protocol.run.Round;
-import org.treeplan.protocol.run.RunGrid;
-import org.treeplan.protocol.run.RunRequest;
+import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.run.RunStatus;
-import org.treeplan.protocol.token.Token;
 import org.treeplan.protocol.topology.Topology;
 import org.treeplan.testkit.simulation.Observer;
 import org.treeplan.testkit.simulation.Simulation;
@@ -38,16 +38,21 @@ import org.treeplan.testkit.simulation.Violation.Invariant;
 public final class RoundChecker implements Observer {
   private final Simulation simulation;
   private final LedgerState state;
+  private final TokenMap tokens;
+  private final ReplyDecoder replies;
   private final List<RunTruth> runs = new ArrayList<>();
   private final List<RunTruth> unfinishedRuns = new ArrayList<>();
   private final Map<Long, RunTruth> runsByKey = new HashMap<>();
+  private final List<TotalTruth> recordedTotals = new ArrayList<>();
 
   public RoundChecker(Simulation simulation) {
     this.simulation = simulation;
     state = simulation.getLog().getCommittedState();
+    tokens = new TokenMap(simulation.getShape().agentCount());
+    replies = new ReplyDecoder(simulation, this, tokens);
   }
 
-  /** Returns all runs in the order of opening. */
+  /** Returns the runs that no restore has lost, in the order of opening. */
   public List<RunTruth> getRuns() {
     return runs;
   }
@@ -58,6 +63,15 @@ public final class RoundChecker implements Observer {
 
   public boolean hasUnfinishedRuns() {
     return !unfinishedRuns.isEmpty();
+  }
+
+  public ReplyDecoder getReplies() {
+    return replies;
+  }
+
+  /** Returns each total whose tokens the ledger has ever recorded, committed or lost, in order. */
+  public List<TotalTruth> getRecordedTotals() {
+    return recordedTotals;
   }
 
   /** Returns the layout that {@code poll} belongs to. */
@@ -73,188 +87,177 @@ public final class RoundChecker implements Observer {
   }
 
   @Override
+  public void onDeliver(int from, int to, Message message) {
+    replies.onDeliver(from, to, message);
+  }
+
+  @Override
   public void onSend(int from, int to, Message message, byte[] bytes) {
+    replies.onSend(from, to, message, bytes);
     if (message instanceof Message.Forwarded forwarded
         && forwarded.call() instanceof Call.LedgerResponse response
-        && response.reply() instanceof Reply.Spec reply) {
-      RunTruth run = runs.get(reply.spec().number() - 1);
-      run.setSpec(reply.spec());
-      runsByKey.put(reply.spec().key(), run);
+        && response.reply() instanceof Reply.Spec reply
+        && !runsByKey.containsKey(reply.spec().key())) {
+      findRun(reply.spec().number())
+          .ifPresent(
+              run -> {
+                run.setSpec(reply.spec());
+                runsByKey.put(reply.spec().key(), run);
+              });
     }
   }
 
   @Override
+  public void onRestore() {
+    Set<Integer> finalNumbers =
+        state.listRuns().stream()
+            .filter(status -> status.phase() == RunPhase.FINAL)
+            .map(RunStatus::number)
+            .collect(Collectors.toSet());
+    runs.stream().filter(run -> !finalNumbers.contains(run.getNumber())).forEach(RunTruth::markLost);
+    runs.removeIf(RunTruth::isLost);
+    unfinishedRuns.clear();
+  }
+
+  @Override
   public void onCommit(Command command, Reply reply, byte[] entry) {
-    if (reply instanceof Reply.Opened opened && state.getRun(opened.id()).number() > runs.size()) {
-      RunTruth run = new RunTruth(simulation.getPopulation(), state.getRun(opened.id()));
-      runs.stream()
-          .filter(
-              earlier ->
-                  run.getRequest().findParent().isPresent()
-                      && earlier.isFinal()
-                      && earlier.getRequest().date().equals(run.getRequest().date()))
-          .reduce((older, newer) -> newer)
-          .ifPresent(run.getRequest().dropsShifts() ? run::inheritAnchors : run::inheritResult);
-      runs.add(run);
-      unfinishedRuns.add(run);
-    }
-    if (command instanceof Command.AddStoredBatch add && reply instanceof Reply.Done) {
-      getRun(add.run()).addStoredBatch(add.batch());
+    if (reply instanceof Reply.Opened opened) {
+      addRun(state.getRun(opened.id()));
+    } else if (command instanceof Command.SetHorizon horizon && reply instanceof Reply.Done) {
+      Optional.ofNullable(runsByKey.get(horizon.run()))
+          .ifPresent(run -> run.setLookaheadZones(horizon.lookaheadZones()));
     }
     for (RunTruth run : unfinishedRuns) {
       RunStatus status = state.getRun(run.getId());
       run.setRequest(status.request());
-      status
-          .latestRound()
-          .ifPresent(
-              round -> {
-                if (round.number() == 1
-                    && run.getRounds().isEmpty()
-                    && run.getRequest().findParent().isPresent()) {
-                  // The inherited result becomes round 0 together with the first improvement.
-                  checkRound(run, state.getRounds(run.getId()).get(0));
-                }
-                if (round.number() != run.getRounds().size() - 1) {
-                  addRound(run, round, command);
-                }
-                if (round.isFinal()) {
-                  run.markFinal();
-                }
-              });
+      status.latestRound().ifPresent(round -> checkLatestRound(run, round, command));
     }
     unfinishedRuns.removeIf(RunTruth::isFinal);
-  }
-
-  private void addRound(RunTruth run, Round round, Command command) {
-    String name = "round " + round.number() + " of run " + run.getId();
-    require(
-        round.number() == run.getRounds().size(),
-        Invariant.DURABLE,
-        () -> name + " follows " + run.getRounds().size() + " rounds");
-    if (command instanceof Command.CommitJoins commit && !round.isFinal()) {
-      run.applyUpdates(commit.joins());
-      run.freezeTokens();
-    } else if (command instanceof Command.CommitRound commit
-        && round.number() == 0
-        && !round.isFinal()) {
-      run.applyUpdates(commit.content());
-    } else if (round.number() > 0) {
-      run.applyUpdates(((Command.CommitRound) command).content());
-      require(
-          computeCost(run, round).compareTo(computeCost(run, run.getLatestRound())) <= 0,
-          Invariant.MONOTONE,
-          () -> name + " costs more than the previous round");
+    if (command instanceof Command.RecordTokens record && reply instanceof Reply.Done) {
+      RunTruth run = getRun(record.run());
+      run.recordTokens(record)
+          .map(table -> run.createTotal("the total " + Long.toHexString(record.id()), table))
+          .ifPresent(recordedTotals::add);
     }
-    checkRound(run, round);
   }
 
-  private Cost computeCost(RunTruth run, Round round) {
-    return state
-        .getRun(run.getId())
-        .runGrid()
-        .grid()
-        .computeCost(run.getRequest().search().objective(), round.total(), round.listZoneTotals());
+  private Optional<RunTruth> findRun(int number) {
+    return runs.stream().filter(run -> run.getNumber() == number).findFirst();
   }
 
-  private void checkRound(RunTruth run, Round round) {
-    String name = "round " + round.number() + " of run " + run.getId();
-    RunGrid grid = run.findSpec().map(RunSpec::runGrid).orElse(RunGrid.NONE);
-    long[][] zoneSums = new long[grid.grid().getZoneCount()][round.total().length];
-    int[][] watts = new int[simulation.getShape().agentCount()][];
-    short[] planIndexes = new short[simulation.getShape().agentCount()];
-    for (int agent = 0; agent < planIndexes.length; agent++) {
-      Selection selection = run.getLatestSelection(agent);
+  private void addRun(RunStatus status) {
+    if (findRun(status.number()).isPresent() || status.phase() == RunPhase.ABANDONED) {
+      return;
+    }
+    Optional<RunTruth> base =
+        runs.stream()
+            .filter(earlier -> status.request().findBase().isPresent() && earlier.isFinal())
+            .filter(earlier -> earlier.getRequest().date().equals(status.request().date()))
+            .reduce((older, newer) -> newer);
+    RunTruth run = new RunTruth(simulation, tokens, status, base);
+    runs.add(run);
+    unfinishedRuns.add(run);
+  }
+
+  private void checkLatestRound(RunTruth run, Round round, Command command) {
+    if (round.number() == 1 && run.getRounds().isEmpty() && run.findBase().isPresent()) {
+      // The inherited result becomes round 0 together with the first improvement.
+      addRound(run, state.getRounds(run.getId()).get(0));
+    }
+    if (round.number() != run.getRounds().size() - 1) {
       require(
-          selection.kind() != Selection.Kind.UNRESOLVED,
-          Invariant.EXACT,
-          () -> name + " counts agent " + selection.agent() + " at plans that it never submitted");
-      watts[agent] =
-          selection.kind() == Selection.Kind.ESTIMATE
-              ? selection.countedWatts()
-              : selection.watts();
-      planIndexes[agent] = (short) selection.planIndex();
-      long[] recorded = computeRecordedPlan(run, agent);
-      int frozenCount = run.getRequest().getFrozenSlotCount();
-      for (int slot = 0; slot < selection.countedWatts().length; slot++) {
-        require(
-            slot < frozenCount || recorded[slot] == selection.countedWatts()[slot],
-            Invariant.EXACT,
-            () ->
-                name
-                    + " does not count agent "
-                    + selection.agent()
-                    + " at its anchor plus its shift");
-        recorded[slot] = selection.countedWatts()[slot];
+          round.number() == run.getRounds().size(),
+          Invariant.DURABLE,
+          () -> describeRound(run, round) + " follows " + run.getRounds().size() + " rounds");
+      TotalTruth before = run.createTotal("the previous round", run.getTokens());
+      if (command instanceof Command.CommitJoins commit && !round.isFinal()) {
+        run.commitTokens(commit.id());
+      } else if (command instanceof Command.CommitRound commit && !round.isFinal()) {
+        run.commitTokens(commit.id());
       }
-      Aggregate.add(zoneSums[grid.getZone(agent)], recorded);
+      addRound(run, round);
+      checkCost(run, round, before);
     }
-    long[] sum = Aggregate.sum(List.of(zoneSums));
+    if (round.isFinal()) {
+      run.markFinal();
+    }
+  }
+
+  /** Only the first round of an amendment may cost more, if it counts new plans or an opt-out. */
+  private void checkCost(RunTruth run, Round round, TotalTruth before) {
+    if (round.number() == 0
+        && (run.findBase().isEmpty()
+            || IntStream.range(0, run.getAgentCount())
+                .anyMatch(agent -> hasNewPlan(run, agent, before.plans()[agent])))) {
+      return;
+    }
+    require(
+        computeCost(run, LimitChecker.listZoneTotals(run, round))
+                .compareTo(computeCost(run, before.computeZoneTotals()))
+            <= 0,
+        Invariant.MONOTONE,
+        () -> describeRound(run, round) + " costs more than the previous round");
+  }
+
+  private boolean hasNewPlan(RunTruth run, int agent, CountedPlan inherited) {
+    CountedPlan counted = run.getCountedPlan(agent);
+    return counted.isUpdatedSince(inherited)
+        || (!counted.equals(inherited)
+            && simulation.getPopulation().hasEverOptedOut(agent, run.getRequest().date()));
+  }
+
+  static Cost computeCost(RunTruth run, List<long[]> zoneTotals) {
+    return run.getGrid()
+        .grid()
+        .computeCost(run.getRequest().search().objective(), Aggregate.sum(zoneTotals), zoneTotals);
+  }
+
+  private void addRound(RunTruth run, Round round) {
+    TotalTruth truth = run.createTotal("round " + round.number(), run.getTokens());
+    List<long[]> zoneSums = truth.computeZoneTotals();
+    long[] sum = Aggregate.sum(zoneSums);
     require(
         Arrays.equals(sum, round.total()),
         Invariant.EXACT,
         () ->
-            name
-                + " has total "
-                + Arrays.toString(round.total())
-                + ", but its selections sum to "
-                + Arrays.toString(sum));
+            "%s has total %s, but its plans sum to %s"
+                .formatted(truth.describe(), Arrays.toString(round.total()), Arrays.toString(sum)));
     require(
-        grid.grid().isEmpty() || Arrays.deepEquals(zoneSums, round.listZoneTotals().toArray()),
+        Arrays.deepEquals(zoneSums.toArray(), LimitChecker.listZoneTotals(run, round).toArray()),
         Invariant.EXACT,
-        () -> name + " has a zone total that is not the sum of the zone's selections");
+        () -> truth.describe() + " has a zone total that is not the sum of the zone's plans");
+    short[] planIndexes = new short[run.getAgentCount()];
+    for (int agent = 0; agent < planIndexes.length; agent++) {
+      planIndexes[agent] =
+          truth.plans()[agent].findCandidate().map(CountedPlan.Candidate::index).orElse(-1).shortValue();
+    }
+    int[][] watts = Arrays.stream(truth.plans()).map(CountedPlan::getWatts).toArray(int[][]::new);
+    checkFrozenSlots(run, round, watts);
     run.getRounds()
-        .add(
-            new RunTruth.CommittedRound(
-                round, simulation.getEvents().getNanos(), planIndexes, watts));
-    AmendmentChecker.checkLatestRound(simulation, run);
+        .add(new RunTruth.CommittedRound(round, simulation.getEvents().getNanos(), planIndexes, watts));
   }
 
-  /** Returns the agent's anchor plus its shift, as if no slot were frozen. */
-  private static long[] computeRecordedPlan(RunTruth run, int agent) {
-    RunRequest request = run.getRequest();
-    long[] sum = new long[Aggregate.getWidth(request.getSlotCount())];
-    Token token = run.getToken(agent);
-    if (run.hasRevisedReference(agent, token)) {
-      return run.computeAggregate(agent, token);
-    }
-    Selection anchor = run.resolveToken(agent, token.withoutShift());
-    anchor
-        .plans()
-        .map(plans -> fitToHorizon(plans, request))
-        .orElseGet(() -> new PlanSet(new int[][] {anchor.watts()}, new long[1], 0))
-        .addTo(sum, Math.max(0, anchor.planIndex()), 1);
-    if (token.isJoined()) {
-      Selection candidate =
-          run.resolveToken(
-              agent, new Token(token.iteration(), token.ciphertext(), token.digest(), 0));
-      PlanSet plans = fitToHorizon(candidate.plans().orElseThrow(), request);
-      plans.addTo(sum, candidate.planIndex(), 1);
-      plans.addTo(sum, plans.getDefaultIndex(), -1);
-    }
-    return sum;
+  /** A token of an earlier round or run would pass the check of the replies. */
+  private static void checkFrozenSlots(RunTruth run, Round round, int[][] watts) {
+    Freeze freeze = run.getRequest().getFreeze();
+    Optional.of(run)
+        .filter(own -> !own.getRounds().isEmpty())
+        .or(run::findBase)
+        .map(earlier -> earlier.getRounds().get(earlier.getRounds().size() - 1).watts())
+        .ifPresent(
+            before ->
+                require(
+                    IntStream.range(0, watts[0].length)
+                        .filter(freeze::isFrozen)
+                        .allMatch(
+                            slot ->
+                                IntStream.range(0, before.length)
+                                    .allMatch(agent -> before[agent][slot] == watts[agent][slot])),
+                    Invariant.EXACT,
+                    () -> describeRound(run, round) + " changes a frozen slot"));
   }
 
-  static PlanSet fitToHorizon(PlanSet plans, RunRequest request) {
-    return fitToHorizon(plans, plans.getWatts(plans.getDefaultIndex()), request);
-  }
-
-  /** Restates the members' rule, for days without a DST transition. */
-  static PlanSet fitToHorizon(PlanSet plans, int[] reference, RunRequest request) {
-    if (plans.getSlotCount() == request.getSlotCount()) {
-      return plans;
-    }
-    boolean hasPrices = request.countsUnderPrices();
-    int[][] watts = new int[plans.getPlanCount()][request.getSlotCount()];
-    for (int index = 0; index < watts.length; index++) {
-      int[] own = plans.getWatts(index);
-      int[] morning = hasPrices ? reference : own;
-      Arrays.setAll(
-          watts[index],
-          slot -> slot < own.length ? own[slot] : morning[slot - request.getDaySlotCount()]);
-    }
-    return new PlanSet(
-        watts,
-        IntStream.range(0, watts.length).mapToLong(plans::getLocalCost).toArray(),
-        plans.getDefaultIndex());
+  private static String describeRound(RunTruth run, Round round) {
+    return "round " + round.number() + " of run " + run.getId();
   }
 }

@@ -2,29 +2,28 @@ package org.treeplan.testkit.simulation.check;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.core.calendar.StandardProfile;
-import org.treeplan.core.plan.PlanSet;
-import org.treeplan.protocol.admission.SubtractedBatch;
-import org.treeplan.protocol.member.Selection;
-import org.treeplan.protocol.member.SelectionReader;
+import org.treeplan.core.plan.Freeze;
 import org.treeplan.protocol.message.Command;
-import org.treeplan.protocol.message.EarlierTokens;
 import org.treeplan.protocol.run.Round;
+import org.treeplan.protocol.run.RunGrid;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.run.RunStatus;
 import org.treeplan.protocol.token.Token;
 import org.treeplan.protocol.token.TokenTable;
-import org.treeplan.testkit.simulation.Population;
+import org.treeplan.testkit.simulation.Simulation;
 import org.treeplan.testkit.simulation.Violation;
 
-/** One run as the committed log and the agents' secrets define it. */
+/** One run as the committed log and the unmasked replies define it. A roster index is an agent number. */
 public final class RunTruth {
   /**
    * A round, the simulated time of its commit, and each agent's plan index (-1 at the standard
@@ -32,27 +31,40 @@ public final class RunTruth {
    */
   public record CommittedRound(Round round, long commitNanos, short[] planIndexes, int[][] watts) {}
 
-  private final Population population;
+  private final Simulation simulation;
+  private final TokenMap plansByToken;
   private final String id;
-  private RunRequest request;
+  private final int number;
+  private final RunGrid grid;
+  private final @Nullable RunTruth base;
   private final List<CommittedRound> rounds = new ArrayList<>();
-
-  private final TokenTable tokens;
-  private final SelectionReader[] readers;
+  private final Map<Long, TokenTable> recordedTokens = new HashMap<>();
+  private final CountedPlan[] profiles;
+  private RunRequest request;
+  private TokenTable tokens;
+  private BitSet dayOnlyZones = new BitSet();
   private @Nullable RunSpec spec;
-
-  private @Nullable RunTruth base;
   private boolean finalized;
+  private boolean lost;
 
-  /** The tokens from which the frozen slots follow, oldest first. */
-  private final List<EarlierTokens> earlierTokens = new ArrayList<>();
-
-  RunTruth(Population population, RunStatus status) {
-    this.population = population;
+  RunTruth(Simulation simulation, TokenMap plansByToken, RunStatus status, Optional<RunTruth> base) {
+    this.simulation = simulation;
+    this.plansByToken = plansByToken;
+    this.base = base.orElse(null);
     id = status.id();
+    number = status.number();
+    grid = status.runGrid();
     request = status.request();
-    tokens = TokenTable.create(status.agentCount());
-    readers = new SelectionReader[status.agentCount()];
+    profiles = new CountedPlan[status.agentCount()];
+    tokens = base.map(run -> run.tokens).orElse(TokenTable.create(0)).copyPrefix(status.agentCount());
+    base.ifPresent(run -> dayOnlyZones = run.dayOnlyZones);
+  }
+
+  /** Returns whether two curves are equal in all unfrozen slots that both have. */
+  static boolean agreeInUnfrozenSlots(int[] first, int[] second, Freeze freeze) {
+    int end = Math.min(freeze.endSlot(), Math.min(first.length, second.length));
+    int start = Math.min(freeze.firstSlot(), end);
+    return Arrays.equals(first, start, end, second, start, end);
   }
 
   public String getId() {
@@ -63,14 +75,27 @@ public final class RunTruth {
     return request;
   }
 
+  public RunGrid getGrid() {
+    return grid;
+  }
+
+  public int getAgentCount() {
+    return profiles.length;
+  }
+
   /** Returns the definition, which is known before any agent sends a message in this run. */
   public RunSpec getSpec() {
     return Objects.requireNonNull(spec);
   }
 
   /** Returns the definition unless no host has loaded it. */
-  Optional<RunSpec> findSpec() {
+  public Optional<RunSpec> findSpec() {
     return Optional.ofNullable(spec);
+  }
+
+  /** Returns the run whose result this one amends. */
+  public Optional<RunTruth> findBase() {
+    return Optional.ofNullable(base);
   }
 
   public List<CommittedRound> getRounds() {
@@ -85,57 +110,38 @@ public final class RunTruth {
     return finalized;
   }
 
-  /** Decrypts {@code token} with the secret of {@code agent}. */
-  public Selection resolveToken(int agent, Token token) {
-    if (!token.isJoined()) {
-      int[] watts = StandardProfile.computeWatts(request.profileShape(), getDailyWattHours(agent));
-      return new Selection(agent, Selection.Kind.STANDARD_PROFILE, -1, watts, Optional.empty());
-    }
-    if (readers[agent] == null) {
-      readers[agent] = createReader(agent);
-    }
-    return readers[agent].resolve(token, getDailyWattHours(agent));
+  /** Returns whether a restore has removed or abandoned this run. */
+  public boolean isLost() {
+    return lost;
   }
 
-  /** Returns whether {@code token} names plans whose reference is not their default plan. */
-  public boolean hasRevisedReference(int agent, Token token) {
-    return token.isJoined()
-        && Stream.of(token.withoutShift(), new Token(0, (byte) 0, token.digest(), 0))
-            .anyMatch(anchor -> resolveToken(agent, anchor).kind() == Selection.Kind.ESTIMATE);
+  public Token getToken(int agent) {
+    return tokens.get(agent);
   }
 
-  /**
-   * Returns the anchor plus the shift of a joined {@code token}. Its watts follow from the
-   * submitted plans, and its other words from the agent's reader.
-   */
-  long[] computeAggregate(int agent, Token token) {
-    int[] anchor = readReference(agent, token.withoutShift());
-    int[] reference = readReference(agent, new Token(0, (byte) 0, token.digest(), 0));
-    Selection named =
-        resolveToken(agent, new Token(token.iteration(), token.ciphertext(), token.digest(), 0));
-    int[] candidate =
-        token.iteration() == 0
-            ? reference
-            : RoundChecker.fitToHorizon(named.plans().orElseThrow(), reference, request)
-                .getWatts(named.planIndex());
-    long[] aggregate = readers[agent].computeAggregate(token).orElseThrow();
-    for (int slot = 0; slot < request.getSlotCount(); slot++) {
-      aggregate[slot] = (long) anchor[slot] + candidate[slot] - reference[slot];
+  /** Returns what {@code token} counts. Throws unless it is the profile or a token of {@code agent}. */
+  public CountedPlan resolveToken(int agent, Token token) {
+    if (token.isJoined()) {
+      return plansByToken
+          .find(agent, token)
+          .orElseThrow(
+              () ->
+                  new Violation(
+                      Violation.Invariant.EXACT,
+                      "run %s has a token that agent %s never sent".formatted(id, agent),
+                      null));
     }
-    return aggregate;
+    if (profiles[agent] == null) {
+      long wattHours = simulation.getPopulation().getEnrollment(agent).dailyWattHours();
+      profiles[agent] =
+          CountedPlan.createProfile(StandardProfile.computeWatts(request.profileShape(), wattHours));
+    }
+    return profiles[agent];
   }
 
-  private int[] readReference(int agent, Token unshifted) {
-    Selection selection = resolveToken(agent, unshifted);
-    int[] watts = selection.countedWatts();
-    var checker =
-        new ReferenceChecker(
-            request, population.getSubmittedPlans().getVersions(agent, request.date()));
-    Violation.require(
-        selection.plans().map(plans -> checker.isReference(watts, plans)).orElse(true),
-        Violation.Invariant.EXACT,
-        () -> "the reference of agent " + agent + " does not follow from its submitted plans");
-    return watts;
+  /** Returns the plan of {@code agent} in the latest round. */
+  public CountedPlan getCountedPlan(int agent) {
+    return resolveToken(agent, tokens.get(agent));
   }
 
   /** Returns the load at which {@code agent} is counted in round {@code roundNumber}. */
@@ -143,90 +149,110 @@ public final class RunTruth {
     return rounds.get(roundNumber).watts()[agent];
   }
 
-  public Selection getLatestSelection(int agent) {
-    if (base != null && tokens.get(agent).equals(base.tokens.get(agent).withoutTag())) {
-      return base.getLatestSelection(agent);
-    }
-    Selection selection = resolveToken(agent, tokens.get(agent));
-    return earlierTokens.isEmpty() || !tokens.isJoined(agent)
-        ? selection
-        : readers[agent].resolve(
-            tokens.get(agent), getDailyWattHours(agent), new int[0], earlierTokens, agent);
-  }
-
-  /** Returns the plan sets from which the agent's counted load follows. */
-  List<PlanSet> listCountedPlans(int agent) {
-    return Stream.concat(Stream.of(tokens), earlierTokens.stream().map(EarlierTokens::tokens))
-        .map(table -> table.get(agent))
-        .filter(Token::isJoined)
+  /** Returns the eligible candidates on the disk of {@code agent} now. */
+  public List<CountedPlan.Candidate> listCandidates(int agent) {
+    return simulation
+        .getHost(agent)
+        .getDisk()
+        .findLatestPlans(agent, request.date(), 0, request.getFreeze())
+        .stream()
         .flatMap(
-            token ->
-                Stream.of(
-                    token.withoutShift(),
-                    new Token(token.iteration(), token.ciphertext(), token.digest(), 0)))
-        .flatMap(token -> resolveToken(agent, token).plans().stream())
+            latest ->
+                Arrays.stream(latest.eligibleIndexes())
+                    .filter(index -> !latest.isOptedOut() || index == latest.getDefaultIndex())
+                    .mapToObj(index -> new CountedPlan.Candidate(latest.plans(), index)))
         .toList();
   }
 
-  public Token getToken(int agent) {
-    return tokens.get(agent);
+  /** Returns the one of {@link #listCandidates} that the latest round counts, with its local cost. */
+  public Optional<CountedPlan.Candidate> findCountedCandidate(int agent) {
+    return getCountedPlan(agent)
+        .findCandidate()
+        .flatMap(
+            counted ->
+                listCandidates(agent).stream()
+                    .filter(candidate -> isCounted(agent, candidate.getWatts()))
+                    .filter(
+                        candidate ->
+                            candidate.plans().getLocalCost(candidate.index())
+                                == counted.plans().getLocalCost(counted.index()))
+                    .findFirst());
   }
 
-  /** Starts from the anchors of {@code replaced}, as a fresh run with enrolled homes does. */
-  void inheritAnchors(RunTruth replaced) {
-    IntStream.range(0, tokens.getSize())
-        .forEach(agent -> tokens.set(agent, replaced.tokens.get(agent).withoutShift()));
-    replaced.earlierTokens.forEach(
-        step ->
-            earlierTokens.add(
-                new EarlierTokens(step.tokens().withoutShifts(), step.frozenSlotCount())));
-    earlierTokens.add(new EarlierTokens(tokens.copy(), 0));
+  /** Returns whether {@code agent} has plans, but not the one that the latest round counts. */
+  public boolean isWaiting(int agent) {
+    return !listCandidates(agent).isEmpty() && findCountedCandidate(agent).isEmpty();
   }
 
-  /** Makes the current tokens those that the frozen slots keep. */
-  void freezeTokens() {
-    if (request.getFrozenSlotCount() > 0) {
-      earlierTokens.add(new EarlierTokens(tokens.copy(), request.getFrozenSlotCount()));
+  /** Returns whether the latest round counts {@code agent} at the unfrozen slots of {@code watts}. */
+  public boolean isCounted(int agent, int[] watts) {
+    Freeze freeze = request.getFreeze();
+    CountedPlan counted = getCountedPlan(agent);
+    return counted.isJoined()
+        && agreeInUnfrozenSlots(
+            watts,
+            counted.getWatts(),
+            isDayOnly(agent) ? new Freeze(freeze.firstSlot(), request.getDaySlotCount()) : freeze);
+  }
+
+  /** Returns whether the run counts the plans of {@code agent} as if they ended at midnight. */
+  public boolean isDayOnly(int agent) {
+    return dayOnlyZones.get(grid.getZone(agent));
+  }
+
+  /** Returns the agents whose load in the latest round of an amendment differs from its base's. */
+  public IntStream streamChangedAgents() {
+    RunTruth amended = findBase().orElseThrow();
+    return IntStream.range(0, amended.getAgentCount())
+        .filter(agent -> !Arrays.equals(getCountedPlan(agent).getWatts(), amended.getCountedPlan(agent).getWatts()));
+  }
+
+  int getNumber() {
+    return number;
+  }
+
+  TotalTruth createTotal(String name, TokenTable table) {
+    return new TotalTruth(
+        this,
+        name,
+        IntStream.range(0, table.getSize())
+            .mapToObj(agent -> resolveToken(agent, table.get(agent)))
+            .toArray(CountedPlan[]::new));
+  }
+
+  TokenTable getTokens() {
+    return tokens;
+  }
+
+  /** Returns the tokens of the next round, or empty if {@code record} is a repetition. */
+  Optional<TokenTable> recordTokens(Command.RecordTokens record) {
+    if (recordedTokens.containsKey(record.id())) {
+      return Optional.empty();
     }
+    TokenTable next = tokens.copy();
+    record.updates().forEach(next::apply);
+    recordedTokens.put(record.id(), next);
+    return Optional.of(next);
   }
 
-  private long getDailyWattHours(int agent) {
-    return population.getEnrollment(agent).dailyWattHours();
-  }
-
-  /** Returns the run whose result this one amends. */
-  public Optional<RunTruth> findBase() {
-    return Optional.ofNullable(base);
-  }
-
-  void inheritResult(RunTruth amended) {
-    base = amended;
-    for (int agent = 0; agent < tokens.getSize(); agent++) {
-      tokens.set(agent, amended.tokens.get(agent).withoutTag());
-    }
-    earlierTokens.addAll(amended.earlierTokens);
-    earlierTokens.add(new EarlierTokens(tokens.copy(), request.getFrozenSlotCount()));
-  }
-
-  void addStoredBatch(SubtractedBatch batch) {
-    if (rounds.isEmpty()) {
-      TokenTable next = batch.replaceAnchors(getSpec().createRosterIndex(), tokens);
-      Arrays.stream(batch.offers().agents()).forEach(agent -> tokens.set(agent, next.get(agent)));
-    }
+  void commitTokens(long roundId) {
+    tokens = recordedTokens.getOrDefault(roundId, tokens);
   }
 
   void setSpec(RunSpec spec) {
     this.spec = spec;
   }
 
-  void applyUpdates(Command.RoundContent content) {
-    content.updates().forEach(tokens::apply);
+  void setLookaheadZones(BitSet zones) {
+    dayOnlyZones = new BitSet();
+    dayOnlyZones.set(0, grid.grid().getZoneCount());
+    dayOnlyZones.andNot(zones);
   }
 
   /** The horizon and the shape of the standard profiles change until round 0. */
   void setRequest(RunRequest current) {
     if (!Arrays.equals(current.profileShape(), request.profileShape())) {
-      Arrays.fill(readers, null);
+      Arrays.fill(profiles, null);
     }
     request = current;
   }
@@ -235,12 +261,7 @@ public final class RunTruth {
     finalized = true;
   }
 
-  /** A run that no host has loaded has only tokens of its ancestors, so its own key is unused. */
-  private SelectionReader createReader(int agent) {
-    return new SelectionReader(
-        population.getIdentity(agent),
-        population.getSubmittedPlans(),
-        findSpec().map(RunSpec::key).orElse(0L),
-        request);
+  void markLost() {
+    lost = true;
   }
 }

@@ -2,12 +2,11 @@ package org.treeplan.testkit.simulation.check;
 
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.IntFunction;
+import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.treeplan.core.plan.PlanSet;
-import org.treeplan.protocol.member.Selection;
 
 /**
  * The loads at which each agent could be counted, and a central local search over them that shares
@@ -35,28 +34,19 @@ public record SelectionSpace(List<int[][]> options) {
   }
 
   /**
-   * Returns the options after the latest round of {@code run}. An agent that {@code canMove} may
-   * take each plan of its selection's set that changes none of the first {@code frozenSlotCount}
+   * Returns the options after the latest round of {@code run}. An agent that {@code canMove} and
+   * does not wait may take each candidate that changes none of the first {@code frozenSlotCount}
    * slots.
    */
-  public static SelectionSpace createForResult(
-      RunTruth run, int frozenSlotCount, IntPredicate canMove) {
+  public static SelectionSpace createForResult(RunTruth run, int frozenSlotCount, IntPredicate canMove) {
     return new SelectionSpace(
-        IntStream.range(0, run.getLatestRound().agentCount())
+        IntStream.range(0, run.getAgentCount())
             .mapToObj(
-                agent -> {
-                  Selection selection = run.getLatestSelection(agent);
-                  int[] counted = selection.countedWatts();
-                  Stream<int[]> others =
-                      canMove.test(agent)
-                          ? streamAlternatives(selection, run.getRequest().getDaySlotCount())
-                              .filter(
-                                  watts ->
-                                      Arrays.equals(
-                                          watts, 0, frozenSlotCount, counted, 0, frozenSlotCount))
-                          : Stream.empty();
-                  return Stream.concat(Stream.of(counted), others).toArray(int[][]::new);
-                })
+                agent ->
+                    Stream.concat(
+                            Stream.of(run.getCountedPlan(agent).getWatts()),
+                            canMove.test(agent) ? streamAlternatives(run, agent, frozenSlotCount) : Stream.empty())
+                        .toArray(int[][]::new))
             .toList());
   }
 
@@ -131,23 +121,19 @@ public record SelectionSpace(List<int[][]> options) {
     return best;
   }
 
-  private static Stream<int[]> streamAlternatives(Selection selection, int daySlotCount) {
-    if (selection.plans().isEmpty()) {
+  private static Stream<int[]> streamAlternatives(RunTruth run, int agent, int frozenSlotCount) {
+    Optional<CountedPlan.Candidate> selected = run.findCountedCandidate(agent);
+    if (selected.isEmpty()) {
       return Stream.empty();
     }
-    PlanSet plans = selection.plans().get();
-    int[] counted = selection.countedWatts();
-    IntFunction<int[]> getWatts =
-        index -> extendPlan(plans.getWatts(index), daySlotCount, counted.length);
-    int[] selected = getWatts.apply(selection.planIndex());
-    return IntStream.range(0, plans.getPlanCount())
-        .filter(index -> index != selection.planIndex())
-        .mapToObj(getWatts)
-        .map(
-            watts ->
-                IntStream.range(0, counted.length)
-                    .map(slot -> counted[slot] - selected[slot] + watts[slot])
-                    .toArray());
+    int[] counted = run.getCountedPlan(agent).getWatts();
+    int daySlotCount = run.getRequest().getDaySlotCount();
+    int[] before = extendPlan(selected.get().getWatts(), daySlotCount, counted.length);
+    return run.listCandidates(agent).stream()
+        .filter(candidate -> !candidate.equals(selected.get()))
+        .map(candidate -> extendPlan(candidate.getWatts(), daySlotCount, counted.length))
+        .filter(watts -> Arrays.equals(watts, 0, frozenSlotCount, before, 0, frozenSlotCount))
+        .map(watts -> IntStream.range(0, counted.length).map(slot -> counted[slot] - before[slot] + watts[slot]).toArray());
   }
 
   /** A plan that ends before the horizon repeats its morning. */

@@ -191,7 +191,7 @@ public final class DeviceFaultInjector implements Observer {
       return RecordField.replaceField(
           answer,
           ".reply.words",
-          addExcess(answer.reply().orElseThrow().words(), outputs.computeDelta(answer)));
+          addExcess(answer.reply().orElseThrow().words(), Arrays.stream(outputs.findReply(answer).orElseThrow().delta()).asLongStream().toArray()));
     } else if (value instanceof SealedContent.Report report) {
       return RecordField.replaceField(
           report,

@@ -18,7 +18,7 @@ import org.treeplan.testkit.simulation.Simulation;
 final class RandomFaults {
   private static final List<Fault> FAULTS = List.of(Fault.values());
 
-  private static final List<Fault> BATCH_FAULTS =
+  private static final List<Fault> UPDATE_FAULTS =
       List.of(
           Fault.HOST_CRASH,
           Fault.HOST_PAUSE,
@@ -112,11 +112,10 @@ final class RandomFaults {
   }
 
   /**
-   * Loses the root, the leader or the disk of a host that is polled at one step of a batch of
-   * offsets.
+   * Loses the root, the leader or the disk of a host that is polled at one step of an update.
    */
-  void addBatchFault() {
-    Fault fault = BATCH_FAULTS.get(random.nextInt(BATCH_FAULTS.size()));
+  void addUpdateFault() {
+    Fault fault = UPDATE_FAULTS.get(random.nextInt(BATCH_FAULTS.size()));
     Class<?> type = ProtocolStep.TYPES.get(random.nextInt(ProtocolStep.TYPES.size()));
     long durationNanos = drawLogUniform(random, 10 * MILLISECOND, 4 * SECOND);
     boolean damagesDisk = fault == Fault.HOST_OLD_DISK || fault == Fault.HOST_EMPTY_DISK;
@@ -124,7 +123,7 @@ final class RandomFaults {
         random.nextInt(1, 4),
         step ->
             step.type() == type
-                && step.poll().kind() == IterationKind.JOIN
+                && step.poll().kind() == IterationKind.UPDATE
                 && step.poll().hasRounds(),
         step ->
             injectFault(
@@ -167,18 +166,18 @@ final class RandomFaults {
       return;
     }
     Class<?> type = ProtocolStep.TYPES.get(random.nextInt(ProtocolStep.TYPES.size()));
-    boolean duringJoin = random.nextInt(4) == 0;
+    boolean duringUpdate = random.nextInt(4) == 0;
     steps.addTrigger(
-        drawLogUniform(random, 1, duringJoin ? 8 : 60),
+        drawLogUniform(random, 1, duringUpdate ? 8 : 60),
         step ->
             step.type() == type
-                && step.poll().kind() == (duringJoin ? IterationKind.JOIN : IterationKind.MOVE),
+                && step.poll().kind() == (duringUpdate ? IterationKind.UPDATE : IterationKind.MOVE),
         step ->
             injectFault(
                 fault,
                 random.nextInt(3) < 2 ? step.agent() : step.getRoot(),
                 maxDurationNanos,
-                duringJoin ? healNanos : getExtendedHealNanos()));
+                duringUpdate ? healNanos : getExtendedHealNanos()));
   }
 
   private double drawRate(double maxRate) {

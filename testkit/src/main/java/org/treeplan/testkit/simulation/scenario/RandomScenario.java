@@ -188,7 +188,7 @@ final class RandomScenario {
     return endNanos;
   }
 
-  /** Up to half of the homes revise by {@code endNanos}, with up to 3 faults in their batches. */
+  /** Up to half of the homes revise by {@code endNanos}, with up to 3 faults in their updates. */
   private void addRevisions(RunRequest request, long endNanos) {
     for (int agent :
         limitRandom.ints(limitRandom.nextInt(agentCount / 2), 0, agentCount).toArray()) {
@@ -200,7 +200,7 @@ final class RandomScenario {
               () -> cluster.submitPlans(request, IntStream.of(agent), revision));
     }
     RandomFaults faults = new RandomFaults(simulation, limitRandom, request.date(), endNanos);
-    IntStream.range(0, limitRandom.nextInt(4)).forEach(index -> faults.addBatchFault());
+    IntStream.range(0, limitRandom.nextInt(4)).forEach(index -> faults.addUpdateFault());
   }
 
   private SelectionSpace createInitialSpace() {

@@ -2,32 +2,16 @@ package org.treeplan.testkit.privacy;
 
 import java.util.Arrays;
 import org.treeplan.core.plan.Aggregate;
-import org.treeplan.testkit.simulation.check.RunTruth;
+import org.treeplan.testkit.simulation.check.TotalTruth;
 
-/**
- * A published or working total of {@code run}, and the load of each home in it.
- *
- * @param iteration the id of the first poll with this working total, or 0 for a round
- */
-record TotalTruth(RunTruth run, String name, long iteration, HomeLoad[] loads, long[] watts) {
-  static TotalTruth create(RunTruth run, String name, long iteration, HomeLoad[] loads) {
-    long[] watts = new long[run.getRequest().getSlotCount()];
-    for (HomeLoad load : loads) {
-      Arrays.setAll(watts, slot -> watts[slot] + load.counted()[slot]);
-    }
-    return new TotalTruth(run, name + " of run " + run.getId(), iteration, loads.clone(), watts);
-  }
-
-  boolean isPublished() {
-    return iteration == 0;
-  }
-
+/** The total of the tokens in the polls of {@code iteration}, which only the root should know. */
+record WorkingTotal(TotalTruth truth, long iteration, long[] watts) {
   /**
    * Returns the RMS error, in watts, of the best affine function of {@code vector} as an estimate
    * of this total. The vector may omit the frozen slots, and may be an {@link Aggregate}.
    */
   double computeFitError(double[] vector) {
-    int start = hasSlotCount(vector, watts.length) ? 0 : run.getRequest().getFrozenSlotCount();
+    int start = hasSlotCount(vector, watts.length) ? 0 : truth.run().getRequest().getFrozenSlotCount();
     int count = watts.length - start;
     if (!hasSlotCount(vector, count)) {
       return Double.POSITIVE_INFINITY;

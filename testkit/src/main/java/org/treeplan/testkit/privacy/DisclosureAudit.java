@@ -1,0 +1,146 @@
+package org.treeplan.testkit.privacy;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.treeplan.protocol.crypto.SplitMix;
+import org.treeplan.protocol.privacy.Part;
+import org.treeplan.protocol.run.RunGrid;
+import org.treeplan.testkit.simulation.check.CountedPlan;
+import org.treeplan.testkit.simulation.check.PlanParts;
+import org.treeplan.testkit.simulation.check.TotalTruth;
+
+/**
+ * Finds the fewest homes that a linear combination of a date's totals leaves in a part, per zone.
+ * Each distinct energy of a home is an unknown of its own, because an observer who could cancel one
+ * home's energies by their ratio would already know them. The energy of moves is exempt.
+ */
+final class DisclosureAudit {
+  /** A combination whose latest total is {@code total}, and in which only {@code agents} remain. */
+  record Remainder(TotalTruth total, int zone, Part part, int[] agents) {
+    String describe() {
+      return "%s and earlier totals leave the %s of agents %s in zone %s"
+          .formatted(total.describe(), part.name().toLowerCase(Locale.ROOT), Arrays.toString(agents), zone);
+    }
+  }
+
+  /** The total of one zone. */
+  private record Column(TotalTruth total, BitSet agents) {}
+
+  private final TotalTruth latest;
+  private final PlanParts parts;
+  private final List<Column> earlierColumns = new ArrayList<>();
+  private final IntPredicate isSecret;
+
+  /** Homes that fail {@code isSecret} hide nobody, and need not be hidden. */
+  DisclosureAudit(List<TotalTruth> earlier, TotalTruth latest, IntPredicate isSecret) {
+    this.latest = latest;
+    this.isSecret = isSecret;
+    parts = new PlanParts(latest.run().getRequest());
+    earlier.forEach(total -> earlierColumns.addAll(listColumns(total)));
+  }
+
+  /** Returns the fewest homes that docs/privacy.md promises under {@code minMovers}. */
+  static int getMinHomeCount(int minMovers) {
+    return minMovers == 1 ? 1 : Math.max(2, (minMovers + 3) / 4);
+  }
+
+  /** Returns the smallest remainder of each zone and part that is below the zone's limit. */
+  List<Remainder> findRemainders(IntUnaryOperator limitByZone) {
+    List<Remainder> remainders = new ArrayList<>();
+    List<Column> zones = listColumns(latest);
+    for (int index = 0; index < zones.size(); index++) {
+      int zone = index;
+      BitSet agents = (BitSet) zones.get(zone).agents().clone();
+      List<Column> columns = collectOverlappingColumns(agents, zones.subList(0, zone));
+      columns.add(zones.get(zone));
+      for (Part part : Part.values()) {
+        if (part != Part.LOOKAHEAD || latest.run().getRequest().includesLookahead()) {
+          CombinationSearch.findMinRemainder(
+                  agents.stream().mapToObj(agent -> new HomeTerms(agent, part, columns)).toList(),
+                  limitByZone.applyAsInt(zone))
+              .ifPresent(found -> remainders.add(new Remainder(latest, zone, part, found)));
+        }
+      }
+    }
+    return remainders;
+  }
+
+  private List<Column> listColumns(TotalTruth total) {
+    RunGrid grid = total.run().getGrid();
+    List<Column> columns =
+        Stream.generate(() -> new Column(total, new BitSet())).limit(grid.grid().getZoneCount()).toList();
+    IntStream.range(0, total.plans().length)
+        .filter(isSecret)
+        .forEach(agent -> columns.get(grid.getZone(agent)).agents().set(agent));
+    return columns;
+  }
+
+  /** Zones can differ between runs. This adds the homes of the returned columns to {@code agents}. */
+  private List<Column> collectOverlappingColumns(BitSet agents, List<Column> siblings) {
+    List<Column> all = Stream.concat(earlierColumns.stream(), siblings.stream()).toList();
+    List<Column> overlapping = new ArrayList<>();
+    for (int count = -1; count < agents.cardinality(); ) {
+      count = agents.cardinality();
+      overlapping = new ArrayList<>(all.stream().filter(column -> column.agents().intersects(agents)).toList());
+      overlapping.forEach(column -> agents.or(column.agents()));
+    }
+    return overlapping;
+  }
+
+  private final class HomeTerms implements CombinationSearch.Home {
+    private final int agent;
+    private final Part part;
+    private final List<Column> columns;
+    private final List<long[]> rows = new ArrayList<>();
+
+    HomeTerms(int agent, Part part, List<Column> columns) {
+      this.agent = agent;
+      this.part = part;
+      this.columns = columns;
+    }
+
+    @Override
+    public int getAgent() {
+      return agent;
+    }
+
+    @Override
+    public long[] projectTerms(int index) {
+      if (index == rows.size()) {
+        Map<CountedPlan, Long> projections = new HashMap<>();
+        rows.add(
+            columns.stream()
+                .mapToLong(
+                    column ->
+                        column.agents().get(agent)
+                            ? projections.computeIfAbsent(column.total().plans()[agent], plan -> projectPlan(plan, index))
+                            : 0)
+                .toArray());
+      }
+      return rows.get(index).clone();
+    }
+
+    private long projectPlan(CountedPlan plan, int index) {
+      long seed = SplitMix.mix(agent, index);
+      if (part == Part.ENERGY) {
+        long energy = parts.computeValues(part, plan.findEnergyUpdate(parts::computeEnergy))[0];
+        return energy == 0 ? 0 : Math.floorMod(SplitMix.mix(seed, energy), CombinationSearch.PRIME);
+      }
+      long[] values = parts.computeValues(part, plan);
+      long sum = 0;
+      for (int slot = 0; slot < values.length; slot++) {
+        sum = (sum + (SplitMix.mix(seed, slot) >>> 34) * values[slot]) % CombinationSearch.PRIME;
+      }
+      return Math.floorMod(sum, CombinationSearch.PRIME);
+    }
+  }
+}

@@ -1,0 +1,59 @@
+package org.treeplan.testkit.simulation.check;
+
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.treeplan.core.plan.Freeze;
+import org.treeplan.protocol.privacy.Part;
+import org.treeplan.protocol.run.RunRequest;
+
+/**
+ * The parts of a plan under one request, restated from docs/privacy.md. A standard profile is
+ * public, so its parts are zero.
+ */
+public final class PlanParts {
+  private final Freeze freeze;
+  private final int daySlotCount;
+  private final int[] daySlots;
+  private final boolean hasPrices;
+
+  public PlanParts(RunRequest request) {
+    freeze = request.getFreeze();
+    daySlotCount = request.getDaySlotCount();
+    daySlots = request.includesLookahead() ? request.getHorizon().mapToDaySlots() : new int[0];
+    hasPrices = request.countsUnderPrices();
+  }
+
+  /** Returns the values of {@code part}, which is one number for the energy. */
+  public long[] computeValues(Part part, CountedPlan plan) {
+    int[] watts = plan.isJoined() ? plan.getWatts() : new int[0];
+    return switch (part) {
+      case LOAD -> streamUnfrozenSlots(0).mapToLong(slot -> slot < watts.length ? watts[slot] : 0).toArray();
+      case ENERGY -> new long[] {computeEnergy(watts)};
+      case LOOKAHEAD ->
+          streamUnfrozenSlots(daySlotCount)
+              .mapToLong(
+                  slot ->
+                      plan.isLong(daySlotCount) && slot < watts.length
+                          ? watts[slot] - (hasPrices ? 0L : watts[daySlots[slot]])
+                          : 0)
+              .toArray();
+    };
+  }
+
+  public long computeEnergy(int[] watts) {
+    long sum = 0;
+    for (int slot = freeze.firstSlot(); slot < Math.min(watts.length, daySlotCount); slot++) {
+      sum += watts[slot];
+    }
+    return sum;
+  }
+
+  public boolean differIn(Part part, CountedPlan first, CountedPlan second) {
+    return !first.equals(second)
+        && !Arrays.equals(computeValues(part, first), computeValues(part, second));
+  }
+
+  private IntStream streamUnfrozenSlots(int firstSlot) {
+    return IntStream.range(Math.max(firstSlot, freeze.firstSlot()), freeze.endSlot());
+  }
+}

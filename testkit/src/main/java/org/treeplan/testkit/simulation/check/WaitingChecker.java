@@ -1,0 +1,234 @@
+package org.treeplan.testkit.simulation.check;
+
+import static org.treeplan.testkit.simulation.Violation.require;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.treeplan.core.cost.Cost;
+import org.treeplan.core.plan.Freeze;
+import org.treeplan.protocol.attendance.AgentStatus;
+import org.treeplan.protocol.attendance.RunAttendance;
+import org.treeplan.protocol.message.CohortPoll;
+import org.treeplan.protocol.message.Message;
+import org.treeplan.protocol.privacy.Part;
+import org.treeplan.protocol.token.Token;
+import org.treeplan.testkit.simulation.ClusterShape;
+import org.treeplan.testkit.simulation.Observer;
+import org.treeplan.testkit.simulation.Simulation;
+import org.treeplan.testkit.simulation.Violation.Invariant;
+
+/**
+ * Checks that a final run reports exactly the homes that do not follow their counted plan, and that
+ * it has left out no update that could be opened and would fit.
+ */
+final class WaitingChecker implements Observer {
+  /** A residual that is novel beyond doubt, in watts per slot. */
+  private static final double NOVEL_WATTS = 100;
+
+  /** An agent's latest reply to an update. It is opened once a poll has its token. */
+  private record Update(RunTruth run, long iteration, Token token, CountedPlan plan) {}
+
+  private final Simulation simulation;
+  private final RoundChecker rounds;
+  private final Map<Integer, Update> sentUpdates = new HashMap<>();
+  private final Map<Integer, Update> openedUpdates = new HashMap<>();
+
+  WaitingChecker(Simulation simulation, RoundChecker rounds) {
+    this.simulation = simulation;
+    this.rounds = rounds;
+  }
+
+  @Override
+  public void onSend(int from, int to, Message message, byte[] bytes) {
+    if (message instanceof Message.MemberAnswer answer) {
+      rounds
+          .getReplies()
+          .findCurrentReply()
+          .filter(reply -> reply.isUpdate() && reply.poll().hasRounds())
+          .map(reply -> new Update(rounds.getRun(answer.run()), answer.iteration(), answer.reply().orElseThrow().token(), reply.next()))
+          .ifPresent(update -> sentUpdates.put(answer.member().agent(), update));
+    } else if (message instanceof Message.RelayPoll poll && !sentUpdates.isEmpty()) {
+      poll.cohorts().forEach(cohort -> recordOpenedUpdates(cohort, poll.poll().iteration()));
+    }
+  }
+
+  private void recordOpenedUpdates(CohortPoll cohort, long iteration) {
+    for (int row = 0; row < cohort.agents().length; row++) {
+      int agent = cohort.agents()[row];
+      Update sent = sentUpdates.get(agent);
+      if (sent != null && sent.token().equals(cohort.tokens().get(row))) {
+        sentUpdates.remove(agent);
+        openedUpdates.put(agent, new Update(sent.run(), iteration, sent.token(), sent.plan()));
+      }
+    }
+  }
+
+  /** Checks the agents that {@code isAvailable} selects. Each of them has plans. */
+  void checkFinal(RunTruth run, IntPredicate isAvailable) {
+    if (run.findSpec().isEmpty()) {
+      return;
+    }
+    RunAttendance attendance = simulation.getLog().getCommittedState().getAttendance(run.getId());
+    int[] agents = IntStream.range(0, run.getAgentCount()).filter(isAvailable).toArray();
+    Arrays.stream(agents).forEach(agent -> checkStatus(run, agent, attendance.getStatus(agent)));
+    Set<Integer> waiting =
+        Arrays.stream(agents).filter(run::isWaiting).boxed().collect(Collectors.toCollection(TreeSet::new));
+    waiting.stream()
+        .filter(agent -> countsTowardMinMovers(run, agent) && findOpenedUpdate(run, agent).isEmpty())
+        .collect(Collectors.groupingBy(run.getGrid()::getZone))
+        .forEach((zone, unopened) -> checkUnopened(run, zone, unopened));
+    checkLastUpdate(run, waiting);
+  }
+
+  private void checkStatus(RunTruth run, int agent, AgentStatus status) {
+    boolean isWaiting = run.isWaiting(agent);
+    require(
+        status == (isWaiting ? AgentStatus.WAITING : AgentStatus.SELECTED),
+        Invariant.REPORTED,
+        () ->
+            "run %s lists agent %s as %s, and its latest plans %s its counted plan"
+                .formatted(run.getId(), agent, status, isWaiting ? "lack" : "have"));
+  }
+
+  /** Requires that each agent that {@code isAvailable} follows a candidate: the counted one, if it has it. */
+  void checkInstructions(RunTruth run, IntPredicate isAvailable) {
+    for (int agent : IntStream.range(0, run.getAgentCount()).filter(isAvailable).toArray()) {
+      int[] followed = simulation.getHost(agent).getFollowedWatts(agent, run.getRequest().date());
+      require(
+          run.isWaiting(agent)
+              ? run.listCandidates(agent).stream()
+                  .anyMatch(candidate -> Arrays.equals(candidate.getWatts(), followed))
+              : run.isCounted(agent, followed),
+          Invariant.REPORTED,
+          () ->
+              "agent %s follows %s, but run %s counts %s"
+                  .formatted(agent, Arrays.toString(followed), run.getId(), Arrays.toString(run.getCountedPlan(agent).getWatts())));
+    }
+  }
+
+  /** Returns the update of this run that had one of the agent's present candidates. */
+  private Optional<Update> findOpenedUpdate(RunTruth run, int agent) {
+    return Optional.ofNullable(openedUpdates.get(agent))
+        .filter(update -> update.run().equals(run))
+        .filter(
+            update ->
+                run.listCandidates(agent).stream()
+                    .anyMatch(
+                        candidate ->
+                            RunTruth.agreeInUnfrozenSlots(
+                                candidate.getWatts(), update.plan().getWatts(), run.getRequest().getFreeze())));
+  }
+
+  /**
+   * An update needs k homes that are novel in their load and their energy. Without novelty, each of
+   * the two parts leaves out k homes, and k must remain.
+   */
+  private void checkUnopened(RunTruth run, int zone, List<Integer> agents) {
+    PlanParts parts = new PlanParts(run.getRequest());
+    List<Integer> changing =
+        agents.stream()
+            .filter(agent -> !run.getRequest().includesLookahead() || run.isDayOnly(agent))
+            .filter(agent -> hasOtherEnergy(run, parts, agent, run.getCountedPlan(agent), 0))
+            .toList();
+    long novelCount = changing.stream().filter(agent -> isNovel(run, parts, agent)).count();
+    int minMovers = run.getSpec().getMinMovers(zone);
+    require(
+        novelCount < minMovers && changing.size() < 3 * minMovers,
+        Invariant.LIVE,
+        () ->
+            "run %s never opened the new plans of agents %s in zone %s, of which %s are novel"
+                .formatted(run.getId(), changing, zone, novelCount));
+  }
+
+  /** Returns whether every candidate of {@code agent} is novel in its load and its energy. */
+  private boolean isNovel(RunTruth run, PlanParts parts, int agent) {
+    if (simulation.getLog().isRestored() || simulation.getHost(agent).getDisk().isDamaged()) {
+      return false;
+    }
+    List<CountedPlan> seen =
+        rounds.getRecordedTotals().stream()
+            .filter(total -> total.run().getRequest().date().equals(run.getRequest().date()))
+            .filter(total -> agent < total.plans().length)
+            .map(total -> total.plans()[agent])
+            .distinct()
+            .toList();
+    Freeze freeze = run.getRequest().getFreeze();
+    int slotCount = run.getRequest().getDaySlotCount() - freeze.firstSlot();
+    List<double[]> basis = new ArrayList<>();
+    for (CountedPlan plan : seen) {
+      double[] residual = computeResidual(plan.getWatts(), freeze.firstSlot(), slotCount, basis);
+      double norm = computeNorm(residual);
+      if (plan.isJoined() && norm > 1e-6) {
+        basis.add(Arrays.stream(residual).map(value -> value / norm).toArray());
+      }
+    }
+    return seen.stream().allMatch(plan -> hasOtherEnergy(run, parts, agent, plan, NOVEL_WATTS * slotCount))
+        && run.listCandidates(agent).stream()
+            .map(candidate -> computeResidual(candidate.getWatts(), freeze.firstSlot(), slotCount, basis))
+            .allMatch(residual -> computeNorm(residual) > NOVEL_WATTS * Math.sqrt(slotCount));
+  }
+
+  private static boolean hasOtherEnergy(
+      RunTruth run, PlanParts parts, int agent, CountedPlan plan, double minDifference) {
+    long energy = parts.computeValues(Part.ENERGY, plan)[0];
+    return run.listCandidates(agent).stream()
+        .allMatch(candidate -> Math.abs(parts.computeEnergy(candidate.getWatts()) - energy) > minDifference);
+  }
+
+  private static double[] computeResidual(int[] watts, int start, int count, List<double[]> basis) {
+    double[] residual = Arrays.stream(watts, start, start + count).asDoubleStream().toArray();
+    for (double[] axis : basis) {
+      double factor = IntStream.range(0, count).mapToDouble(slot -> residual[slot] * axis[slot]).sum();
+      Arrays.setAll(residual, slot -> residual[slot] - factor * axis[slot]);
+    }
+    return residual;
+  }
+
+  private static double computeNorm(double[] vector) {
+    return Math.sqrt(Arrays.stream(vector).map(value -> value * value).sum());
+  }
+
+  /**
+   * The last update may stay out only if adding it to the final round raises the cost, or the worst
+   * shortfall above that of round 0. One that has lost a member cannot be judged.
+   */
+  private void checkLastUpdate(RunTruth run, Set<Integer> waiting) {
+    long iteration =
+        openedUpdates.values().stream()
+            .filter(update -> update.run().equals(run))
+            .mapToLong(Update::iteration)
+            .max()
+            .orElse(-1);
+    Map<Integer, Update> members = new HashMap<>(openedUpdates);
+    members.values().removeIf(update -> !update.run().equals(run) || update.iteration() != iteration);
+    if (members.isEmpty()
+        || !waiting.containsAll(members.keySet())
+        || members.keySet().stream().anyMatch(agent -> findOpenedUpdate(run, agent).isEmpty())) {
+      return;
+    }
+    TotalTruth total = run.createTotal("the final round", run.getTokens());
+    Cost cost = RoundChecker.computeCost(run, total.computeZoneTotals());
+    members.forEach((agent, update) -> total.plans()[agent] = update.plan());
+    List<long[]> zoneTotals = total.computeZoneTotals();
+    require(
+        RoundChecker.computeCost(run, zoneTotals).compareTo(cost) >= 0
+            || LimitChecker.raisesWorstShortfall(run, zoneTotals),
+        Invariant.LIVE,
+        () -> "run %s leaves out the update of agents %s, which lowers its cost".formatted(run.getId(), members.keySet()));
+  }
+
+  private boolean countsTowardMinMovers(RunTruth run, int agent) {
+    ClusterShape shape = simulation.getShape();
+    return agent >= shape.getStandInCount()
+        || shape.enrolledCount() < 2 * run.getRequest().tree().minMovers();
+  }
+}
