@@ -36,9 +36,9 @@ enum Scenario {
   WRONG_CLOCKS,
   STANDARD_FAULTS,
   OUTAGE,
-  BATCH_ROOT,
-  BATCH_LEADER,
-  OFFSET_DISK,
+  UPDATE_ROOT,
+  UPDATE_LEADER,
+  WAITING_DISK,
   OVERLAPPING,
   AMENDMENT,
   LOOKAHEAD,
@@ -54,7 +54,7 @@ enum Scenario {
     var processes = new ProcessScenarios(cluster, run, random);
     var disks = new DiskScenarios(cluster, run, random);
     var agents = new AgentScenarios(cluster, run, random);
-    var offsets = new OffsetScenarios(cluster, run, random);
+    var updates = new UpdateScenarios(cluster, run, random);
     switch (this) {
       case KILL_ROOT -> processes.killTarget(Target.ROOT);
       case KILL_ROOT_CHILD -> processes.killTarget(Target.ROOT_CHILD);
@@ -90,9 +90,9 @@ enum Scenario {
       case DAILY_INPUTS -> new DayScenarios(cluster, run, random).setLateInputs();
       case GRID -> new GridScenario(cluster, run, random).injectFaults();
       case OUTAGE -> agents.injectOutage();
-      case BATCH_ROOT -> offsets.killAroundBatch(Target.ROOT);
-      case BATCH_LEADER -> offsets.killAroundBatch(Target.LEADER);
-      case OFFSET_DISK -> offsets.emptyDiskWithOffsets();
+      case UPDATE_ROOT -> updates.killAroundUpdate(Target.ROOT);
+      case UPDATE_LEADER -> updates.killAroundUpdate(Target.LEADER);
+      case WAITING_DISK -> updates.emptyDiskWhileWaiting();
       case OVERLAPPING -> new OverlappingFaults(cluster, run, random).injectFaults();
     }
   }

@@ -1,7 +1,6 @@
 package org.treeplan.testkit.field;
 
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,8 +14,7 @@ import org.treeplan.testkit.benchmark.PeakBound;
 import org.treeplan.testkit.benchmark.Workload;
 
 /**
- * Scores a run by what the homes are told to do, so that leaving a home out or counting it by an
- * estimate earns nothing.
+ * Scores a run by what the homes are told to do, so that a home that waits or is left out earns nothing.
  *
  * @param plans the last plans of each home
  * @param isFixed selects the homes that the faults have kept from moving. They are scored, and
@@ -68,7 +66,7 @@ record FieldScore(List<PlanSet> plans, IntPredicate isFixed) {
     figures.put(
         "committed_gap_percent", (float) (100 * computeGap.applyAsDouble(agent -> last[agent])));
     if (gap <= TARGET_GAP && lastArrivalSeconds.isPresent()) {
-      int[][] first = result.loadRound().apply(0);
+      
       figures.put(
           "time_to_1_percent_s",
           computeTimeToTarget(
@@ -77,7 +75,7 @@ record FieldScore(List<PlanSet> plans, IntPredicate isFixed) {
               number -> {
                 int[][] round = result.loadRound().apply(number);
                 return computeGap.applyAsDouble(
-                        agent -> predictInstruction(agent, first[agent], round[agent]))
+                        agent -> predictInstruction(agent, round[agent], last[agent], result.instructions()[agent]))
                     <= TARGET_GAP;
               }));
     }
@@ -125,28 +123,14 @@ record FieldScore(List<PlanSet> plans, IntPredicate isFixed) {
   }
 
   /**
-   * Hosts keep no instruction of an earlier round. A home that is not counted at one of its last
-   * plans follows the one whose shift is nearest to its counted change since round 0.
+   * Hosts keep no instruction of an earlier round. A home that waits is scored at its default plan,
+   * or at its final instruction if it waits until the end.
    */
-  private int[] predictInstruction(int agent, int[] initialWatts, int[] countedWatts) {
+  private int[] predictInstruction(int agent, int[] countedWatts, int[] lastCountedWatts, int[] finalInstruction) {
     if (isFixed.test(agent) || isCandidate(agent, countedWatts)) {
       return countedWatts;
     }
-    int[] defaultWatts = FieldConditions.getDefaultWatts(plans.get(agent));
-    return Arrays.stream(Workload.listWatts(plans.get(agent)))
-        .min(
-            Comparator.comparingDouble(
-                watts ->
-                    IntStream.range(0, watts.length)
-                        .mapToDouble(
-                            slot ->
-                                watts[slot]
-                                    - defaultWatts[slot]
-                                    - countedWatts[slot]
-                                    + initialWatts[slot])
-                        .map(difference -> difference * difference)
-                        .sum()))
-        .orElseThrow();
+    return Arrays.equals(countedWatts, lastCountedWatts) ? finalInstruction : FieldConditions.getDefaultWatts(plans.get(agent));
   }
 
   private boolean isCandidate(int agent, int[] watts) {

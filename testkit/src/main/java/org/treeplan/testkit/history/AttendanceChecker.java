@@ -50,8 +50,8 @@ record AttendanceChecker(String runId, Verdict verdict) {
         switch (load) {
           case LATEST_PLAN -> Set.of("waiting");
           case EARLIER_PLAN -> Set.of();
-          case SHIFTED_PLAN, PROFILE -> Set.of("selected");
-          case SHIFTED_PROFILE -> Set.of("selected", "offline");
+          case PROFILE -> Set.of("selected");
+          
         };
     if (status.isEmpty() || invalidStatuses.contains(status)) {
       addViolation(
@@ -78,7 +78,7 @@ record AttendanceChecker(String runId, Verdict verdict) {
             .filter(entry -> "waiting".equals(statuses.get(entry.getKey())))
             .map(Map.Entry::getValue)
             .toList();
-    // Enrolled homes that are too few to hide each other wait at their profiles, without an offset.
+    // Enrolled homes that are too few to hide each other wait at their profiles, and are not in offset_count.
     int minCount = waiting.size() - Collections.frequency(waiting, CountedLoad.PROFILE);
     compareCount(
         "offset_count",

@@ -77,8 +77,7 @@ record Operation(Call call, Instant invokedAt, Instant returnedAt, int status, B
   enum CountedLoad {
     LATEST_PLAN,
     EARLIER_PLAN,
-    SHIFTED_PLAN,
-    SHIFTED_PROFILE,
+    
     PROFILE
   }
 
@@ -145,8 +144,7 @@ record Operation(Call call, Instant invokedAt, Instant returnedAt, int status, B
   /**
    * The selections of one host, reduced on receipt.
    *
-   * @param unresolvedCount agents that have lost their plans, and are absent from {@code sum}, and
-   *     estimates that were read before the profiles of round 0
+   * @param unresolvedCount agents that have lost their plans, and are absent from {@code sum}
    * @param wattsHashesByAgent empty except in a host's first complete answer for a final round
    * @param loadsByAgent like {@code wattsHashesByAgent}, without those at a latest plan
    * @param errors the first differences from the roster and the plan files
@@ -182,7 +180,7 @@ record Operation(Call call, Instant invokedAt, Instant returnedAt, int status, B
       long localCost,
       int agentCount,
       int standardProfileCount,
-      int estimateCount,
+      
       int movedCount,
       long hash,
       List<Long> slotHashes) {}

@@ -33,28 +33,20 @@ final class SelectionReducer {
       List<Entry> selections,
       List<String> unresolvedAgentIds) {}
 
-  /**
-   * {@code planIndex} is null unless it is counted as a plan, and {@code shiftIndex} unless as an
-   * estimate. {@code watts} includes the lookahead.
-   */
-  record Entry(
-      String agentId, @Nullable Integer planIndex, @Nullable Integer shiftIndex, long[] watts) {
-    Entry(String agentId, @Nullable Integer planIndex, long[] watts) {
-      this(agentId, planIndex, null, watts);
-    }
-
+  /** {@code planIndex} is null at the standard profile. {@code watts} includes the lookahead. */
+  record Entry(String agentId, @Nullable Integer planIndex, long[] watts) {
     @JsonCreator
     static Entry create(
         @JsonProperty("agent_id") String agentId,
         @JsonProperty("counted_as") String countedAs,
         @JsonProperty("plan_index") @Nullable Integer planIndex,
-        @JsonProperty("shift_index") @Nullable Integer shiftIndex,
+        
         @JsonProperty("watts") long[] watts,
         @JsonProperty("lookahead_watts") long @Nullable [] lookaheadWatts) {
       return new Entry(
           agentId,
-          planIndex,
-          "estimate".equals(countedAs) ? Objects.requireNonNullElse(shiftIndex, -1) : null,
+          // Only a migrated run has estimates. Index -1 matches no plan.
+"estimate".equals(countedAs) ? Integer.valueOf(-1) : planIndex,
           lookaheadWatts == null
               ? watts
               : LongStream.concat(Arrays.stream(watts), Arrays.stream(lookaheadWatts)).toArray());
@@ -68,10 +60,7 @@ final class SelectionReducer {
   private final Set<List<String>> itemizedRunsAndHosts = ConcurrentHashMap.newKeySet();
   private final Map<ProfileKey, Long> profileHashes = new ConcurrentHashMap<>();
 
-  /** By the id of the date's first run and of the agent. */
-  private final Map<List<String>, long[]> profileWatts = new ConcurrentHashMap<>();
-
-  private final Set<List<String>> baselineRunsAndHosts = ConcurrentHashMap.newKeySet();
+  
 
   SelectionReducer(PlanCatalog catalog) {
     this.catalog = catalog;
@@ -91,15 +80,7 @@ final class SelectionReducer {
         new long
             [response.selections.stream().mapToInt(entry -> entry.watts.length).max().orElse(0)];
     long[] slotHashes = new long[watts.length];
-    RunState first = findFirstRun(run);
-    PlanMatcher matcher =
-        new PlanMatcher(
-            run,
-            first.cost().equals("price"),
-            IntStream.range(0, watts.length).map(run::toDaySlot).toArray());
-    boolean knowsProfiles = baselineRunsAndHosts.contains(List.of(first.id(), host));
-    int unverifiedCount = 0;
-    int estimateCount = 0;
+    PlanMatcher matcher = new PlanMatcher(run, findFirstRun(run).cost().equals("price"));
     Map<String, Long> wattsHashes = new HashMap<>();
     Map<String, CountedLoad> loads = new HashMap<>();
     long localCost = 0;
@@ -114,34 +95,21 @@ final class SelectionReducer {
       long wattsHash = PlanCatalog.hashValues(entry.watts);
       wattsHashes.put(entry.agentId, wattsHash);
       Integer index = entry.planIndex;
-      Integer shiftIndex = entry.shiftIndex;
-      List<String> profileKey = List.of(first.id(), entry.agentId);
-      if (index == null && shiftIndex == null) {
+      if (index == null) {
         profiles.add(entry);
         loads.put(entry.agentId, CountedLoad.PROFILE);
-        profileWatts.putIfAbsent(profileKey, entry.watts);
+        
       } else {
         List<List<Plan>> versions = catalog.getVersions(run.date(), entry.agentId);
         Optional<PlanMatcher.Match> match =
-            index == null
-                ? matcher.findShift(
-                    versions,
-                    Objects.requireNonNull(shiftIndex),
-                    Optional.ofNullable(profileWatts.get(profileKey)),
-                    entry.watts)
-                : matcher.findPlan(versions, index, entry.watts);
-        estimateCount += index == null ? 1 : 0;
+            matcher.findPlan(versions, index, entry.watts);
         if (match.isPresent()) {
           loads.put(entry.agentId, match.get().load());
           localCost += match.get().localCost();
           movedCount += match.get().index() == 0 ? 0 : 1;
-        } else if (index != null) {
-          errors.add("agent " + entry.agentId + " differs from plan " + index + " of its file");
-        } else if (knowsProfiles) {
-          errors.add(
-              "the estimate of agent " + entry.agentId + " is no anchor plus a shift of its files");
         } else {
-          unverifiedCount++;
+          errors.add("agent " + entry.agentId + " differs from plan " + index + " of its file");
+        
         }
       }
       hash +=
@@ -152,10 +120,8 @@ final class SelectionReducer {
       addWatts(watts, entry);
     }
     missingIds.forEach(id -> errors.add("agent " + id + " is missing"));
-    if (response.round == 0 && run.equals(first)) {
-      baselineRunsAndHosts.add(List.of(first.id(), host));
-    }
-    int incompleteCount = response.unresolvedAgentIds.size() + unverifiedCount;
+    
+    int incompleteCount = response.unresolvedAgentIds.size() ;
     Profiles reducedProfiles = reduceProfiles(host, run, profiles, watts.length, errors);
     loads.values().removeIf(CountedLoad.LATEST_PLAN::equals);
     boolean isItemized =
@@ -170,7 +136,7 @@ final class SelectionReducer {
             localCost,
             response.selections.size(),
             profiles.size(),
-            estimateCount,
+            
             movedCount,
             hash,
             Arrays.stream(slotHashes).boxed().toList()),

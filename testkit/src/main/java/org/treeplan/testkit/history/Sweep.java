@@ -37,7 +37,7 @@ final class Sweep {
   }
 
   void fetchRounds(int roundCount) throws IOException, InterruptedException, ExecutionException {
-    // An estimate is checked against the profiles in round 0 of its date's first run.
+    // The standard profiles are checked against round 0.
     Map<String, Integer> latestRounds = new TreeMap<>();
     for (Server replica : deployment.listReplicas()) {
       for (RunState run : fetchBody(replica, Kind.RUNS, "", null).runs()) {

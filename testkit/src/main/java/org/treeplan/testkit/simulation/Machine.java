@@ -39,7 +39,9 @@ public abstract class Machine {
         () -> {
           if (!process.isAlive() && events.getNanos() >= downUntilNanos) {
             process = createProcess(simulation);
-            startNode();
+ if (hasStarted()) {
+ startNode();
+}
           }
         });
     onOutage(durationNanos);
@@ -71,7 +73,12 @@ public abstract class Machine {
   /** Called when the machine becomes unavailable for {@code durationNanos}. */
   void onOutage(long durationNanos) {}
 
-  abstract void startNode();
+  /** Returns false for a spare machine, which a fault must not start. */
+ boolean hasStarted() {
+ return true;
+}
+
+ abstract void startNode();
 
   abstract void onDisconnected(int otherPeer);
 

@@ -41,7 +41,12 @@ public final class SimulatedHost extends Machine {
   }
 
   @Override
-  void startNode() {
+ boolean hasStarted() {
+ return node != null;
+}
+
+ @Override
+ void startNode() {
     HostEnvironment environment =
         new HostEnvironment(
             getProcess(),

@@ -25,6 +25,7 @@ import org.treeplan.protocol.message.Reply;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.TreeSettings;
 import org.treeplan.testkit.simulation.ClusterShape;
+import org.treeplan.testkit.simulation.EventQueue;
 import org.treeplan.testkit.simulation.Machine;
 import org.treeplan.testkit.simulation.Observer;
 import org.treeplan.testkit.simulation.SimulatedReplica;
@@ -33,7 +34,9 @@ import org.treeplan.testkit.simulation.Violation;
 
 /** A {@link Simulation} with every checker attached, and the actions of its operator. */
 public final class CheckedCluster {
-  private final Simulation simulation;
+  private static final int MAX_ATTEMPT_COUNT = 10;
+
+ private final Simulation simulation;
   private final RoundChecker rounds;
   private final LedgerChecker ledger;
   private final QueryChecker queries;
@@ -43,6 +46,8 @@ public final class CheckedCluster {
   private final CRC32C messageChecksum = new CRC32C();
   private Optional<GridDefinition> grid = Optional.empty();
   private int requestCount;
+ private int restoreCount;
+ private String lastRefusal = "none";
   private boolean hasInjectedFaults;
   private long lastCutoffNanos;
 
@@ -75,6 +80,14 @@ public final class CheckedCluster {
           @Override
           public void onRestore() {
             requestCount = rounds.getRuns().size();
+restoreCount++;
+}
+
+@Override
+public void onCommit(Command command, Reply reply, byte[] entry) {
+if (command instanceof Command.OpenRun && reply instanceof Reply.Refused refused) {
+lastRefusal = refused.message();
+}
           }
         });
   }
@@ -189,6 +202,19 @@ public final class CheckedCluster {
     openRun(request, 0);
   }
 
+  /** Runs until the leader has applied {@code command}, and repeats it after a failure. */
+  public void executeCommand(Command command) {
+    EventQueue events = simulation.getEvents();
+    for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
+      Optional<CompletableFuture<Reply>> outcome = simulation.getLog().findLeader().map(leader -> leader.getLedger().execute(command));
+      events.runFor(SECOND);
+      if (outcome.filter(reply -> reply.isDone() && !reply.isCompletedExceptionally()).isPresent()) {
+        return;
+      }
+    }
+    throw new Violation(Violation.Invariant.LIVE, "the ledger has not applied " + command, null);
+  }
+
   /** Runs until every requested run is final, and checks liveness. */
   public void awaitFinalRuns() {
     List<RunTruth> runs = rounds.getRuns();
@@ -200,7 +226,7 @@ public final class CheckedCluster {
     Violation.require(
         runs.size() == requestCount,
         Violation.Invariant.LIVE,
-        () -> requestCount + " requests opened " + runs.size() + " runs");
+        () -> requestCount + " requests opened " + runs.size() + " runs; the last refusal is: " + lastRefusal);
     for (RunTruth run : runs.subList(finalCount, runs.size())) {
       liveness.checkFinal(run);
       // A run that ends at convergence does not wait for agents that a fault has disconnected.
@@ -232,8 +258,9 @@ public final class CheckedCluster {
 
   private void sendRequest(RunRequest request) {
     List<SimulatedReplica> replicas = simulation.getReplicas();
-    LedgerState state = simulation.getLog().getCommittedState();
-    boolean awaitsGrid = grid.filter(definition -> !definition.equals(state.getGrid())).isPresent();
+    int restoresBefore = restoreCount;
+ LedgerState state = simulation.getLog().getCommittedState();
+ boolean awaitsGrid = grid.filter(definition -> !definition.equals(state.getGrid())).isPresent();
     CompletableFuture<Reply> outcome =
         replicas
             .get(simulation.getRandom().nextInt(replicas.size()))
@@ -247,7 +274,7 @@ public final class CheckedCluster {
         .schedule(
             SECOND / 4,
             () -> {
-              if (awaitsGrid || !outcome.isDone() || outcome.isCompletedExceptionally()) {
+              if (restoreCount == restoresBefore && (awaitsGrid || !outcome.isDone() || outcome.isCompletedExceptionally())) {
                 sendRequest(request);
               }
             });

@@ -31,9 +31,7 @@ public final class NamedScenarios {
     RANDOM,
     RANDOM_LONG,
     RANDOM_ENROLLED,
-    RANDOM_GRID,
-    FAULT_FREE,
-    STRAGGLERS,
+    RANDOM_GRID, RANDOM_DATE, FAULT_FREE, STRAGGLERS,
     SUBTREE_LOSS,
     CHURN,
     OUTAGE,
@@ -47,10 +45,7 @@ public final class NamedScenarios {
     SHORT_RUN;
 
     public boolean isRandom() {
-      return this == RANDOM
-          || this == RANDOM_LONG
-          || this == RANDOM_ENROLLED
-          || this == RANDOM_GRID;
+      return name().startsWith("RANDOM");
     }
   }
 
@@ -150,7 +145,7 @@ public final class NamedScenarios {
 
   public static Scenario createScenario(Name name, long seed, int agentCount) {
     Scenario scenario = createWithoutGrid(name, seed, agentCount);
-    if (name == Name.GRID || name == Name.RANDOM_GRID) {
+    if (name == Name.GRID || name == Name.RANDOM_GRID || (name == Name.RANDOM_DATE && seed % 3 == 0)) {
       scenario
           .cluster()
           .setGrid(StressGrid.createDefinition(scenario.cluster().getSimulation(), GRID_HEADROOM));
@@ -160,11 +155,7 @@ public final class NamedScenarios {
 
   private static Scenario createWithoutGrid(Name name, long seed, int agentCount) {
     if (name.isRandom()) {
-      return new RandomScenario(
-              seed,
-              name == Name.RANDOM_LONG ? CUTOFF_NANOS : 30 * SECOND,
-              name == Name.RANDOM_ENROLLED)
-          .createScenario();
+      return new RandomScenario(seed, name).createScenario();
     }
     NamedScenarios builder = new NamedScenarios(name, seed, agentCount);
     builder.addFaults(name, COLLECTOR_STEPS.get(Math.floorMod(seed, COLLECTOR_STEPS.size())));
@@ -176,9 +167,7 @@ public final class NamedScenarios {
       case RANDOM,
           RANDOM_LONG,
           RANDOM_ENROLLED,
-          RANDOM_GRID,
-          FAULT_FREE,
-          HOME_LINKS,
+          RANDOM_GRID, RANDOM_DATE, FAULT_FREE, HOME_LINKS,
           SHORT_RUN -> {}
       case STRAGGLERS -> {
         rotateStragglers();

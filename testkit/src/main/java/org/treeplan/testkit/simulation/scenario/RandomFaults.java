@@ -5,7 +5,9 @@ import static org.treeplan.testkit.simulation.EventQueue.SECOND;
 
 import java.util.List;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.treeplan.protocol.message.IterationKind;
+import org.treeplan.protocol.message.RoleResult;
 import org.treeplan.testkit.simulation.AgentFaultTable;
 import org.treeplan.testkit.simulation.SimulatedNetwork;
 import org.treeplan.testkit.simulation.Simulation;
@@ -114,7 +116,7 @@ final class RandomFaults {
   /**
    * Loses the root, the leader or the disk of a host that is polled at one step of an update.
    */
-  void addUpdateFault() {
+  private void addUpdateFault() {
     Fault fault = UPDATE_FAULTS.get(random.nextInt(BATCH_FAULTS.size()));
     Class<?> type = ProtocolStep.TYPES.get(random.nextInt(ProtocolStep.TYPES.size()));
     long durationNanos = drawLogUniform(random, 10 * MILLISECOND, 4 * SECOND);
@@ -128,6 +130,23 @@ final class RandomFaults {
         step ->
             injectFault(
                 fault, damagesDisk ? step.agent() : step.getRoot(), durationNanos, healNanos));
+  }
+
+  /** Adds up to two faults in updates, and up to two totals that are revealed and then lost. */
+  void addRoundFaults() {
+    IntStream.range(0, random.nextInt(3)).forEach(unused -> addUpdateFault());
+    for (int remaining = random.nextInt(3); remaining > 0; remaining--) {
+      steps.addTrigger(random.nextInt(1, 4), step -> step.type() == RoleResult.RevealedRound.class, step -> loseTotal());
+    }
+  }
+
+  /** The leader fails before the total reaches it. A home goes offline, so that a repetition lacks it. */
+  private void loseTotal() {
+    long remainingNanos = getExtendedHealNanos() - simulation.getEvents().getNanos();
+    if (remainingNanos > SECOND) {
+      simulation.getLog().findLeader().ifPresent(leader -> leader.killFor(SECOND));
+      Fault.AGENT_CRASH.inject(simulation, date, random.nextInt(agentCount), remainingNanos);
+    }
   }
 
   private void injectFault(Fault fault, int agent, long maxDurationNanos, long endNanos) {

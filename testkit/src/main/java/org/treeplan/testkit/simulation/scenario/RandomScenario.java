@@ -4,83 +4,91 @@ import static org.treeplan.testkit.simulation.EventQueue.MILLISECOND;
 import static org.treeplan.testkit.simulation.EventQueue.SECOND;
 
 import java.util.Collections;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.treeplan.core.cost.Limits;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.optimize.SearchSettings;
-import org.treeplan.protocol.run.Amendment;
+import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.TreeSettings;
 import org.treeplan.testkit.simulation.ClusterShape;
 import org.treeplan.testkit.simulation.LinkModel;
 import org.treeplan.testkit.simulation.Simulation;
 import org.treeplan.testkit.simulation.check.CheckedCluster;
-import org.treeplan.testkit.simulation.check.RunTruth;
 import org.treeplan.testkit.simulation.check.SelectionSpace;
 import org.treeplan.testkit.simulation.device.DeviceFault;
 import org.treeplan.testkit.simulation.device.DeviceFaultInjector;
 
 /**
- * Draws a small cluster, its runs and its faults from a seed. Temporary faults end well before the
- * cutoff, so that progress can be required.
+ * Draws a small cluster, the runs of one date and their faults from a seed. Temporary faults end
+ * well before each cutoff, so that progress can be required.
  */
 final class RandomScenario {
   static final long START_NANOS = 4 * SECOND;
-  private static final int SLOT_COUNT = 8;
-  private static final long FAULT_NANOS = 10 * SECOND;
+  static final long FAULT_NANOS = 10 * SECOND;
   private static final long LONG_FAULT_NANOS = 65 * SECOND;
+  private static final int MAX_SPARE_COUNT = 3;
 
   private final RandomGenerator random;
 
   /** Separate, so that device faults change no other draw of a seed. */
   private final RandomGenerator deviceRandom;
 
-  /** The same for limits, revisions and amendments. */
-  private final RandomGenerator limitRandom;
+  /** The same for limits, plans and later runs. */
+  private final RandomGenerator planRandom;
 
   private final CheckedCluster cluster;
   private final Simulation simulation;
+  private final RandomRevisions revisions;
+  private final boolean isLarge;
+  private final int minMovers;
   private final int agentCount;
+  private final int spareCount;
+  private final int slotCount;
+  private final int nightSlotCount;
   private final boolean hasLongFault;
   private final long healNanos;
   private final long recoveryNanos;
 
   /**
-   * Creates a scenario whose cutoff is {@code recoveryNanos} after its last temporary fault. If it
-   * {@code hasEnrolledHomes}, they are the whole roster in half of the seeds, and at least half of
-   * it in the others.
+   * {@code RANDOM_DATE} has a k of 8 to 32, and more runs and prices than the others. Enrolled homes
+   * are the whole roster in half of the seeds that have any, and at least half of it in the others.
    */
-  RandomScenario(long seed, long recoveryNanos, boolean hasEnrolledHomes) {
-    this.recoveryNanos = recoveryNanos;
+  RandomScenario(long seed, NamedScenarios.Name name) {
+    recoveryNanos = (name == NamedScenarios.Name.RANDOM_LONG ? 300 : 30) * SECOND;
     random = new SplittableRandom(seed).split();
     deviceRandom = new SplittableRandom(~seed).split();
-    limitRandom = new SplittableRandom(Long.reverse(seed)).split();
-    agentCount = (int) RandomFaults.drawLogUniform(random, 16, 64);
-    int hostCount = random.nextInt(4) == 0 ? agentCount : random.nextInt(8, 14);
+    planRandom = new SplittableRandom(Long.reverse(seed)).split();
+    isLarge = name == NamedScenarios.Name.RANDOM_DATE;
+    boolean hasEnrolledHomes = name == NamedScenarios.Name.RANDOM_ENROLLED || (isLarge && random.nextBoolean());
+    minMovers = isLarge ? 8 << random.nextInt(3) : random.nextInt(hasEnrolledHomes ? 2 : 1, 5);
+    agentCount = isLarge ? random.nextInt(5 * minMovers, 10 * minMovers) : (int) RandomFaults.drawLogUniform(random, 16, 64);
+    slotCount = isLarge ? 24 : 8;
+    nightSlotCount = planRandom.nextInt(4) == 0 ? slotCount / 2 : 0;
+    ClusterShape shape = drawShape(hasEnrolledHomes);
+    spareCount = shape.enrolledCount() == agentCount ? planRandom.nextInt(2) * planRandom.nextInt(1, MAX_SPARE_COUNT + 1) : 0;
+    cluster = new CheckedCluster(new Simulation(seed, shape, Optional.empty(), spareCount));
+    simulation = cluster.getSimulation();
+    revisions = new RandomRevisions(simulation, planRandom);
+    hasLongFault = random.nextInt(30) == 0;
+    healNanos = FAULT_NANOS + (hasLongFault ? LONG_FAULT_NANOS : 0);
+  }
+
+  private ClusterShape drawShape(boolean hasEnrolledHomes) {
+    int hostCount = !isLarge && random.nextInt(4) == 0 ? agentCount : random.nextInt(8, 14);
     LinkModel link =
         new LinkModel(
             RandomFaults.drawLogUniform(random, MILLISECOND, 40 * MILLISECOND),
             10_000_000,
             random.nextInt(4) == 0 ? 0.01 : 0);
     ClusterShape shape =
-        new ClusterShape(
-            agentCount,
-            hostCount,
-            random.nextInt((hostCount - 8) / 2 + 1),
-            random.nextInt(4) == 0 ? 5 : 3,
-            SLOT_COUNT,
-            link);
-    if (hasEnrolledHomes) {
-      shape =
-          shape.withEnrolledHomes(
-              random.nextBoolean() ? agentCount : random.nextInt(agentCount / 2, agentCount));
-    }
-    cluster = new CheckedCluster(seed, shape);
-    simulation = cluster.getSimulation();
-    hasLongFault = random.nextInt(30) == 0;
-    healNanos = FAULT_NANOS + (hasLongFault ? LONG_FAULT_NANOS : 0);
+        new ClusterShape(agentCount, hostCount, random.nextInt((hostCount - 8) / 2 + 1), random.nextInt(4) == 0 ? 5 : 3, slotCount, link);
+    return hasEnrolledHomes
+        ? shape.withEnrolledHomes(random.nextBoolean() ? agentCount : random.nextInt(agentCount / 2, agentCount))
+        : shape;
   }
 
   Scenario createScenario() {
@@ -88,21 +96,10 @@ final class RandomScenario {
     if (random.nextInt(8) == 0) {
       openRun(random.nextLong(healNanos - START_NANOS));
     }
-    int lateCount = random.nextInt(3) == 0 ? random.nextInt(agentCount / 2) : 0;
-    cluster.submitPlans(request, IntStream.range(lateCount, agentCount), 0);
-    simulation
-        .getEvents()
-        .schedule(
-            random.nextLong(healNanos),
-            () -> cluster.submitPlans(request, IntStream.range(0, lateCount), 0));
-    // A search waits for at most half of its window, which the period of a long fault exceeds.
+    submitFirstPlans(request.date());
+    // A gate is postponed for at most half of the window, which the period of a long fault exceeds.
     RandomFaults faults =
-        new RandomFaults(
-            simulation,
-            random,
-            request.date(),
-            healNanos,
-            request.finalizeWhenConverged() || hasLongFault ? 0 : recoveryNanos / 2);
+        new RandomFaults(simulation, random, request.date(), healNanos, request.finalizeWhenConverged() || hasLongFault ? 0 : recoveryNanos / 2);
     if (random.nextInt(10) > 0) {
       faults.addNoise();
       faults.addPermanentFaults();
@@ -114,12 +111,29 @@ final class RandomScenario {
     if (deviceRandom.nextInt(3) == 0) {
       addDeviceFaults();
     }
-    if (limitRandom.nextInt(3) == 0) {
-      addRevisions(request, healNanos);
+    if (planRandom.nextBoolean()) {
+      revisions.scheduleChange(request, healNanos);
+      faults.addRoundFaults();
     }
-    int amendmentCount = limitRandom.nextInt(3) > 0 ? 0 : limitRandom.nextInt(1, 3);
-    return new Scenario(
-        cluster, healNanos, Collections.nCopies(amendmentCount, this::openAmendment));
+    LaterRuns later = new LaterRuns(cluster, planRandom, request, recoveryNanos, spareCount);
+    int laterCount = isLarge ? planRandom.nextInt(2, 6) : planRandom.nextInt(2) * planRandom.nextInt(1, 4);
+    return new Scenario(cluster, healNanos, Collections.nCopies(laterCount, later::openNextRun));
+  }
+
+  /** In a third of the seeds, up to half of the homes are late. */
+  private void submitFirstPlans(String date) {
+    int lateCount = random.nextInt(3) == 0 ? random.nextInt(agentCount / 2) : 0;
+    long lateNanos = random.nextLong(healNanos);
+    double longShare = planRandom.nextBoolean() ? 1 : planRandom.nextDouble();
+    for (int index = 0; index < agentCount; index++) {
+      int agent = index;
+      PlanSet plans = revisions.createPlans(agent, planRandom.nextDouble() < longShare ? nightSlotCount : 0);
+      if (agent < lateCount) {
+        simulation.getEvents().schedule(lateNanos, () -> simulation.submitPlans(agent, date, plans));
+      } else {
+        simulation.submitPlans(agent, date, plans);
+      }
+    }
   }
 
   private void addDeviceFaults() {
@@ -132,112 +146,55 @@ final class RandomScenario {
   }
 
   private RunRequest openRun(long delayNanos) {
-    SearchSettings search =
-        new SearchSettings(
-            Objective.of(random.nextInt(4) == 0 ? "variance" : "peak"),
-            random.nextInt(4, 20),
-            random.nextBoolean());
+    Objective objective = drawObjective(random, slotCount, random.nextInt(isLarge ? 2 : 6) == 0);
+    if (nightSlotCount == 0 && planRandom.nextInt(4) == 0) {
+      objective = objective.withLimits(drawCap(planRandom, createInitialSpace(), slotCount, 0));
+    }
     // With enrolled homes, a date has one open run at a time.
     boolean awaitsFirstRun = delayNanos > 0 && simulation.getShape().enrolledCount() > 0;
-    TreeSettings tree = drawTree();
-    Limits limits = limitRandom.nextInt(4) > 0 ? Limits.NONE : drawCap(createInitialSpace(), 0);
     RunRequest request =
         cluster.createRequest(
-            tree,
-            search.withObjective(search.objective().withLimits(limits)),
+            drawTree(),
+            new SearchSettings(objective, random.nextInt(4, 20), random.nextBoolean()),
             delayNanos + START_NANOS,
             healNanos + (awaitsFirstRun ? 2 : 1) * recoveryNanos,
             random.nextInt(4) == 0);
+    request = request.withGateClosure(request.startAtMillis() + random.nextInt(2) * random.nextLong((FAULT_NANOS - START_NANOS) / MILLISECOND));
+    if (nightSlotCount > 0) {
+      request = request.withLookahead(nightSlotCount, objective);
+    }
     cluster.openRun(request, delayNanos);
     return request;
   }
 
-  /**
-   * Amends the latest result under new faults, and returns when they end. Some homes revise before
-   * the amendment, and others while it runs.
-   */
-  private long openAmendment() {
-    RunTruth base = cluster.getLatestRun();
-    int frozenSlotCount = base.getRequest().getFrozenSlotCount() + limitRandom.nextInt(3);
-    SelectionSpace space = SelectionSpace.createForResult(base, frozenSlotCount, agent -> true);
-    Objective objective =
-        Objective.of(base.getRequest().search().objective().name())
-            .withLimits(
-                limitRandom.nextInt(4) == 0 ? Limits.NONE : drawCap(space, frozenSlotCount));
-    RunRequest request =
-        cluster
-            .createRequest(
-                base.getRequest().tree(),
-                new SearchSettings(
-                    objective, limitRandom.nextInt(10, 40), limitRandom.nextBoolean()),
-                START_NANOS,
-                FAULT_NANOS + recoveryNanos,
-                limitRandom.nextBoolean())
-            .withAmendment(Amendment.REQUESTED)
-            .withFrozenSlotCount(frozenSlotCount);
-    long endNanos = simulation.getEvents().getNanos() + FAULT_NANOS;
-    if (limitRandom.nextBoolean()) {
-      addRevisions(request, endNanos);
-    }
-    cluster.openRun(request, 0);
-    if (limitRandom.nextInt(4) > 0) {
-      RandomFaults faults = new RandomFaults(simulation, limitRandom, request.date(), endNanos);
-      faults.addNoise();
-      faults.addTemporaryFaults();
-    }
-    return endNanos;
+  /** Prices come from three curves, so that a later run can repeat the moves of an earlier one. */
+  static Objective drawObjective(RandomGenerator random, int slotCount, boolean hasPrices) {
+    return hasPrices
+        ? Objective.of("price", new SplittableRandom(random.nextInt(3)).longs(slotCount, 1, Objective.PRICE_SCALE).toArray())
+        : Objective.of(random.nextInt(4) == 0 ? "variance" : "peak");
   }
 
-  /** Up to half of the homes revise by {@code endNanos}, with up to 3 faults in their updates. */
-  private void addRevisions(RunRequest request, long endNanos) {
-    for (int agent :
-        limitRandom.ints(limitRandom.nextInt(agentCount / 2), 0, agentCount).toArray()) {
-      int revision = limitRandom.nextInt(1, 4);
-      simulation
-          .getEvents()
-          .schedule(
-              limitRandom.nextBoolean() ? 0 : limitRandom.nextLong(FAULT_NANOS),
-              () -> cluster.submitPlans(request, IntStream.of(agent), revision));
-    }
-    RandomFaults faults = new RandomFaults(simulation, limitRandom, request.date(), endNanos);
-    IntStream.range(0, limitRandom.nextInt(4)).forEach(index -> faults.addUpdateFault());
+  /** A quarter of the caps cannot be met. */
+  static Limits drawCap(RandomGenerator random, SelectionSpace space, int slotCount, int frozenSlotCount) {
+    return RandomLimits.createForTotal(random).drawLimits(space, slotCount, frozenSlotCount, random.nextInt(4) > 0).totalLimits();
   }
 
   private SelectionSpace createInitialSpace() {
     return SelectionSpace.createForPlans(
-        IntStream.range(0, agentCount)
-            .mapToObj(agent -> simulation.getPopulation().generatePlans(agent, 0))
-            .toList(),
-        SLOT_COUNT,
-        SLOT_COUNT);
-  }
-
-  /** A quarter of the caps cannot be met. */
-  private Limits drawCap(SelectionSpace space, int frozenSlotCount) {
-    return RandomLimits.createForTotal(limitRandom)
-        .drawLimits(space, SLOT_COUNT, frozenSlotCount, limitRandom.nextInt(4) > 0)
-        .totalLimits();
+        IntStream.range(0, agentCount).mapToObj(agent -> simulation.getPopulation().generatePlans(agent, 0)).toList(),
+        slotCount,
+        slotCount);
   }
 
   private TreeSettings drawTree() {
-    if (simulation.getShape().enrolledCount() > 0) {
-      return new TreeSettings(
-          random.nextInt(2, 5),
-          random.nextInt(4, agentCount / 3 + 1),
-          random.nextInt(2, 5),
-          random.nextLong(),
-          false,
-          0,
-          random.nextInt(4) == 0 ? 0.8 : 1);
-    }
-    int cohortSize = random.nextInt(20) == 0 ? 1 : random.nextInt(3, agentCount / 3 + 1);
+    boolean hasOnlyStandIns = simulation.getShape().enrolledCount() == 0;
     return new TreeSettings(
         random.nextInt(2, 5),
-        cohortSize,
-        random.nextInt(Math.min(cohortSize, 4)) + 1,
+        minMovers == 1 && random.nextInt(5) == 0 ? 1 : random.nextInt(4, agentCount / 3 + 1),
+        minMovers,
         random.nextLong(),
-        random.nextInt(4) == 0,
-        random.nextInt(4) > 0 ? 0 : 2,
+        hasOnlyStandIns && random.nextInt(4) == 0,
+        hasOnlyStandIns && random.nextInt(4) == 0 ? 2 : 0,
         random.nextInt(4) == 0 ? 0.8 : 1);
   }
 }

@@ -11,10 +11,10 @@ import org.treeplan.testkit.simulation.check.CheckedCluster;
  * #execute}.
  *
  * @param healNanos the final state is checked no earlier than this, when all machines are up again
- * @param amendments each opens a run once the earlier ones are checked, and returns its own {@code
+ * @param laterRuns each opens a run once the earlier ones are checked, and returns its own {@code
  *     healNanos}
  */
-public record Scenario(CheckedCluster cluster, long healNanos, List<LongSupplier> amendments) {
+public record Scenario(CheckedCluster cluster, long healNanos, List<LongSupplier> laterRuns) {
   public Scenario(CheckedCluster cluster, long healNanos) {
     this(cluster, healNanos, List.of());
   }
@@ -33,7 +33,7 @@ public record Scenario(CheckedCluster cluster, long healNanos, List<LongSupplier
   public void executeWithoutAudit() {
     cluster.getSimulation().startMachines();
     finishRuns(healNanos);
-    amendments.forEach(amendment -> finishRuns(amendment.getAsLong()));
+    laterRuns.forEach(run -> finishRuns(run.getAsLong()));
   }
 
   private void finishRuns(long endNanos) {

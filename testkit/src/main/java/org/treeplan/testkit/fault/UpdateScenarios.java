@@ -16,20 +16,20 @@ import org.treeplan.node.ledgerapi.OpenRunBody;
 import org.treeplan.node.ledgerapi.RunView;
 import org.treeplan.node.storage.DurableFiles;
 
-/** Faults while homes that have missed round 0 are counted by an estimate. */
-record OffsetScenarios(FaultCluster cluster, FaultRun run, Random random) {
+/** Faults while homes that have missed round 0 wait for an update. */
+record UpdateScenarios(FaultCluster cluster, FaultRun run, Random random) {
   private static final int JOIN_SECONDS = 15;
   private static final int CUTOFF_SECONDS = 120;
   private static final int MAX_KILL_COUNT = 4;
   private static final int MAX_KILL_DELAY_MILLIS = 8_000;
 
-  /** Too few for a batch. */
+  /** Too few for an update. */
   private static final int UNOPENED_COUNT = 20;
 
   /**
-   * Kills {@code target} at random times until a round counts the batch of a tenth of the homes.
+   * Kills {@code target} at random times until a round counts the update of a tenth of the homes.
    */
-  void killAroundBatch(ProcessScenarios.Target target) throws IOException, InterruptedException {
+  void killAroundUpdate(ProcessScenarios.Target target) throws IOException, InterruptedException {
     List<String> ids = new ArrayList<>(cluster.listAgentIds());
     Collections.shuffle(ids, random);
     startWithLateAgents(ids.subList(0, ids.size() / 10));
@@ -40,23 +40,21 @@ record OffsetScenarios(FaultCluster cluster, FaultRun run, Random random) {
       cluster.processes().killProcesses(targets);
       cluster.processes().recoverProcesses(targets);
     }
-    requireFinalOffsetCount(0);
+    requireFinalWaitingCount(0);
   }
 
   /**
-   * A host loses its disk while its late agents have offsets, and again after the final entry. It
+   * A host loses its disk while its late agents wait, and again after the final entry. It
    * must then give the same selections from the ledger's backups.
    */
-  void emptyDiskWithOffsets() throws IOException, InterruptedException {
+  void emptyDiskWhileWaiting() throws IOException, InterruptedException {
     ProcessEntry host = run.chooseElement(cluster.listProcesses(Role.HOST));
     startWithLateAgents(Objects.requireNonNull(host.agentIds()).subList(0, UNOPENED_COUNT));
-    Polling.waitUntil(
-        host.name() + " has an estimate",
-        () -> fetchSelections(host).findValuesAsText("counted_as").contains("estimate"));
+    
     restartOnEmptyDisk(host);
     run.waitForStatus("has no offline agent", status -> status.tree().offlineCount() == 0);
     cluster.processes().restartProcess(host, host.command());
-    requireFinalOffsetCount(UNOPENED_COUNT);
+    requireFinalWaitingCount(UNOPENED_COUNT);
 
     JsonNode expected = fetchSelections(host);
     restartOnEmptyDisk(host);
@@ -69,10 +67,10 @@ record OffsetScenarios(FaultCluster cluster, FaultRun run, Random random) {
     cluster.network().resetLinks(FaultRun.LINK_DELAY_MILLIS);
     cluster.setOfflineAgents(Set.copyOf(lateIds));
     run.openRun(OpenRunBody.Finalization.CUTOFF, JOIN_SECONDS, CUTOFF_SECONDS);
-    run.waitForRound(1);
-    // A batch can be counted before offset_count shows it, so too few agents for one return first.
+    run.waitForRound(0);
+    // An update can be counted before offset_count shows it, so too few agents for one return first.
     cluster.setOfflineAgents(lateIds.stream().skip(UNOPENED_COUNT).collect(Collectors.toSet()));
-    run.waitForStatus("has offsets", status -> status.offsetCount() > 0);
+    run.waitForStatus("has waiting agents", status -> status.offsetCount() > 0);
     cluster.setOfflineAgents(Set.of());
   }
 
@@ -89,7 +87,7 @@ record OffsetScenarios(FaultCluster cluster, FaultRun run, Random random) {
         .getJson("/v1/runs/" + run.fetchStatus().id() + "/selections");
   }
 
-  private void requireFinalOffsetCount(int expectedCount) throws IOException, InterruptedException {
+  private void requireFinalWaitingCount(int expectedCount) throws IOException, InterruptedException {
     run.waitForStatus("is final", RunView::isFinal);
     RunView status = run.fetchStatus();
     if (status.offsetCount() != expectedCount) {
