@@ -73,18 +73,9 @@ record AttendanceChecker(String runId, Verdict verdict) {
         "joined_count",
         counts.joinedCount(),
         loads.size() - Collections.frequency(loads.values(), CountedLoad.PROFILE));
-    List<CountedLoad> waiting =
-        loads.entrySet().stream()
-            .filter(entry -> "waiting".equals(statuses.get(entry.getKey())))
-            .map(Map.Entry::getValue)
-            .toList();
-    // Enrolled homes that are too few to hide each other wait at their profiles, and are not in offset_count.
-    int minCount = waiting.size() - Collections.frequency(waiting, CountedLoad.PROFILE);
-    compareCount(
-        "offset_count",
-        counts.offsetCount(),
-        Math.max(minCount, Math.min(waiting.size(), counts.offsetCount())));
-    verdict.addCount("waiting statuses compared with selections", waiting.size());
+    int waitingCount = Collections.frequency(statuses.values(), "waiting");
+    compareCount("offset_count", counts.offsetCount(), waitingCount);
+    verdict.addCount("waiting statuses compared with selections", waitingCount);
   }
 
   private void compareCount(String name, int reported, int expected) {

@@ -212,28 +212,19 @@ class HistoryCheckerTest {
         .isEqualTo(isValid ? Set.of() : Set.of(Property.VALID_SELECTION));
   }
 
-  /** The shift of agent b's second plan is +100 W and -100 W. */
+  /** The standard profile or the earlier default plan, plus a change, is no plan. */
   @ParameterizedTest
-  @CsvSource({
-    "1, 2740, -100, true",
-    "0, 2640, 0, true",
-    "1, 2640, 0, false",
-    "1, 2741, -100, false",
-    "1, 2100, 400, false"
-  })
-  void requiresAnEstimateToBeTheProfilePlusItsShift(
-      int shiftIndex, long first, long second, boolean isValid) {
+  @CsvSource({"estimate, , 2740, -100", "estimate, , 2640, 0", "plan, 1, 2740, -100", "plan, 1, 1600, 900"})
+  void refusesALoadThatIsNoSubmittedPlan(String countedAs, @Nullable Integer planIndex, long first, long second) {
     checkBaseline(A_DEFAULT, new Entry("b", null, new long[] {2640, 0}));
-    readSelections(1, A_DEFAULT, new Entry("b", null, shiftIndex, new long[] {first, second}));
-    assertThat(checkHistory(Set.of()))
-        .isEqualTo(isValid ? Set.of() : Set.of(Property.VALID_SELECTION));
+    readSelections(1, A_DEFAULT, Entry.create("b", countedAs, planIndex, new long[] {first, second}, null));
+    assertViolation(Property.VALID_SELECTION);
   }
 
-  /** The shift of the revision's second plan is -400 W and +400 W. */
+  /** The revision's second plan is -400 W and +400 W from its default plan. */
   @ParameterizedTest
-  @CsvSource({"1600, 900, 0", "1700, 800, 1", "600, 1400, 1"})
-  void requiresAnEstimateToBeTheEarlierDefaultPlanPlusAShift(
-      long first, long second, int errorCount) throws IOException {
+  @CsvSource({"1, 600, 1400, 0", "0, 2000, 500, 0", "1, 1600, 900, 1"})
+  void acceptsOnlyWholePlansOfARevisingAgent(int planIndex, long first, long second, int errorCount) throws IOException {
     Path original = Files.createDirectory(directory.resolve("2030-01-01"));
     Files.copy(directory.resolve("agent_b.plans"), original.resolve("agent_b.plans"));
     Path revised = Files.createDirectory(directory.resolve("2030-01-01-revised"));
@@ -242,7 +233,7 @@ class HistoryCheckerTest {
     readRun(0, null);
     readSelections(0, A_DEFAULT, B_DEFAULT);
 
-    Body body = createAnswer(1, A_DEFAULT, new Entry("b", null, 1, new long[] {first, second}));
+    Body body = createAnswer(1, A_DEFAULT, new Entry("b", planIndex, new long[] {first, second}));
 
     assertThat(body.answers().get(0).errors()).hasSize(errorCount);
   }
@@ -256,24 +247,22 @@ class HistoryCheckerTest {
     assertThat(checkHistory(new Exemptions(Set.of(), (run, host) -> 1))).isEmpty();
   }
 
-  /** Agent b is at its plan, at its standard profile, or at that profile plus a shift of zero. */
+  /** Agent b is at its plan, or at its standard profile. */
   @ParameterizedTest
   @CsvSource({
-    "0, , selected, 0, 0, true",
-    "0, , offline, 0, 0, true",
-    "0, , waiting, 1, 1, false",
-    "0, , selected, 1, 0, false",
-    "0, , selected, 0, 1, false",
-    ", , no_plans, 0, 0, true",
-    ", , selected, 0, 0, false",
-    ", 0, waiting, 1, 1, true",
-    ", 0, waiting, 1, 0, false",
-    ", 0, selected, 0, 0, false",
-    ", 0, offline, 0, 0, false"
+    "0, selected, 0, 0, true",
+    "0, offline, 0, 0, true",
+    "0, waiting, 1, 1, false",
+    "0, selected, 1, 0, false",
+    "0, selected, 0, 1, false",
+    ", no_plans, 0, 0, true",
+    ", selected, 0, 0, false",
+    ", waiting, 1, 1, true",
+    ", waiting, 1, 0, false"
   })
   void comparesStatusesAndCountsWithTheSelections(
       @Nullable Integer planIndex,
-      @Nullable Integer shiftIndex,
+      
       String status,
       int waitingCount,
       int offsetCount,
@@ -281,7 +270,7 @@ class HistoryCheckerTest {
     long[] profile = {2640, 0};
     checkBaseline(A_DEFAULT, new Entry("b", null, profile));
     var entry =
-        new Entry("b", planIndex, shiftIndex, planIndex == null ? profile : B_DEFAULT.watts());
+        new Entry("b", planIndex, planIndex == null ? profile : B_DEFAULT.watts());
     var response =
         new SelectionReducer.Response(RUN, 1, true, List.of(A_DEFAULT, entry), List.of());
     addOperation(
@@ -294,7 +283,7 @@ class HistoryCheckerTest {
     counts.put("waiting", waitingCount);
     var agents =
         List.of(new Operation.AgentStatus("a", "selected"), new Operation.AgentStatus("b", status));
-    int joinedCount = planIndex == null && shiftIndex == null ? 1 : 2;
+    int joinedCount = planIndex == null  ? 1 : 2;
     Body body = Body.of(new Operation.Attendance(agents, counts, joinedCount, offsetCount));
     addOperation(Kind.STATUSES, null, 200, body);
     addOperation(Kind.COUNTS, null, 200, body);

@@ -44,10 +44,7 @@ final class HouseholdChecker {
     state = simulation.getLog().getCommittedState();
   }
 
-  /** A fresh run counts the removed {@code device} at the default plan of {@code plans}. */
-  void dropShift(int device, PlanSet plans) {
-    answeredWatts.put(device, plans.getWatts(plans.getDefaultIndex()));
-  }
+  
 
   /** Checks the final run {@code id}, while {@code devicesByHousehold} are enrolled and running. */
   void checkResult(String id, Map<String, Integer> devicesByHousehold) {
@@ -136,7 +133,7 @@ final class HouseholdChecker {
           assertThat(present.kind()).isNotEqualTo(Selection.Kind.UNRESOLVED);
           answeredWatts.put(
               device,
-              present.kind() == Selection.Kind.ESTIMATE ? present.countedWatts() : present.watts());
+              present.countedWatts());
         });
   }
 

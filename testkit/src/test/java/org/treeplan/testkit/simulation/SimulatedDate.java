@@ -117,6 +117,10 @@ final class SimulatedDate {
                 plans.get(agent).getBeta()));
   }
 
+  void setOptedOut(IntStream agents, boolean isOptedOut) {
+    agents.forEach(agent -> simulation.setOptedOut(agent, date, isOptedOut));
+  }
+
   /** The request amends the date's result, if there is one. */
   RunRequest createRequest(Objective objective, int windowSeconds, boolean finalizeWhenConverged) {
     return createFreshRequest(objective, windowSeconds, finalizeWhenConverged)
@@ -192,17 +196,11 @@ final class SimulatedDate {
   }
 
   int[] getInstructedWatts(int agent) {
-    return simulation
-        .getHosts()
-        .get(simulation.getShape().getHost(agent))
-        .findInstruction(simulation.getPopulation().getIdentity(agent), date)
-        .orElseThrow()
-        .plan()
-        .watts();
+    return simulation.getHost(agent).getFollowedWatts(agent, date);
   }
 
   /** Returns the agents that the latest round counts at none of their latest plans. */
-  IntStream streamEstimatedAgents() {
+  IntStream streamWaitingAgents() {
     return IntStream.range(0, plans.size())
         .filter(
             agent ->

@@ -64,7 +64,7 @@ final class TestRun {
   }
 
   SimulatedHost getHost(int agent) {
-    return simulation.getHosts().get(simulation.getShape().getHost(agent));
+    return simulation.getHost(agent);
   }
 
   int[] getCountedWatts(int agent) {
