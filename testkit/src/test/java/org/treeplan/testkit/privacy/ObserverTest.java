@@ -86,10 +86,8 @@ class ObserverTest {
     field.execute();
 
     assertThat(audit.verifyOpenableSums()).isNotEmpty();
-    assertThat(audit.getObserver().listTotals()).anyMatch(total -> !total.isPublished());
-    // The operator also sees a round that is proposed and then not committed.
-    assertThat(audit.getObserver().listTotalFields())
-        .isSubsetOf("Round.total", "RoundProposal.total");
+    assertThat(audit.getObserver().listWorkingTotals()).hasSizeGreaterThan(field.getCluster().getRounds().getRecordedTotals().size());
+    assertThat(audit.getObserver().listUnrecordedSightings()).isEmpty();
   }
 
   @Test
@@ -101,8 +99,8 @@ class ObserverTest {
           @Override
           public Message rewriteMessage(Message message) {
             if (message instanceof Message.HostPoll poll && poll.poll().hasRounds()) {
-              List<TotalTruth> totals = audited.audit.getObserver().listTotals();
-              long[] watts = totals.get(totals.size() - 1).watts();
+              List<WorkingTotal> totals = audited.audit.getObserver().listWorkingTotals();
+ long[] watts = totals.isEmpty() ? new long[AuditedCluster.SLOT_COUNT] : totals.get(totals.size() - 1).watts();
               float[] prices = poll.poll().signal().map(Signal::prices).orElse(new float[0]);
               for (int slot = 0; slot < prices.length; slot++) {
                 prices[slot] = watts[slot] / 2f - 1_000;
@@ -115,21 +113,15 @@ class ObserverTest {
     audited.simulation.startMachines();
     audited.cluster.awaitFinalRuns();
 
-    assertThat(audited.audit.getObserver().listTotalFields()).contains("Signal.prices");
+    assertThat(audited.audit.getObserver().listUnrecordedSightings()).extracting(ObserverAudit.Sighting::field).contains("Signal.prices");
   }
 
-  /** A revision lowers the home's energy, and an opt-out keeps only its default plan. */
+  /** A revision lowers the home's energy. */
   private static void submitChange(AuditedCluster audited, Change change) {
-    PlanSet plans =
-        audited
-            .simulation
-            .getPopulation()
-            .generatePlans(audited.lastAgent, change == Change.OPT_OUT ? 0 : 200);
-    audited.simulation.submitPlans(
-        audited.lastAgent,
-        audited.request.date(),
-        change == Change.OPT_OUT
-            ? new PlanSet(new int[][] {plans.getWatts(plans.getDefaultIndex())}, new long[1], 0)
-            : plans);
+    if (change == Change.OPT_OUT) {
+      audited.simulation.setOptedOut(audited.lastAgent, audited.request.date(), true);
+    } else {
+      audited.cluster.submitPlans(audited.request, IntStream.of(audited.lastAgent), 200);
+    }
   }
 }

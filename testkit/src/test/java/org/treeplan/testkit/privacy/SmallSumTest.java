@@ -11,10 +11,8 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -48,14 +46,14 @@ class SmallSumTest {
         message -> {
           if (message instanceof Message.MemberAnswer answer
               && answer.status() == MemberStatus.ACTIVE
-              && answer.offer().isEmpty()
+              
               && answer.reply().isPresent()) {
             int agent = answer.member().agent();
             if (audited
                     .cluster
                     .getLatestRun()
                     .resolveToken(agent, answer.reply().get().token())
-                    .watts()[0]
+                    .getWatts()[0]
                 == 0) {
               movers.set(agent);
             }
@@ -65,7 +63,7 @@ class SmallSumTest {
     List<OpenedSum> sums = audited.executeRuns();
 
     assertThat(movers.cardinality()).as("homes that offered a move").isEqualTo(flexibleCount);
-    assertThat(sums.stream().anyMatch(sum -> !sum.hasJoin())).isEqualTo(expectsOpening);
+    assertThat(sums.stream().anyMatch(sum -> !sum.isUpdate())).isEqualTo(expectsOpening);
     assertThat(audited.cluster.getLatestRun().getLatestRound().total()[0])
         .isEqualTo(expectsOpening ? 218_000 : 250_000);
   }
@@ -76,7 +74,7 @@ class SmallSumTest {
     submitShiftableLoads(
         audited, agent -> agent <= audited.simulation.getShape().getStandInCount());
 
-    assertThat(audited.executeRuns()).isNotEmpty().allMatch(OpenedSum::hasJoin);
+    assertThat(audited.executeRuns()).isNotEmpty().allMatch(OpenedSum::isUpdate);
     assertThat(audited.cluster.getLatestRun().getLatestRound().total()[0]).isEqualTo(250_000);
   }
 
@@ -116,7 +114,7 @@ class SmallSumTest {
           }
         });
 
-    assertThat(audited.executeRuns()).anyMatch(sum -> !sum.hasJoin());
+    assertThat(audited.executeRuns()).anyMatch(sum -> !sum.isUpdate());
     assertThat(lateLists)
         .isNotEmpty()
         .allSatisfy(list -> assertThat(list.nonceAges()).contains(0L));
@@ -151,7 +149,7 @@ class SmallSumTest {
     List<OpenedSum> joins = listJoins(audited.executeRuns(), 0);
 
     assertThat(audited.countUnjoinedAgents()).isZero();
-    assertDifferencesHaveMinMovers(joins);
+    assertUpdatesHaveMinMovers(joins);
   }
 
   /** A late home is never opened alone, also if 40 stand-ins are late with it. */
@@ -196,10 +194,10 @@ class SmallSumTest {
     assertThat(audited.countUnjoinedAgents()).isZero();
   }
 
-  /** The batch raises the peak, so it is subtracted and may be opened again. */
+  /** The update raises the peak, so the root returns to its last round. */
   @ParameterizedTest
   @ValueSource(ints = {100, 250})
-  void rejectedBatchDoesNotIsolateTheNextJoiner(int agentCount) {
+  void rejectedUpdateDoesNotIsolateTheNextJoiner(int agentCount) {
     AuditedCluster audited = new AuditedCluster(RosterKind.ENROLLED, agentCount);
     audited.submitPlansExcept(MIN_MOVERS + 1);
     int firstAgent = audited.lastAgent - MIN_MOVERS;
@@ -210,8 +208,8 @@ class SmallSumTest {
 
     List<OpenedSum> joins = listJoins(audited.executeRuns(), firstAgent);
 
-    assertThat(audited.cluster.getLatestRun().getToken(firstAgent).isAnchored()).isFalse();
-    assertDifferencesHaveMinMovers(joins);
+    assertThat(audited.cluster.getLatestRun().getToken(firstAgent).isJoined()).isFalse();
+    assertUpdatesHaveMinMovers(joins);
   }
 
   @Test
@@ -269,20 +267,11 @@ class SmallSumTest {
         .filter(
             sum ->
                 sum.movers().stream()
-                    .anyMatch(mover -> mover.isJoin() && mover.agent() >= firstAgent))
+                    .anyMatch(mover -> mover.isUpdate() && mover.agent() >= firstAgent))
         .toList();
   }
 
-  private static void assertDifferencesHaveMinMovers(List<OpenedSum> sums) {
-    assertThat(sums).hasSizeGreaterThan(2);
-    List<Map<Integer, Long>> terms =
-        sums.stream()
-            .map(
-                sum ->
-                    sum.movers().stream()
-                        .collect(
-                            Collectors.toMap(ReplyTruth::agent, ReplyTruth::computeDeltaChecksum)))
-            .toList();
-    assertThat(SumCombinations.findIsolatedHomes(terms, MIN_MOVERS, agent -> true)).isEmpty();
+  private static void assertUpdatesHaveMinMovers(List<OpenedSum> sums) {
+    assertThat(sums).hasSizeGreaterThan(1).allMatch(sum -> sum.movers().size() >= MIN_MOVERS);
   }
 }

@@ -7,15 +7,16 @@ import static org.treeplan.testkit.simulation.SimulatedDate.addLoad;
 import java.util.Arrays;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.plan.PlanSet;
+import org.treeplan.testkit.privacy.PrivacyAudit;
 
 /**
- * Linear combinations of one date's totals, which must not give the shift of home 0. Each of three
+ * Linear combinations of one date's totals, which must not give the move of home 0. Each of three
  * groups of homes has its default load in another slot, and a candidate in slot 0.
  */
 @Execution(ExecutionMode.CONCURRENT)
@@ -28,11 +29,15 @@ class CombinedTotalsTest {
   private final SimulatedDate date =
       new SimulatedDate(
           IntStream.range(0, AGENT_COUNT).mapToObj(CombinedTotalsTest::createPlans).toList(), 0);
+  private final PrivacyAudit audit = PrivacyAudit.observeCluster(date.cluster);
+
+  @AfterEach
+  void auditAllCombinations() {
+    assertThat(audit.verifyOpenableSums()).isNotEmpty();
+  }
 
   @Test
-  @ExpectedToFail(
-      value = "the root tries only the coefficients 1 and -1",
-      withExceptions = AssertionError.class)
+  
   void aDoubledTotalIsolatesNoHome() {
     long pairedWatts = moveGroups(0, 1) + moveGroups(0, 2) + moveGroups(1, 2);
     disconnectHome();
@@ -41,9 +46,7 @@ class CombinedTotalsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the root combines only the last eight totals",
-      withExceptions = AssertionError.class)
+  
   void olderTotalsIsolateNoHome() {
     long separateWatts = moveGroups(0) + moveGroups(1);
     IntStream.rangeClosed(1, OTHER_PLAN_COUNT)

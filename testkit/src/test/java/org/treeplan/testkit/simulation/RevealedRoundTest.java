@@ -20,6 +20,7 @@ import org.treeplan.protocol.message.RoleResult;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.TreeSettings;
 import org.treeplan.protocol.schema.Codec;
+import org.treeplan.testkit.privacy.PrivacyAudit;
 import org.treeplan.testkit.simulation.check.CheckedCluster;
 
 class RevealedRoundTest {
@@ -57,7 +58,7 @@ class RevealedRoundTest {
    * a home that has left. The audit fails if the operator sees both.
    */
   @Test
-  void aNewRootKeepsItsDistanceFromALostRound() {
+  void aRoundAfterALostOneIsolatesNoHome() {
     TestRun run = TestRun.createForHomes(1);
     long[] prices = LongStream.range(0, run.request.getSlotCount()).toArray();
     RunRequest request =
@@ -89,11 +90,13 @@ class RevealedRoundTest {
               return false;
             },
             200 * SECOND);
-    run.cluster.openRunWithPlans(request);
+    PrivacyAudit audit = PrivacyAudit.observeCluster(run.cluster);
+ run.cluster.openRunWithPlans(request);
     run.simulation.startMachines();
     run.runForSeconds(121);
 
     assertThat(revealedTotals).hasSize(1);
+ assertThat(audit.verifyOpenableSums()).isNotEmpty();
     assertThat(run.getTruth().isFinal()).isTrue();
     assertThat(run.getTruth().getLatestRound().total())
         .isNotEqualTo(run.getTruth().getRounds().get(0).round().total());

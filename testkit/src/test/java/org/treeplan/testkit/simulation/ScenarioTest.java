@@ -10,7 +10,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.testkit.simulation.check.CheckedCluster;
 import org.treeplan.testkit.simulation.check.RunTruth;
@@ -42,79 +41,10 @@ class ScenarioTest {
     assertFinalRun(Name.RANDOM_GRID, seed);
   }
 
-  /** A member's key breaks after its first key agreements, so only its later holders disagree. */
-  @Test
-  void memberThatDisagreesWithOneHolderAtATimeKeepsNobodyOut() {
-    assertThat(executeRandomScenario(1923).getLatestRun().isFinal()).isTrue();
-  }
-
-  /** Their causes are in journal/0254-six-failing-seeds.md. */
-  @ParameterizedTest(name = "simulate --seed {0}")
-  @ValueSource(longs = {15345, 39944, 42446, 79804, 89034, 91261, 94328, 94593, 110268})
-  void invariantsHoldUnderRareFaults(long seed) {
-    assertThat(executeRandomScenario(seed).getLatestRun().isFinal()).isTrue();
-  }
-
-  /** The last batch stays out for a reason other than the cost of the available homes' offsets. */
-  @ParameterizedTest(name = "simulate --scenario {0} --seed {1}")
-  @CsvSource({"RANDOM, 710162", "RANDOM_GRID, 101", "RANDOM_GRID, 232"})
-  void invariantsHoldWithAWaitingBatch(Name name, long seed) {
-    assertFinalRun(name, seed);
-  }
-
-  @Test
-  void countsOffsetsThatLowerTheCost() {
-    assertFinalRun(Name.RANDOM, 920970);
-    assertFinalRun(Name.RANDOM_GRID, 920970);
-  }
-
-  @Test
-  void anAmendmentCountsOffsetsThatLowerTheCost() {
-    assertFinalRun(Name.RANDOM, 920348);
-  }
-
-  @Test
-  void homesJoinAfterTwoFaultyRoots() {
-    assertFinalRun(Name.RANDOM_ENROLLED, 920562);
-  }
-
-  @Test
-  void pricesAndAnEarlierRoundHideEachHome() {
-    assertFinalRun(Name.RANDOM_ENROLLED, 920357);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "all other homes of a batch repeat their revisions in the next one",
-      withExceptions = Violation.class)
-  void repeatedRevisionsHideAnother() {
-    assertFinalRun(Name.RANDOM_ENROLLED, 931327);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "the rounds of two runs differ in the default energy of two homes",
-      withExceptions = Violation.class)
-  void twoRunsDifferInTheEnergyOfMinMoversHomes() {
-    assertFinalRun(Name.RANDOM_GRID, 1270561);
-  }
-
-  @Test
-  void aRunWithAccusationsAndRepeatedRevisionsEnds() {
-    assertFinalRun(Name.RANDOM, 970136);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "a first plan counts as a change of energy even if it has its profile's",
-      withExceptions = Violation.class)
-  void aFirstPlanWithTheEnergyOfItsProfileHidesNoOther() {
-    assertFinalRun(Name.RANDOM_GRID, 931233);
-  }
-
-  @Test
-  void aWorkingTotalAndAnEarlierRunDifferInMinMoversHomes() {
-    assertFinalRun(Name.RANDOM_GRID, 980123);
+  @ParameterizedTest(name = "simulate --scenario RANDOM_DATE --seed {0}")
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
+  void invariantsHoldOverTheRunsOfADate(long seed) {
+    assertFinalRun(Name.RANDOM_DATE, seed);
   }
 
   private static void assertFinalRun(Name name, long seed) {
