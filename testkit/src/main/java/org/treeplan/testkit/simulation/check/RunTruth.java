@@ -133,8 +133,9 @@ public final class RunTruth {
     }
     if (profiles[agent] == null) {
       long wattHours = simulation.getPopulation().getEnrollment(agent).dailyWattHours();
-      profiles[agent] =
-          CountedPlan.createProfile(StandardProfile.computeWatts(request.profileShape(), wattHours));
+      int[] watts = StandardProfile.computeWatts(request.profileShape(), wattHours);
+ Arrays.fill(watts, 0, getFirstCountedSlot(agent), 0);
+ profiles[agent] = CountedPlan.createProfile(watts);
     }
     return profiles[agent];
   }
@@ -205,6 +206,14 @@ public final class RunTruth {
     RunTruth amended = findBase().orElseThrow();
     return IntStream.range(0, amended.getAgentCount())
         .filter(agent -> !Arrays.equals(getCountedPlan(agent).getWatts(), amended.getCountedPlan(agent).getWatts()));
+  }
+
+  /** A home that an amendment adds must not change the frozen slots. */
+  private int getFirstCountedSlot(int agent) {
+    if (base == null) {
+      return 0;
+    }
+    return agent < base.getAgentCount() ? base.getFirstCountedSlot(agent) : request.getFrozenSlotCount();
   }
 
   int getNumber() {
