@@ -4,7 +4,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
-import org.treeplan.protocol.run.RunState;
+import org.treeplan.testkit.history.Operation.CountedLoad;
+import org.treeplan.testkit.history.Operation.RunState;
+import org.treeplan.testkit.history.PlanCatalog.Plan;
 
 /**
  * Finds the plan of an agent's files that explains its counted load. It ignores the frozen slots of

@@ -4,7 +4,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
-import org.treeplan.protocol.message.ReplyLayout;
 import org.treeplan.protocol.message.RoleResult;
 import org.treeplan.protocol.message.RoleTask;
 import org.treeplan.protocol.message.Scope;
@@ -39,7 +38,7 @@ final class ListChecker {
     // The parts that an update changes are public.
     boolean hasMoves = list.stream().noneMatch(ReplyTruth::isUpdate);
     if (hasMoves) {
-      checkCounts(task, output, list, pool);
+      checkCounts(output, pool);
     }
     if (task.release() == RoleTask.Release.FORWARD) {
       int length = output.ciphertext().length;
@@ -60,16 +59,8 @@ final class ListChecker {
   }
 
   private void checkCounts(
-      RoleTask.ReleaseMasks task,
-      RoleResult.SealedOutput output,
-      List<ReplyTruth> list,
-      List<ReplyTruth> pool) {
-    knowledge.requireInvariant(
-        ReplyLayout.openMoverCounts(task.maskedCount(), task.countMasks(), list.size())
-            .filter(counts -> counts.exposedCount() > 0)
-            .isEmpty(),
-        () -> "the count word of a cohort's moves holds more than its mover count");
-    knowledge.requireInvariant(
+      RoleResult.SealedOutput output, List<ReplyTruth> pool) {
+ knowledge.requireInvariant(
         output.lookaheadMoverCount() == 0 || !isSmallGroup(pool, ReplyTruth::isLong),
         () -> "the operator reads the lookahead count of fewer than min_movers long plans");
   }

@@ -2,6 +2,7 @@ package org.treeplan.testkit.privacy;
 
 import static org.treeplan.testkit.simulation.Violation.require;
 
+import java.nio.DoubleBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;

@@ -67,7 +67,7 @@ final class ReplyLog {
             unmasked.previous(),
             unmasked.next(),
             listChangedParts(unmasked),
-            unmasked.next().isLong(request.getDaySlotCount()) && !run.isDayOnly(agent),
+            (unmasked.next().isLong(request.getDaySlotCount()) || unmasked.previous().isLong(request.getDaySlotCount())) && !run.isDayOnly(agent),
             unmasked.isUpdate() && parties.isExposed(agent, run),
             ReplyTruth.computeChecksum(Arrays.stream(unmasked.delta()).asLongStream().toArray(), slotCount),
             ReplyTruth.computeChecksum(reply.words(), slotCount));

@@ -1,55 +1,70 @@
 package org.treeplan.testkit.simulation;
 
+import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.host.EnrolledKeys;
 import org.treeplan.protocol.host.KnownRounds;
 import org.treeplan.protocol.host.RoundStore;
+import org.treeplan.protocol.member.Candidates;
+import org.treeplan.protocol.member.FollowRule;
 import org.treeplan.protocol.member.PlanSource;
-import org.treeplan.protocol.member.ServedPlan;
+import org.treeplan.protocol.run.RunRequest;
 
-/** Plan sets by agent and date, and the known rounds of each date. */
+/** Plan sets and requests by agent and date, and the known rounds of each date. */
 public final class PlanDisk implements PlanSource, RoundStore {
   private record Key(int agent, String date) {}
 
   private final Map<Key, List<PlanSet>> versions = new HashMap<>();
   private final Map<String, KnownRounds> roundsByDate = new HashMap<>();
-  private final Map<PlanSet, int[]> carriedWattsByPlans = new HashMap<>();
+  private final Map<Key, int[]> servedWatts = new HashMap<>();
+  private final Set<Key> optOuts = new HashSet<>();
   private EnrolledKeys enrolledKeys = EnrolledKeys.NONE;
-  private final Map<Key, ServedPlan> servedPlans = new HashMap<>();
   private CompletableFuture<?> pendingUpdate = CompletableFuture.completedFuture(true);
   private boolean damaged;
-  private long requestMillis;
 
+  /**
+   * The candidates that repeat the served slots are eligible. If none does, all are, as after {@code
+   * ?elapsed=ignore}.
+   */
   @Override
-  public Optional<PlanSet> findLatestVersion(int agent, String date, long openedAtMillis) {
-    return getVersions(agent, date).stream().findFirst();
+  public Optional<Candidates> findCandidates(int agent, RunRequest request) {
+    return findCandidates(agent, request.date());
   }
 
-  @Override
-  public long getRequestMillis(int agent, String date, long openedAtMillis) {
-    return requestMillis;
+  Optional<Candidates> findCandidates(int agent, String date) {
+    int[] served = getServedWatts(agent, date);
+    return getVersions(agent, date).stream()
+        .findFirst()
+        .map(
+            plans -> {
+              int[] indexes =
+                  IntStream.range(0, plans.getPlanCount())
+                      .filter(index -> Arrays.equals(plans.getWatts(index), 0, served.length, served, 0, served.length))
+                      .toArray();
+              Candidates eligible = indexes.length == 0 ? Candidates.of(plans) : new Candidates(plans, indexes, false);
+              return optOuts.contains(new Key(agent, date))
+                  ? new Candidates(plans, new int[] {FollowRule.findStartIndex(eligible)}, true)
+                  : eligible;
+            });
   }
 
-  @Override
-  public int[] getCarriedWatts(int agent, String date, PlanSet plans) {
-    return carriedWattsByPlans.getOrDefault(plans, new int[0]);
+  /** Returns what the home was told in the elapsed slots. */
+  public int[] getServedWatts(int agent, String date) {
+    return servedWatts.getOrDefault(new Key(agent, date), new int[0]);
   }
 
-  /** Declares that {@code plans} include a carry-over of {@code watts}. */
-  public void setCarriedWatts(PlanSet plans, int[] watts) {
-    carriedWattsByPlans.put(plans, watts);
-  }
-
-  /** Sets the time at which all stored plans were submitted, which is 0 by default. */
-  public void setRequestMillis(long millis) {
-    requestMillis = millis;
+  public void setServedWatts(int agent, String date, int[] watts) {
+    servedWatts.put(new Key(agent, date), watts);
   }
 
   @Override
@@ -68,11 +83,6 @@ public final class PlanDisk implements PlanSource, RoundStore {
   }
 
   @Override
-  public ServedPlan getServedPlan(int agent, String date) {
-    return servedPlans.getOrDefault(new Key(agent, date), ServedPlan.NONE);
-  }
-
-  @Override
   public CompletableFuture<?> runAfterUpdates(Runnable reader) {
     return pendingUpdate.thenRun(reader);
   }
@@ -80,10 +90,6 @@ public final class PlanDisk implements PlanSource, RoundStore {
   /** Makes {@link #runAfterUpdates} wait for {@code update}. */
   void setPendingUpdate(CompletableFuture<?> update) {
     pendingUpdate = update;
-  }
-
-  void storeServedPlan(String date, ServedPlan plan) {
-    servedPlans.put(new Key(plan.agent(), date), plan);
   }
 
   @Override
@@ -102,13 +108,14 @@ public final class PlanDisk implements PlanSource, RoundStore {
   }
 
   /**
-   * Drops the newest {@code versionCount} plan sets of each agent and date, as an old or empty disk
-   * does.
+   * Drops the newest {@code versionCount} plan sets of each agent and date and all other data, as an
+   * old or empty disk does.
    */
   public void dropVersions(int versionCount) {
     damaged = true;
     roundsByDate.clear();
-    servedPlans.clear();
+    servedWatts.clear();
+    optOuts.clear();
     enrolledKeys = EnrolledKeys.NONE;
     versions.replaceAll((key, stored) -> stored.stream().skip(versionCount).toList());
   }
@@ -128,5 +135,13 @@ public final class PlanDisk implements PlanSource, RoundStore {
     versions.put(
         new Key(agent, date),
         Stream.concat(Stream.of(plans), getVersions(agent, date).stream()).distinct().toList());
+  }
+
+  void setOptedOut(int agent, String date, boolean isOptedOut) {
+    if (isOptedOut) {
+      optOuts.add(new Key(agent, date));
+    } else {
+      optOuts.remove(new Key(agent, date));
+    }
   }
 }

@@ -1,5 +1,6 @@
 package org.treeplan.testkit.simulation;
 
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -7,10 +8,11 @@ import org.jspecify.annotations.Nullable;
 import org.treeplan.protocol.host.HostEnvironment;
 import org.treeplan.protocol.host.HostNode;
 import org.treeplan.protocol.host.Instruction;
-import org.treeplan.protocol.host.InstructionFinder;
-import org.treeplan.protocol.host.KnownRounds;
+import org.treeplan.protocol.host.KnownRound;
+import org.treeplan.protocol.host.RoundReader;
 import org.treeplan.protocol.member.AgentIdentity;
-import org.treeplan.protocol.member.ServedPlan;
+import org.treeplan.protocol.member.Candidates;
+import org.treeplan.protocol.member.FollowRule;
 import org.treeplan.protocol.message.Message;
 
 /** A machine that runs the real {@link HostNode}. */
@@ -30,10 +32,37 @@ public final class SimulatedHost extends Machine {
     return Objects.requireNonNull(node);
   }
 
+  /** Returns empty if the host knows no round of {@code date}, or has no plan. */
   public Optional<Instruction> findInstruction(AgentIdentity identity, String date) {
-    KnownRounds rounds = disk.getRounds(date);
-    return new InstructionFinder(identity, disk, date, rounds, ServedPlan.NONE)
-        .findInstruction(rounds.findInForce(simulation.getWallClockMillis()));
+    return findRoundInForce(date)
+        .flatMap(round -> new RoundReader(round, disk.getRounds(date), disk).findInstruction(identity));
+  }
+
+  /** Returns the plan that {@code agent} follows. It must have plans. */
+  public int[] getFollowedWatts(int agent, String date) {
+    return findInstruction(simulation.getPopulation().getIdentity(agent), date)
+        .map(instruction -> instruction.plan().watts())
+        .orElseGet(
+            () -> {
+              Candidates candidates = disk.findCandidates(agent, date).orElseThrow();
+              return candidates.plans().getWatts(FollowRule.findStartIndex(candidates));
+            });
+  }
+
+  public Optional<KnownRound> findRoundInForce(String date) {
+    return disk.getRounds(date).findInForce(simulation.getWallClockMillis());
+  }
+
+  /** Lets the first {@code slotCount} slots of {@code date} elapse under the present instructions. */
+  public void recordElapsedSlots(String date, int slotCount) {
+    for (int agent : streamAgents().toArray()) {
+      int[] served = disk.getServedWatts(agent, date);
+      if (served.length < slotCount && !disk.getVersions(agent, date).isEmpty()) {
+        int[] watts = Arrays.copyOf(getFollowedWatts(agent, date), slotCount);
+        System.arraycopy(served, 0, watts, 0, served.length);
+        disk.setServedWatts(agent, date, watts);
+      }
+    }
   }
 
   public IntStream streamAgents() {

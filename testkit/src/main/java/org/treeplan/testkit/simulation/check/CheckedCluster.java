@@ -250,7 +250,7 @@ lastRefusal = refused.message();
     RunTruth run = getLatestRun();
     queries.fetchSelections(run, queries.listRunningHosts(run));
     if (!rounds.hasUnfinishedRuns()) {
-      waiting.checkInstructions(run, agent -> liveness.isAvailable(run, agent) && simulation.getHost(agent).knowsResult(run.getRequest().date(), run.getId()));
+      waiting.checkInstructions(run, agent -> liveness.isAvailable(run, agent));
     }
     ledger.checkReplicas();
     containment.checkNamed();

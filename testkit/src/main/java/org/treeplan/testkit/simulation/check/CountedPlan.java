@@ -23,31 +23,39 @@ public final class CountedPlan {
   private final @Nullable Candidate candidate;
   private final @Nullable CountedPlan previous;
   private final boolean isUpdate;
+ private final long[] lookahead;
 
   private CountedPlan(
-      int[] watts, @Nullable Candidate candidate, @Nullable CountedPlan previous, boolean isUpdate) {
+      int[] watts, long[] lookahead, @Nullable Candidate candidate, @Nullable CountedPlan previous, boolean isUpdate) {
     this.watts = watts;
+ this.lookahead = lookahead;
     this.candidate = candidate;
     this.previous = previous;
     this.isUpdate = isUpdate;
   }
 
   static CountedPlan createProfile(int[] watts) {
-    return new CountedPlan(watts, null, null, false);
+    return new CountedPlan(watts, new long[0], null, null, false);
   }
 
   /** Returns the plan that an update or a move to {@code next} makes of this one. */
-  CountedPlan createSuccessor(int[] nextWatts, Candidate next, boolean isUpdated) {
+  CountedPlan createSuccessor(int[] nextWatts, long[] nextLookahead, Candidate next, boolean isUpdated) {
     return new CountedPlan(
-        Arrays.equals(nextWatts, next.getWatts()) ? next.getWatts() : nextWatts,
-        next,
-        this,
+        Arrays.equals(nextWatts, next.getWatts()) ? next.getWatts() : nextWatts, nextLookahead, next, this,
         isUpdated);
   }
 
   /** Returns the backing array, with each slot of the run's horizon. */
   public int[] getWatts() {
     return watts;
+  }
+
+  /**
+   * Returns the sum of all deltas in {@code slot} after midnight, less what the public extension of a
+   * short plan would have given.
+   */
+  long getLookaheadWatts(int slot) {
+    return slot < lookahead.length ? lookahead[slot] : 0;
   }
 
   /** Returns the candidate that the unfrozen slots came from; empty at the standard profile. */

@@ -13,14 +13,12 @@ import org.treeplan.protocol.run.RunRequest;
 public final class PlanParts {
   private final Freeze freeze;
   private final int daySlotCount;
-  private final int[] daySlots;
-  private final boolean hasPrices;
+  
 
   public PlanParts(RunRequest request) {
     freeze = request.getFreeze();
     daySlotCount = request.getDaySlotCount();
-    daySlots = request.includesLookahead() ? request.getHorizon().mapToDaySlots() : new int[0];
-    hasPrices = request.countsUnderPrices();
+    
   }
 
   /** Returns the values of {@code part}, which is one number for the energy. */
@@ -31,11 +29,7 @@ public final class PlanParts {
       case ENERGY -> new long[] {computeEnergy(watts)};
       case LOOKAHEAD ->
           streamUnfrozenSlots(daySlotCount)
-              .mapToLong(
-                  slot ->
-                      plan.isLong(daySlotCount) && slot < watts.length
-                          ? watts[slot] - (hasPrices ? 0L : watts[daySlots[slot]])
-                          : 0)
+              .mapToLong(plan::getLookaheadWatts)
               .toArray();
     };
   }

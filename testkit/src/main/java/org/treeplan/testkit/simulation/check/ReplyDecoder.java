@@ -21,6 +21,7 @@ import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.Party;
 import org.treeplan.protocol.message.Poll;
 import org.treeplan.protocol.message.ReplyLayout;
+import org.treeplan.protocol.privacy.Part;
 import org.treeplan.protocol.token.Token;
 import org.treeplan.testkit.simulation.Observer;
 import org.treeplan.testkit.simulation.SimulatedCryptography;
@@ -171,7 +172,7 @@ public final class ReplyDecoder implements Observer {
           () -> "agent %s changes a frozen slot in run %s".formatted(agent, run.getId()));
       watts[slot] = freeze.isFrozen(slot) ? previous.getWatts()[slot] : (int) sum[slot];
     }
-    // A home at its profile sends no frozen slots, so only the words after the slots are compared.
+    long[] lookahead = computeLookahead(run, polled.poll(), previous, delta, freeze);
     Freeze compared =
         new Freeze(
             run.getRequest().getFrozenSlotCount(),
@@ -182,13 +183,18 @@ public final class ReplyDecoder implements Observer {
       for (int index = 0; index < plans.getPlanCount(); index++) {
         if (RunTruth.agreeInUnfrozenSlots(plans.getWatts(index), watts, compared)) {
           CountedPlan next =
-              previous.createSuccessor(
-                  watts,
+              previous.createSuccessor(watts, lookahead,
                   new CountedPlan.Candidate(plans, index),
                   polled.poll().kind() == IterationKind.UPDATE);
           if (Arrays.equals(next.toAggregate(), slotCount, sum.length, sum, slotCount, sum.length)) {
-            return next;
-          }
+            require(
+    plans.getSlotCount() > run.getRequest().getDaySlotCount()
+        || previous.isLong(run.getRequest().getDaySlotCount())
+        || !new PlanParts(run.getRequest()).differIn(Part.LOOKAHEAD, previous, next),
+    Invariant.EXACT,
+    () -> "agent %s changes the lookahead of a short plan in run %s".formatted(agent, run.getId()));
+return next;
+}
         }
       }
     }
@@ -197,5 +203,18 @@ public final class ReplyDecoder implements Observer {
         "agent %s replies in run %s with a plan that it never submitted: %s"
             .formatted(agent, run.getId(), Arrays.toString(sum)),
         null);
+  }
+
+  /** A short plan's delta repeats its morning after midnight, except in a move under prices. */
+  private static long[] computeLookahead(RunTruth run, Poll poll, CountedPlan previous, long[] delta, Freeze freeze) {
+    int daySlotCount = run.getRequest().getDaySlotCount();
+    long[] lookahead = new long[Aggregate.getSlotCount(delta) > daySlotCount ? Aggregate.getSlotCount(delta) : 0];
+    boolean repeatsMorning = poll.kind() == IterationKind.UPDATE || !run.getRequest().search().objective().isPrice();
+    for (int slot = daySlotCount; slot < lookahead.length; slot++) {
+      // Simulated days have no DST transition.
+      long extension = repeatsMorning && !freeze.isFrozen(slot) ? delta[slot - daySlotCount] : 0;
+      lookahead[slot] = previous.getLookaheadWatts(slot) + delta[slot] - extension;
+    }
+    return lookahead;
   }
 }

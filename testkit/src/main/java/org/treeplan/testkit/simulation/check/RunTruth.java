@@ -155,29 +155,19 @@ public final class RunTruth {
     return simulation
         .getHost(agent)
         .getDisk()
-        .findLatestPlans(agent, request.date(), 0, request.getFreeze())
+        .findCandidates(agent, request)
         .stream()
         .flatMap(
             latest ->
                 Arrays.stream(latest.eligibleIndexes())
-                    .filter(index -> !latest.isOptedOut() || index == latest.getDefaultIndex())
+                    
                     .mapToObj(index -> new CountedPlan.Candidate(latest.plans(), index)))
         .toList();
   }
 
-  /** Returns the one of {@link #listCandidates} that the latest round counts, with its local cost. */
+  /** Returns the one of {@link #listCandidates} that the latest round counts. */
   public Optional<CountedPlan.Candidate> findCountedCandidate(int agent) {
-    return getCountedPlan(agent)
-        .findCandidate()
-        .flatMap(
-            counted ->
-                listCandidates(agent).stream()
-                    .filter(candidate -> isCounted(agent, candidate.getWatts()))
-                    .filter(
-                        candidate ->
-                            candidate.plans().getLocalCost(candidate.index())
-                                == counted.plans().getLocalCost(counted.index()))
-                    .findFirst());
+    return listCandidates(agent).stream().filter(candidate -> isCounted(agent, candidate.getWatts())).findFirst();
   }
 
   /** Returns whether {@code agent} has plans, but not the one that the latest round counts. */

@@ -1,5 +1,6 @@
 package org.treeplan.testkit.simulation.check;
 
+import static org.treeplan.testkit.simulation.EventQueue.SECOND;
 import static org.treeplan.testkit.simulation.Violation.require;
 
 import java.util.ArrayList;
@@ -22,6 +23,7 @@ import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.privacy.Part;
 import org.treeplan.protocol.token.Token;
 import org.treeplan.testkit.simulation.ClusterShape;
+import org.treeplan.testkit.simulation.EventQueue;
 import org.treeplan.testkit.simulation.Observer;
 import org.treeplan.testkit.simulation.Simulation;
 import org.treeplan.testkit.simulation.Violation.Invariant;
@@ -34,7 +36,11 @@ final class WaitingChecker implements Observer {
   /** A residual that is novel beyond doubt, in watts per slot. */
   private static final double NOVEL_WATTS = 100;
 
-  /** An agent's latest reply to an update. It is opened once a poll has its token. */
+ private static final int MIN_SPLIT_SIZE = 8;
+
+  private static final long RESULT_TIMEOUT_NANOS = 60 * SECOND;
+
+/** An agent's latest reply to an update. It is opened once a poll has its token. */
   private record Update(RunTruth run, long iteration, Token token, CountedPlan plan) {}
 
   private final Simulation simulation;
@@ -101,7 +107,12 @@ final class WaitingChecker implements Observer {
 
   /** Requires that each agent that {@code isAvailable} follows a candidate: the counted one, if it has it. */
   void checkInstructions(RunTruth run, IntPredicate isAvailable) {
-    for (int agent : IntStream.range(0, run.getAgentCount()).filter(isAvailable).toArray()) {
+    int[] agents = IntStream.range(0, run.getAgentCount()).filter(isAvailable).toArray();
+    EventQueue events = simulation.getEvents();
+    long deadlineNanos = events.getNanos() + RESULT_TIMEOUT_NANOS;
+    for (int agent : agents) {
+      events.runUntil(() -> knowsResult(run, agent), deadlineNanos);
+      require(knowsResult(run, agent), Invariant.LIVE, () -> "agent %s does not follow the result of run %s".formatted(agent, run.getId()));
       int[] followed = simulation.getHost(agent).getFollowedWatts(agent, run.getRequest().date());
       require(
           run.isWaiting(agent)
@@ -113,6 +124,11 @@ final class WaitingChecker implements Observer {
               "agent %s follows %s, but run %s counts %s"
                   .formatted(agent, Arrays.toString(followed), run.getId(), Arrays.toString(run.getCountedPlan(agent).getWatts())));
     }
+  }
+
+  private boolean knowsResult(RunTruth run, int agent) {
+    return simulation.getHost(agent).findRoundInForce(run.getRequest().date())
+        .filter(round -> round.isFinal() && round.run() == run.getSpec().key()).isPresent();
   }
 
   /** Returns the update of this run that had one of the agent's present candidates. */
@@ -130,7 +146,7 @@ final class WaitingChecker implements Observer {
 
   /**
    * An update needs k homes that are novel in their load and their energy. Without novelty, each of
-   * the two parts leaves out k homes, and k must remain.
+   * the two parts leaves out a random split, and k must remain.
    */
   private void checkUnopened(RunTruth run, int zone, List<Integer> agents) {
     PlanParts parts = new PlanParts(run.getRequest());
@@ -142,7 +158,7 @@ final class WaitingChecker implements Observer {
     long novelCount = changing.stream().filter(agent -> isNovel(run, parts, agent)).count();
     int minMovers = run.getSpec().getMinMovers(zone);
     require(
-        novelCount < minMovers && changing.size() < 3 * minMovers,
+        novelCount < minMovers && changing.size() < minMovers + 2 * Math.max(minMovers, MIN_SPLIT_SIZE),
         Invariant.LIVE,
         () ->
             "run %s never opened the new plans of agents %s in zone %s, of which %s are novel"

@@ -117,7 +117,7 @@ final class RandomFaults {
    * Loses the root, the leader or the disk of a host that is polled at one step of an update.
    */
   private void addUpdateFault() {
-    Fault fault = UPDATE_FAULTS.get(random.nextInt(BATCH_FAULTS.size()));
+    Fault fault = UPDATE_FAULTS.get(random.nextInt(UPDATE_FAULTS.size()));
     Class<?> type = ProtocolStep.TYPES.get(random.nextInt(ProtocolStep.TYPES.size()));
     long durationNanos = drawLogUniform(random, 10 * MILLISECOND, 4 * SECOND);
     boolean damagesDisk = fault == Fault.HOST_OLD_DISK || fault == Fault.HOST_EMPTY_DISK;
