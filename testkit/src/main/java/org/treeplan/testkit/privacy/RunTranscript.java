@@ -244,11 +244,11 @@ final class RunTranscript {
   private List<ReplyTruth> resolveList(RoleTask.CheckList list) {
     Scope scope = list.scope();
     Topology topology = Objects.requireNonNull(topologiesByLayout.get(scope.layout()));
-    return IntStream.range(0, list.offsets().length)
+    return IntStream.range(0, list.positions().length)
         .mapToObj(
             row ->
                 replies.getReply(
-                    topology.getMember(scope.cohort(), list.offsets()[row]),
+                    topology.getMember(scope.cohort(), list.positions()[row]),
                     scope.iteration() - list.nonceAges()[row]))
         .toList();
   }

@@ -69,8 +69,8 @@ public final class LivenessChecker implements Observer {
       if (poll.kind() == IterationKind.MOVE && poll.iteration() == list.scope().iteration()) {
         Topology topology = rounds.getTopology(poll);
         BitSet listed = getListedAgents(rounds.getRun(request.run()));
-        Arrays.stream(list.offsets())
-            .forEach(offset -> listed.set(topology.getMember(list.scope().cohort(), offset)));
+        Arrays.stream(list.positions())
+            .forEach(position -> listed.set(topology.getMember(list.scope().cohort(), position)));
       }
     }
   }
