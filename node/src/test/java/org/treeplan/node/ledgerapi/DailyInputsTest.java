@@ -263,7 +263,7 @@ class DailyInputsTest {
     readSuccess(openRun(CUTOFF, formatCurve("prices", 2)));
     replica.advanceClock(CUTOFF);
     readSuccess(openRun(LATER_CUTOFF, formatCurve("prices", 2)));
-    replica.append(LedgerFormat.encodeCommand(new Command.MarkRestored())).join();
+    replica.append(LedgerFormat.encodeCommand(new Command.MarkRestored(1))).join();
 
     readSuccess(patchInputs("upper_limit_watts", 7));
     readSuccess(openRun(LATER_CUTOFF, formatCurve("prices", 3)));

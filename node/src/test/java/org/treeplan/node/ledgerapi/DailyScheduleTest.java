@@ -62,7 +62,7 @@ class DailyScheduleTest {
   @Test
   void repeatsARunThatARestoreAbandoned() throws IOException {
     replica.advanceClock("2027-01-11T12:00:00+01:00");
-    replica.append(LedgerFormat.encodeCommand(new Command.MarkRestored())).join();
+    replica.append(LedgerFormat.encodeCommand(new Command.MarkRestored(1))).join();
     replica.restartFromSnapshot();
     replica.advanceClock("2027-01-11T13:00:00+01:00");
     replica.advanceClock("2027-01-11T15:00:00+01:00");
@@ -107,7 +107,7 @@ class DailyScheduleTest {
     replica.advanceClock("2027-01-11T12:00:00+01:00");
     replica.advanceClock("2027-01-11T14:30:00+01:00");
     replica.reportHealth(
-        new TreeHealth(0, new int[0], 2, 0, 0, 50, 0, 1, true, new int[0], true, false));
+        new TreeHealth(0, new int[0], 2, 0, 0, 50, 0, 1, true, new int[0], false, 0, false));
 
     replica.advanceClock("2027-01-11T14:40:00+01:00");
     replica.advanceClock("2027-01-11T15:00:00+01:00");

@@ -42,7 +42,7 @@ class GridRoutesTest {
   }
 
   @Test
-  void countsTheEstimatedHomesOfEachNode() {
+  void countsTheWaitingHomesOfEachNode() {
     readSuccess(
         putGrid(
             createNode("feeder", "substation", HIGH_LIMIT_WATTS, 0, 1000),

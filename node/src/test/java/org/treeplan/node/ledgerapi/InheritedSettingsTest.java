@@ -65,7 +65,7 @@ class InheritedSettingsTest {
     openRun(
         "2027-01-11T15:00:00+01:00",
         ", 'upper_limit_watts': " + Collections.nCopies(96, CAP_WATTS));
-    replica.append(LedgerFormat.encodeCommand(new Command.MarkRestored())).join();
+    replica.append(LedgerFormat.encodeCommand(new Command.MarkRestored(1))).join();
 
     openRun(
         "2027-01-11T15:00:00+01:00",
@@ -84,7 +84,7 @@ class InheritedSettingsTest {
     openRun(
         "2027-01-11T15:00:00+01:00",
         ", 'upper_limit_watts': " + Collections.nCopies(96, CAP_WATTS));
-    replica.append(LedgerFormat.encodeCommand(new Command.MarkRestored())).join();
+    replica.append(LedgerFormat.encodeCommand(new Command.MarkRestored(1))).join();
     patchInputs("'cost': 'price', 'prices': " + Collections.nCopies(96, 0.25));
 
     openRun("2027-01-11T15:00:00+01:00", "");
@@ -98,7 +98,7 @@ class InheritedSettingsTest {
   void inheritsNothingFromAnAbandonedFreshRun() {
     replica.advanceClock(BASE_CUTOFF);
     openRun("2027-01-11T15:00:00+01:00", ", 'fresh': true");
-    replica.append(LedgerFormat.encodeCommand(new Command.MarkRestored())).join();
+    replica.append(LedgerFormat.encodeCommand(new Command.MarkRestored(1))).join();
 
     for (String start : List.of("14:30", "14:40")) {
       readSuccess(

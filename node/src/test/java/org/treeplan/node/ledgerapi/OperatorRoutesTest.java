@@ -10,12 +10,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.treeplan.core.grid.Grid;
+import org.treeplan.core.optimize.Certificate;
+import org.treeplan.core.search.LimitProof;
+import org.treeplan.core.search.StopReason;
+import org.treeplan.core.search.StopReport;
 import org.treeplan.node.raft.ReplicaHealth;
-import org.treeplan.protocol.admission.OfferTable;
 import org.treeplan.protocol.attendance.AgentCondition;
 import org.treeplan.protocol.attendance.AttendanceUpdate;
+import org.treeplan.protocol.run.TreeHealth;
 
 class OperatorRoutesTest {
   private static final String RUN = "/v1/runs/2027-01-12-1";
@@ -70,18 +78,52 @@ class OperatorRoutesTest {
     assertThat(run.at("/warnings/3/next_step").asText()).contains("at least 64 homes");
   }
 
-  @Test
-  void advisesNoRepeatForHomesThatAreLeftOutAfterARestore() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void reportsARiseThatDoesNotFitWithItsHomesAndTheNextStep(int revertedCount) {
     openRun(12);
-    var offers = new OfferTable(new int[] {1, 2, 3}, new long[3], new byte[3], new byte[0]);
-    replica.releaseBatches(offers.addUnknownOffer(), offers.filterRows(row -> row == 0));
-    replica.recordAttendance(createChange(AgentCondition.HAS_PLANS, "1.0", 1, 2, 3));
+    var health =
+        new TreeHealth(
+            0, new int[0], 2, 0, 0, 3, 0, 1, true, new int[0], false, revertedCount, false);
+    replica.recordAttendance(health, createChange(AgentCondition.HAS_REVISION, "1.0", 1, 2, 3));
     finalizeRun(12);
 
-    assertThat(replica.getJson(RUN).get("warnings").findValuesAsText("next_step"))
-        .last()
-        .asString()
-        .contains("No repeat counts the 2 homes", "If that many others are waiting, repeat");
+    JsonNode run = replica.getJson(RUN);
+    assertThat(run.get("offset_count").asInt()).isEqualTo(3);
+    assertThat(
+            run.get("warnings")
+                .valueStream()
+                .filter(warning -> warning.get("code").asText().equals("rise_not_counted")))
+        .hasSize(revertedCount / 2)
+        .allSatisfy(
+            warning ->
+                assertThat(warning.toString())
+                    .contains(
+                        "2 homes whose plans came after gate closure",
+                        "amend the day with 'treeplan run"));
+  }
+
+  @Test
+  void namesTheFixedAndWaitingHomesOfABoundAndAProof() {
+    openRun(12);
+    replica.joinFirstAgent();
+    replica.commitClaims(
+        new Certificate(100, 190, 4),
+        new StopReport(
+            StopReason.LIMIT_INFEASIBLE, List.of(new LimitProof(Grid.NO_NODE, 5, 180, 7))));
+    finalizeRun(12);
+
+    JsonNode run = replica.getJson(RUN);
+    assertThat(
+            Stream.of(
+                "/lower_bound_fixed_count",
+                "/lower_bound_waiting_count",
+                "/infeasible_limits/0/fixed_count",
+                "/infeasible_limits/0/waiting_count"))
+        .map(path -> run.at(path).asInt())
+        .containsExactly(10, 4, 20, 7);
+    assertThat(replica.getJson(RUN + "/rounds/latest").get("lower_bound_waiting_count").asInt())
+        .isEqualTo(4);
   }
 
   @Test

@@ -116,7 +116,7 @@ class RepeatedWriteTest {
   @Test
   void opensARunAgainThatARestoreAbandoned() {
     readSuccess(sendRequest(RUN, false));
-    replica.append(LedgerFormat.encodeCommand(new Command.MarkRestored())).join();
+    replica.append(LedgerFormat.encodeCommand(new Command.MarkRestored(1))).join();
 
     assertThat(readSuccess(sendRequest(RUN, false)).get("id").asText()).isEqualTo("2027-01-12-2");
   }

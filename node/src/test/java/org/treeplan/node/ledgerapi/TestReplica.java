@@ -15,13 +15,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.treeplan.core.cost.Objective;
+import org.treeplan.core.optimize.Certificate;
 import org.treeplan.core.plan.Aggregate;
+import org.treeplan.core.search.StopReport;
 import org.treeplan.node.config.ClusterConfig;
 import org.treeplan.node.config.Endpoint;
 import org.treeplan.node.http.TestServer;
 import org.treeplan.node.raft.ReplicaHealth;
 import org.treeplan.node.tls.CertificateAuthority;
-import org.treeplan.protocol.admission.OfferTable;
 import org.treeplan.protocol.attendance.AttendanceUpdate;
 import org.treeplan.protocol.authority.DropCounter;
 import org.treeplan.protocol.crypto.Keys;
@@ -29,8 +30,10 @@ import org.treeplan.protocol.ledger.Ledger;
 import org.treeplan.protocol.ledger.LedgerNode;
 import org.treeplan.protocol.ledger.LedgerState;
 import org.treeplan.protocol.ledger.ReplicaEnvironment;
+import org.treeplan.protocol.ledger.RunHead;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.Message;
+import org.treeplan.protocol.message.RoundProposal;
 import org.treeplan.protocol.registry.AgentTable;
 import org.treeplan.protocol.registry.ApiCredential;
 import org.treeplan.protocol.registry.Fingerprints;
@@ -39,12 +42,12 @@ import org.treeplan.protocol.registry.RegistryCommand;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.run.TreeHealth;
-import org.treeplan.protocol.run.ZoneTotals;
 import org.treeplan.protocol.runtime.ReplicatedLog;
 import org.treeplan.protocol.runtime.SoftwareReport;
 import org.treeplan.protocol.token.LinearChecksum;
 import org.treeplan.protocol.token.Token;
 import org.treeplan.protocol.token.TokenTable;
+import org.treeplan.protocol.token.TokenUpdate;
 
 /**
  * The real {@link LedgerApi} and ledger state on an in-memory log, with a manual clock and offline
@@ -139,14 +142,18 @@ final class TestReplica implements ReplicatedLog, AutoCloseable {
 
   /** Fixes the horizon of the oldest unfinished run, as plans past midnight would. */
   void includeLookahead() {
-    ledger.execute(new Command.SetHorizon(createNode().checkRuns().get(0).key(), 0, true)).join();
+    ledger
+        .execute(
+            new Command.SetHorizon(
+                createNode().checkRuns().get(0).key(), 0, BitSet.valueOf(new long[] {1})))
+        .join();
   }
 
   /** Commits round 0 of the oldest unfinished run, in which agent 0 joins with 400 W. */
   void joinFirstAgent() {
     RunSpec spec = createNode().checkRuns().get(0);
     TokenTable tokens = TokenTable.create(spec.roster().getAgentCount());
-    tokens.set(0, new Token(1, (byte) 0, 7, 0).withBlindedChecksum(0));
+    tokens.set(0, new Token(1, 7, 0).withBlindedChecksum(0));
     long[] total = new long[Aggregate.getWidth(spec.request().getSlotCount())];
     Arrays.fill(total, 0, spec.request().getSlotCount(), 400);
     int zoneCount = spec.getGrid().getZoneCount();
@@ -158,30 +165,54 @@ final class TestReplica implements ReplicatedLog, AutoCloseable {
         new Command.RoundContent(
             total,
             -LinearChecksum.compute(total),
-            tokens.computeUpdates(TokenTable.create(tokens.getSize())),
             400,
             spec.runGrid().packTotals(zoneTotals),
             spec.getGrid().isEmpty()
                 ? new long[0]
-                : zoneTotals.stream().mapToLong(zone -> -LinearChecksum.compute(zone)).toArray(),
-            ZoneTotals.NONE);
-    ledger.execute(new Command.CommitJoins(spec.key(), 0, joins)).join();
+                : zoneTotals.stream().mapToLong(zone -> -LinearChecksum.compute(zone)).toArray());
+    List<TokenUpdate> updates = tokens.computeUpdates(TokenTable.create(tokens.getSize()));
+    ledger.execute(new Command.RecordTokens(spec.key(), 0, 1, 0, updates)).join();
+    ledger.execute(new Command.CommitJoins(spec.key(), 0, 1, joins)).join();
   }
 
-  /** Records {@code batches} for the oldest unfinished run. */
-  void releaseBatches(OfferTable... batches) {
+  /**
+   * Commits the latest total of the oldest unfinished run again, with a bound and a stop report.
+   */
+  void commitClaims(Certificate bound, StopReport report) {
     long run = createNode().checkRuns().get(0).key();
-    ledger.execute(new Command.ReleaseBatches(run, 0, List.of(batches))).join();
+    RunHead head = ledger.getLocalState().getHead(run);
+    RoundProposal round = head.baseline().round();
+    var content =
+        new Command.RoundContent(
+            round.total(), round.blinding(), 0, round.zoneTotals(), round.zoneBlindings());
+    ledger
+        .execute(
+            new Command.CommitRound(
+                run,
+                0,
+                head.roundId() + 1,
+                head.roundId(),
+                content,
+                1,
+                Optional.of(bound),
+                new byte[0],
+                Optional.of(report),
+                new BitSet()))
+        .join();
   }
 
   /** Commits observations for the oldest unfinished run. */
   void recordAttendance(AttendanceUpdate.Change... changes) {
+    recordAttendance(TreeHealth.UNKNOWN, changes);
+  }
+
+  void recordAttendance(TreeHealth health, AttendanceUpdate.Change... changes) {
     long run = createNode().checkRuns().get(0).key();
     int revision = ledger.getLocalState().getAttendanceTable(run).revision();
     ledger
         .execute(
             new Command.RecordAttendance(
-                run, new AttendanceUpdate(revision, List.of(changes), TreeHealth.UNKNOWN)))
+                run, new AttendanceUpdate(revision, List.of(changes), health)))
         .join();
   }
 
