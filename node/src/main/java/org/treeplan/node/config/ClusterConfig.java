@@ -1,24 +1,66 @@
 package org.treeplan.node.config;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.ZoneId;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.treeplan.core.validation.Arguments;
+import org.treeplan.protocol.registry.ReplicaRecord;
 
 /**
  * The settings that every process of a cluster shares.
  *
- * @param replicas in replica index order
+ * @param replicas in number order; one without a number has its index as the number
  * @param timeZone defines the delivery days
  */
 public record ClusterConfig(List<Replica> replicas, ZoneId timeZone, int slotSeconds) {
   /** The three addresses of a ledger replica: HTTPS, hosts' connections and replication. */
-  public record Replica(Endpoint apiAddress, Endpoint transportAddress, Endpoint raftAddress) {}
+  public record Replica(
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer number,
+      Endpoint apiAddress,
+      Endpoint transportAddress,
+      Endpoint raftAddress) {
+    public Replica(Endpoint apiAddress, Endpoint transportAddress, Endpoint raftAddress) {
+      this(null, apiAddress, transportAddress, raftAddress);
+    }
+
+    public static Replica of(ReplicaRecord replica) {
+      return new Replica(
+          replica.number(),
+          Endpoint.parse(replica.apiAddress()),
+          Endpoint.parse(replica.transportAddress()),
+          Endpoint.parse(replica.raftAddress()));
+    }
+
+    public ReplicaRecord toRecord(int defaultNumber) {
+      return new ReplicaRecord(
+          Objects.requireNonNullElse(number, defaultNumber),
+          apiAddress.toString(),
+          transportAddress.toString(),
+          raftAddress.toString());
+    }
+  }
 
   public ClusterConfig {
     Arguments.requirePresent("time_zone", timeZone);
     Arguments.requirePresent("replicas", replicas);
     Arguments.requirePositive("the number of replicas", replicas.size());
     Arguments.requirePositive("slot_seconds", slotSeconds);
+  }
+
+  public List<ReplicaRecord> listReplicaRecords() {
+    return IntStream.range(0, replicas.size())
+        .mapToObj(index -> replicas.get(index).toRecord(index))
+        .toList();
+  }
+
+  /** Returns these settings with the {@code current} replicas, if that list is not empty. */
+  public ClusterConfig withReplicas(List<ReplicaRecord> current) {
+    return current.isEmpty()
+        ? this
+        : new ClusterConfig(current.stream().map(Replica::of).toList(), timeZone, slotSeconds);
   }
 
   public List<Endpoint> listApiAddresses() {

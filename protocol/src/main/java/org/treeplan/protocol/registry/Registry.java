@@ -22,8 +22,9 @@ import org.treeplan.protocol.runtime.RefusedException.Reason;
 import org.treeplan.protocol.topology.Roster;
 
 /**
- * The replicated enrollment state: hosts, agents, gateways, invitations and API credentials.
- * Deterministic; not thread-safe. Host and agent numbers count from 0 and are never reused.
+ * The replicated enrollment state: hosts, agents, gateways, replicas, invitations and API
+ * credentials. Deterministic; not thread-safe. Host and agent numbers count from 0 and are never
+ * reused.
  */
 public final class Registry {
   /** A host and its agents, which are numbered consecutively from {@code firstAgent}. */
@@ -44,7 +45,8 @@ public final class Registry {
       List<ApiCredential> credentials,
       List<String> revokedCredentials,
       List<GatewayRecord> gateways,
-      List<String> reinvitedIds) {}
+      List<String> reinvitedIds,
+      Optional<ReplicaSet> replicas) {}
 
   private final List<HostEntry> hosts = new ArrayList<>();
   private final NavigableMap<Integer, Integer> hostsByFirstAgent = new TreeMap<>();
@@ -59,6 +61,7 @@ public final class Registry {
   /** The erased agents' ids that a pending invitation has kept in the invitations and the grid. */
   private final Set<String> reinvitedIds;
 
+  private ReplicaSet replicas;
   private int nextAgent;
 
   public Registry() {
@@ -72,7 +75,8 @@ public final class Registry {
             List.of(),
             List.of(),
             List.of(),
-            List.of()));
+            List.of(),
+            Optional.empty()));
   }
 
   public Registry(Snapshot snapshot) {
@@ -82,6 +86,7 @@ public final class Registry {
     credentials = new CredentialStore(snapshot.credentials(), snapshot.revokedCredentials());
     gateways = new GatewayStore(snapshot.gateways(), revokedKeys::contains);
     reinvitedIds = new TreeSet<>(snapshot.reinvitedIds());
+    replicas = snapshot.replicas().orElse(ReplicaSet.UNCHANGED);
     snapshot.hosts().forEach(this::insertHost);
   }
 
@@ -95,7 +100,8 @@ public final class Registry {
         credentials.listValid(),
         credentials.listRevokedHashes(),
         gateways.listAll(),
-        List.copyOf(reinvitedIds));
+        List.copyOf(reinvitedIds),
+        Optional.of(replicas).filter(set -> !set.replicas().isEmpty()));
   }
 
   /** Applies {@code command}, or throws {@link RefusedException} and changes nothing. */
@@ -128,6 +134,8 @@ public final class Registry {
       if (!isKnownKey(add.keyFingerprint())) {
         gateways.addGateway(add);
       }
+    } else if (command instanceof RegistryCommand.ChangeReplicas change) {
+      replicas = replicas.applyChange(change);
     } else {
       credentials.revokeCredential(((RegistryCommand.RevokeCredential) command).tokenHash());
     }
@@ -312,6 +320,10 @@ public final class Registry {
   /** Returns the standalone gateways that are not removed, in number order. */
   public List<GatewayRecord> listGateways() {
     return gateways.listActive();
+  }
+
+  public ReplicaSet getReplicaSet() {
+    return replicas;
   }
 
   private void addHost(RegistryCommand.AddHost command) {

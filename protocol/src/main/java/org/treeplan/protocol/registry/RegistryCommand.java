@@ -48,4 +48,12 @@ public sealed interface RegistryCommand {
   /** Gives a standalone gateway the next gateway number. {@link RevokeKey} removes it. */
   record AddGateway(String name, String address, String keyFingerprint)
       implements RegistryCommand {}
+
+  /**
+   * Replaces the replicas by {@code next}, unless they differ from {@code previous}. Only a
+   * restore, which writes its entry once, has an empty {@code previous}; that replaces any
+   * replicas.
+   */
+  record ChangeReplicas(List<ReplicaRecord> previous, List<ReplicaRecord> next)
+      implements RegistryCommand {}
 }
