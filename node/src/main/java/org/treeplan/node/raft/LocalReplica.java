@@ -35,10 +35,15 @@ import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
+import org.apache.ratis.thirdparty.com.google.common.util.concurrent.Uninterruptibles;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.Daemon;
 import org.apache.ratis.util.ExitUtils;
+import org.apache.ratis.util.IOUtils;
 import org.apache.ratis.util.JavaUtils;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import org.treeplan.node.raft.ReplicaHealth.Role;
 import org.treeplan.node.raft.ReplicaProtocol.LogCondition;
 import org.treeplan.node.raft.ReplicaProtocol.LogPosition;
@@ -54,6 +59,8 @@ import org.treeplan.protocol.runtime.ReplicatedLog;
  * acknowledges entries until {@link #startRaft}. Thread-safe.
  */
 final class LocalReplica implements Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(LocalReplica.class);
+  private static final long CLOSE_TIMEOUT_SECONDS = 20;
   private static final String PEER_PREFIX = "replica-";
   private static final long PURGE_TIMEOUT_MILLIS = 10_000;
 
@@ -400,8 +407,18 @@ final class LocalReplica implements Closeable {
         .orElse(LogPosition.EMPTY);
   }
 
+  /** Ratis's own close can deadlock (RATIS-2719), which must not keep the process from exiting. */
   @Override
   public void close() throws IOException {
-    server.close();
+    Daemon closer =
+        Daemon.newBuilder()
+            .setName("raft-close")
+            .setRunnable(() -> IOUtils.cleanup(LOG, server))
+            .build();
+    closer.start();
+    Uninterruptibles.joinUninterruptibly(closer, CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    if (closer.isAlive()) {
+      throw new IOException("Ratis has not stopped after " + CLOSE_TIMEOUT_SECONDS + " s");
+    }
   }
 }

@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.treeplan.node.raft.TestCluster.waitUntil;
 
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -18,9 +21,11 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.MetadataProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.grpc.RaftServerProtocolServiceGrpc;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -41,6 +46,7 @@ class FollowerAcknowledgmentTest {
   @TempDir Path directory;
   private final RaftGroupId groupId = RaftGroupId.randomId();
   private final CompletableFuture<Void> fsync = new CompletableFuture<>();
+  private final List<ServerSocket> silentPeers = new ArrayList<>();
   private TestCluster cluster;
   private RaftServer server;
   private RaftLog log;
@@ -50,6 +56,10 @@ class FollowerAcknowledgmentTest {
   void startFollower() throws IOException {
     cluster = new TestCluster(directory, 3);
     RaftConfig config = cluster.getConfig(0);
+    for (int peer : List.of(1, 2)) {
+      silentPeers.add(
+          new ServerSocket(cluster.getConfig(peer).getPort(), 0, InetAddress.getLoopbackAddress()));
+    }
     RaftProperties properties = RatisSettings.createProperties(config);
     RaftServerConfigKeys.setStorageDir(properties, List.of(config.dataDirectory().toFile()));
     var parameters = new Parameters();
@@ -84,6 +94,9 @@ class FollowerAcknowledgmentTest {
   void stopFollower() throws IOException {
     fsync.complete(null);
     channel.shutdownNow();
+    for (ServerSocket peer : silentPeers) {
+      peer.close();
+    }
     server.close();
     cluster.close();
   }
@@ -106,6 +119,38 @@ class FollowerAcknowledgmentTest {
     first.get();
   }
 
+  /** A candidate appends only once its election has timed out, and releases its lock meanwhile. */
+  @Test
+  void entryIsNotAcknowledgedAfterAVoteForAReplicaWithoutIt() throws Exception {
+    fsync.complete(null);
+    assertThat(requestVote(3)).isFalse(); // Opens the connection; replica 3 is no member.
+    DivisionInfo info = server.getDivision(groupId).getInfo();
+    waitUntil(info::isCandidate);
+    var reply = sendEntry(1);
+    waitUntil(() -> info.getLeaderId() != null);
+    assertThat(requestVote(2)).isFalse();
+    assertThat(reply.get().getResult()).isEqualTo(AppendEntriesReplyProto.AppendResult.SUCCESS);
+  }
+
+  /** Asks for a vote in {@code term} for replica {@code term}, whose log is empty. */
+  private boolean requestVote(int term) {
+    return RaftServerProtocolServiceGrpc.newBlockingStub(channel)
+        .requestVote(
+            RequestVoteRequestProto.newBuilder()
+                .setServerRequest(createHeader(term))
+                .setCandidateTerm(term)
+                .build())
+        .getServerReply()
+        .getSuccess();
+  }
+
+  private RaftRpcRequestProto.Builder createHeader(int sender) {
+    return RaftRpcRequestProto.newBuilder()
+        .setRequestorId(LocalReplica.getPeerId(sender).toByteString())
+        .setReplyId(server.getId().toByteString())
+        .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(groupId));
+  }
+
   private void assertReplyAwaitsFsync(CompletableFuture<AppendEntriesReplyProto> reply)
       throws Exception {
     assertThatThrownBy(() -> reply.get(500, TimeUnit.MILLISECONDS))
@@ -121,11 +166,7 @@ class FollowerAcknowledgmentTest {
         .appendEntries(new FutureObserver<>(reply))
         .onNext(
             AppendEntriesRequestProto.newBuilder()
-                .setServerRequest(
-                    RaftRpcRequestProto.newBuilder()
-                        .setRequestorId(LocalReplica.getPeerId(term).toByteString())
-                        .setReplyId(server.getId().toByteString())
-                        .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(groupId)))
+                .setServerRequest(createHeader(term))
                 .setLeaderTerm(term)
                 .setLeaderCommit(-1)
                 .addEntries(
