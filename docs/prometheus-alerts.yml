@@ -59,3 +59,15 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Run {{ $labels.run }} is not within 1% of optimal. Look for failed cohorts in `treeplan status`.
+      - alert: TreeplanLimitNotMet
+        expr: max by (run) (treeplan_current_run_limit_unmet and on (instance) treeplan:current_replica) == 1
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: Run {{ $labels.run }} exceeds a limit. `treeplan status` names the slots and the next step.
+      - alert: TreeplanPeakRaised
+        expr: max by (run) (treeplan_current_run_peak_raised and on (instance) treeplan:current_replica) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Run {{ $labels.run }} has a higher peak than the default plans. Amend the day with a limit.

@@ -81,3 +81,17 @@ tests:
       - {expr: *firing, eval_time: 4m, exp_samples: []}
       - {expr: *firing, eval_time: 8m, exp_samples: [*joined]}
       - {expr: *firing, eval_time: 25m, exp_samples: []}
+  - name: One run exceeds a limit, another raises the peak, and a search meets its limit in time
+    interval: 1m
+    input_series:
+      - {series: 'treeplan_ledger_leader{instance="current"}', values: 1x10}
+      - {series: 'treeplan_current_run_limit_unmet{instance="current",run="2027-01-12-1"}', values: 1x10}
+      - {series: 'treeplan_current_run_limit_unmet{instance="current",run="2027-01-13-1"}', values: 1x2 0x7}
+      - {series: 'treeplan_current_run_peak_raised{instance="current",run="2027-01-12-1"}', values: 0x10}
+      - {series: 'treeplan_current_run_peak_raised{instance="current",run="2027-01-13-1"}', values: 1x10}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 8m
+        exp_samples:
+          - {labels: '{alertname="TreeplanLimitNotMet"}', value: 1}
+          - {labels: '{alertname="TreeplanPeakRaised"}', value: 1}

@@ -24,6 +24,7 @@ import org.treeplan.core.optimize.SearchSettings;
 import org.treeplan.core.validation.Arguments;
 import org.treeplan.node.enrollment.HostSpec;
 import org.treeplan.node.ledgerapi.GridBody;
+import org.treeplan.node.ledgerapi.GridView;
 import org.treeplan.node.ledgerapi.OpenRunBody;
 import org.treeplan.protocol.run.TreeSettings;
 import picocli.CommandLine.Mixin;
@@ -121,7 +122,9 @@ final class SolveOptions {
             spec,
             cleanup);
     if (grid != null) {
-      GridText.describeGrid(GridCommand.sendRequest(cluster.getLedgerClient(), "PUT", grid))
+      GridCommand.sendRequest(cluster.getLedgerClient(), "PUT", grid);
+      String path = "/v1/grid?min_movers=" + settings.createTreeSettings(0).minMovers();
+      GridText.describeGrid(cluster.getLedgerClient().sendJson("GET", path, null, GridView.class))
           .lines()
           .forEach(ProgressLog::printStep);
     }

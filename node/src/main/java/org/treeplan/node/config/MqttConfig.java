@@ -12,8 +12,8 @@ import org.treeplan.core.validation.Arguments;
  * The optional file {@code mqtt.json} in a host's configuration directory.
  *
  * @param url {@code mqtt://HOST[:PORT]}, or {@code mqtts://} for TLS
- * @param caFile a PEM certificate that replaces the JVM's trusted ones, relative to the
- *     configuration directory
+ * @param caFile PEM certificates that replace the JVM's trusted ones, relative to the configuration
+ *     directory
  */
 public record MqttConfig(
     int version,
@@ -29,13 +29,11 @@ public record MqttConfig(
   public MqttConfig {
     Arguments.requirePresent("url", url);
     // The message omits the value, which may hold a password.
-    if (!url.toString().matches("mqtts?://[^@/?#]+/?") || url.getHost() == null) {
+    if (!url.toString().matches("mqtts?://([\\w.-]+|\\[[^@/?#]+])(:\\d{1,5})?/?")) {
       throw new IllegalArgumentException(
           "url is invalid, expected mqtt://HOST[:PORT] or mqtts://HOST[:PORT]");
     }
-    if (url.getPort() >= 0) {
-      Arguments.requireRange("the port of url", url.getPort(), 1, 65_535);
-    }
+    var unused = parseAddress(url);
     if (password != null && username == null) {
       throw new IllegalArgumentException("password requires a username");
     }
@@ -57,8 +55,15 @@ public record MqttConfig(
     return url.getScheme().equals("mqtts");
   }
 
-  public int getPort() {
-    return url.getPort() >= 0 ? url.getPort() : usesTls() ? TLS_PORT : PLAIN_PORT;
+  public Endpoint getAddress() {
+    return parseAddress(url);
+  }
+
+  /** {@link URI#getHost} is null for a name with an underscore, which containers often have. */
+  private static Endpoint parseAddress(URI url) {
+    String authority = url.getAuthority();
+    int defaultPort = url.getScheme().equals("mqtts") ? TLS_PORT : PLAIN_PORT;
+    return Endpoint.parse(authority.matches(".*:\\d+") ? authority : authority + ":" + defaultPort);
   }
 
   /** Omits the password. */

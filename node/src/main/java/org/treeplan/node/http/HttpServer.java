@@ -70,7 +70,8 @@ public final class HttpServer implements Closeable {
               BufferingHandler handler = new BufferingHandler(MAX_CONNECTIONS);
               // Javalin appends its own handler to a sequence.
               handler.setHandler(
-                  new Handler.Sequence(api.createDirectRoutes().toArray(Handler[]::new)));
+                  new HeadHandler(
+                      new Handler.Sequence(api.createDirectRoutes().toArray(Handler[]::new))));
               configureJetty(
                   config, address, sslContext, handler, new LazyFieldInitializer(jsonMapper));
               config.router.javaLangErrorHandler(

@@ -17,6 +17,7 @@ import org.treeplan.protocol.registry.ApiCredential.Role;
 import org.treeplan.protocol.registry.Registry;
 import org.treeplan.protocol.run.JoinPeriod;
 import org.treeplan.protocol.run.RunPhase;
+import org.treeplan.protocol.run.TreeSettings;
 
 /** The routes of the grid. One ledger entry stores it and reopens the joining runs with it. */
 record GridRoutes(Ledger ledger, InstantSource clock) {
@@ -29,9 +30,14 @@ record GridRoutes(Ledger ledger, InstantSource clock) {
     LedgerAccess access = new LedgerAccess(ledger);
     routes.get(
         PATH,
-        context ->
-            Requests.sendJson(
-                context, access.readState(context, Role.READ_ONLY, GridView::create)));
+        context -> {
+          int minMovers =
+              Requests.parseQueryInt(context, "min_movers", TreeSettings.DEFAULT_MIN_MOVERS);
+          Requests.sendJson(
+              context,
+              access.readState(
+                  context, Role.READ_ONLY, state -> GridView.create(state, minMovers)));
+        });
     routes.put(
         PATH,
         context ->
@@ -60,7 +66,8 @@ record GridRoutes(Ledger ledger, InstantSource clock) {
       Context context, Function<Registry, GridDefinition> createGrid) {
     return new WriteRequest(ledger, context)
         .commitSettings(state -> createUpdate(state, state.readRegistry(createGrid)))
-        .thenCompose(done -> ledger.read(GridView::create));
+        .thenCompose(
+            done -> ledger.read(state -> GridView.create(state, TreeSettings.DEFAULT_MIN_MOVERS)));
   }
 
   private Command.Reconfigure createUpdate(LedgerState state, GridDefinition grid) {

@@ -8,13 +8,12 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.core.grid.Grid;
-import org.treeplan.protocol.grid.GridDefinition;
 import org.treeplan.protocol.grid.GridPlanner;
 import org.treeplan.protocol.ledger.LedgerState;
 import org.treeplan.protocol.run.RunGrid;
 
 /**
- * The stored grid as a run with the default settings would enforce it now, as JSON.
+ * The stored grid as a run would enforce it now, as JSON.
  *
  * @param unassignedCount enrolled homes that are connected to no node
  */
@@ -42,8 +41,10 @@ public record GridView(int minHomeCount, int unassignedCount, List<Node> nodes) 
       int homeCount,
       Status status) {}
 
-  static GridView create(LedgerState state) {
-    GridPlanner planner = state.createGridPlanner(new RunOptions().createTreeSettings(0));
+  static GridView create(LedgerState state, int minMovers) {
+    RunOptions options = new RunOptions();
+    options.minMovers = minMovers;
+    GridPlanner planner = state.createGridPlanner(options.createTreeSettings(0));
     RunGrid planned = planner.planRun();
     Set<String> enforcedIds =
         planned.grid().nodes().stream().map(Grid.Node::id).collect(Collectors.toSet());
@@ -61,7 +62,7 @@ public record GridView(int minHomeCount, int unassignedCount, List<Node> nodes) 
               planner.countHomes(nodes.size()),
               enforcedIds.contains(node.id()) ? Status.ENFORCED : cause));
     }
-    return new GridView(GridDefinition.MIN_HOME_COUNT, planner.countUnassignedAgents(), nodes);
+    return new GridView(planner.getMinHomeCount(), planner.countUnassignedAgents(), nodes);
   }
 
   public List<String> listNodeIds(Status status) {

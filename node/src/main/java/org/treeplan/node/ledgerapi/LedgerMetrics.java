@@ -37,6 +37,11 @@ final class LedgerMetrics {
           new RunGauge("cutoff.timestamp.seconds", "cutoff", run -> run.cutoff().toEpochSecond()),
           new RunGauge("round", "latest committed round", RunView::latestRound),
           new RunGauge("certified.gap.ratio", "certified gap", RunView::certifiedGap),
+          new RunGauge("limit.unmet", "1 if a limit is not met", run -> run.meetsLimits() ? 0 : 1),
+          new RunGauge(
+              "peak.raised",
+              "1 if its peak is above that of the default plans",
+              run -> run.hasWarning(PeakWarnings.RAISED) ? 1 : 0),
           new RunGauge("agents", "agents in the roster", RunView::agentCount),
           new RunGauge("joined.agents", "agents that joined", RunView::joinedCount),
           new RunGauge(

@@ -134,7 +134,7 @@ public record RunView(
         && !hasWarning(GridWarnings.NOT_MET);
   }
 
-  private boolean hasWarning(String code) {
+  boolean hasWarning(String code) {
     return warnings.stream().anyMatch(warning -> warning.code().equals(code));
   }
 }

@@ -103,6 +103,7 @@ final class RunViews {
     List<NodeView> nodes = NodeView.listNodes(run, zoneOffsetCounts);
     Optional<RunStatus> amended =
         request.findBase().map(base -> state.getRun(state.getRunId(base.run())));
+    Optional<BaselineView> defaults = latest.map(round -> new Baselines(state).createBaseline(run));
     return new RunView(
         run.id(),
         state.computeRunRevision(run.id()),
@@ -130,7 +131,7 @@ final class RunViews {
         offsetCount,
         latest.map(Round::number).orElse(null),
         baselinePeak,
-        latest.map(round -> new Baselines(state).createBaseline(run).peakWatts()).orElse(null),
+        defaults.map(BaselineView::peakWatts).orElse(null),
         peak,
         latest
             .flatMap(
@@ -161,6 +162,7 @@ final class RunViews {
                 attendance,
                 replacement,
                 violations,
+                listPeakWarnings(run, defaults, baseline),
                 nodes,
                 offsetCount,
                 state.countLeftOutHomes(run.id()),
@@ -168,6 +170,20 @@ final class RunViews {
         NodeView.filterExactNodes(run.runGrid(), nodes),
         run.runGrid().omittedNodeIds(),
         run.runGrid().listUncheckedNodeIds());
+  }
+
+  /** The baseline ends at midnight, so round 0 stands for the default plans in the lookahead. */
+  private static List<Warning> listPeakWarnings(
+      RunStatus run, Optional<BaselineView> defaults, Optional<Round> roundZero) {
+    if (defaults.isEmpty()) {
+      return List.of();
+    }
+    long[] latestTotal = run.latestRound().orElseThrow().total();
+    int slotCount = run.request().getSlotCount();
+    long[] before = Arrays.copyOf(roundZero.map(Round::total).orElse(latestTotal), slotCount);
+    System.arraycopy(defaults.get().totalWatts(), 0, before, 0, run.request().getDaySlotCount());
+    return PeakWarnings.listWarnings(
+        before, Arrays.copyOf(latestTotal, slotCount), run.request().search().objective().limits());
   }
 
   private static List<RunView.InfeasibleLimit> listInfeasibleLimits(RunStatus run) {

@@ -38,6 +38,7 @@ final class RunWarnings {
       RunAttendance attendance,
       Optional<String> replacement,
       List<Limits.Violation> violations,
+      List<Warning> peakWarnings,
       List<NodeView> nodes,
       int offsetCount,
       int leftOutCount,
@@ -59,6 +60,7 @@ final class RunWarnings {
     finder.checkLimits(
         violations.stream().filter(slot -> slot.totalWatts() < slot.limitWatts()).toList(),
         "below the lower");
+    finder.warnings.addAll(peakWarnings);
     finder.warnings.addAll(UncheckedLimits.listWarnings(run));
     finder.checkRoster(omittedHomeCount);
     finder.checkDevices();

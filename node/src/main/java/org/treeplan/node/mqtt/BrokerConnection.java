@@ -14,6 +14,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
+import java.security.cert.Certificate;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -50,8 +51,8 @@ final class BrokerConnection implements AutoCloseable {
     client =
         Mqtt3Client.builder()
             .identifier(clientId)
-            .serverHost(config.url().getHost())
-            .serverPort(config.getPort())
+            .serverHost(config.getAddress().host())
+            .serverPort(config.getAddress().port())
             .sslConfig(config.usesTls() ? createSslConfig(configDirectory, config.caFile()) : null)
             .simpleAuth(createAuthentication(config.username(), config.password()))
             .willPublish(will)
@@ -163,8 +164,9 @@ final class BrokerConnection implements AutoCloseable {
     try {
       KeyStore authorities = KeyStore.getInstance(KeyStore.getDefaultType());
       authorities.load(null, null);
-      authorities.setCertificateEntry(
-          "authority", Pem.readCertificate(configDirectory.resolve(caFile)));
+      for (Certificate authority : Pem.readCertificates(configDirectory.resolve(caFile))) {
+        authorities.setCertificateEntry("authority-" + authorities.size(), authority);
+      }
       var factory = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
       factory.init(authorities);
       return MqttClientSslConfig.builder().trustManagerFactory(factory).build();

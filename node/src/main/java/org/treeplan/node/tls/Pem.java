@@ -2,6 +2,7 @@ package org.treeplan.node.tls;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.StringReader;
 import java.io.StringWriter;
 import java.io.UncheckedIOException;
@@ -11,10 +12,12 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.PrivateKey;
+import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.List;
 import org.bouncycastle.util.encoders.DecoderException;
 import org.bouncycastle.util.io.pem.PemObject;
 import org.bouncycastle.util.io.pem.PemReader;
@@ -61,6 +64,20 @@ public final class Pem {
       return parseCertificate(Files.readAllBytes(file));
     } catch (CertificateException e) {
       throw new IOException(file + " is not a PEM certificate in ASCII without a BOM", e);
+    }
+  }
+
+  /** Returns all certificates of a bundle, which must have at least one. */
+  public static List<Certificate> readCertificates(Path file) throws IOException {
+    String problem = file + " is not a list of PEM certificates in ASCII without a BOM";
+    try (InputStream input = Files.newInputStream(file)) {
+      var certificates = CertificateFactory.getInstance("X.509").generateCertificates(input);
+      if (certificates.isEmpty()) {
+        throw new IOException(problem);
+      }
+      return List.copyOf(certificates);
+    } catch (CertificateException e) {
+      throw new IOException(problem, e);
     }
   }
 

@@ -225,6 +225,8 @@ paths:
     get:
       operationId: getGrid
       summary: Get the congestion points, and which of them a run would enforce
+      parameters:
+        - {name: min_movers, in: query, description: That of the run, schema: {type: integer}}
       responses:
         "200": {$ref: "#/components/responses/Grid"}
         default: {$ref: "#/components/responses/Problem"}
@@ -881,7 +883,7 @@ components:
     Warning:
       type: object
       properties:
-        code: {type: string, examples: [offline, limits_not_met, node_limit_not_met, node_not_enforced, limits_not_checked, replica_blocks_recovery]}
+        code: {type: string, examples: [offline, limits_not_met, peak_raised, node_limit_not_met, node_not_enforced, limits_not_checked, replica_blocks_recovery]}
         message: {type: string}
         next_step: {type: string}
         agent_status: {type: [string, "null"], description: The status of the homes that it concerns.}

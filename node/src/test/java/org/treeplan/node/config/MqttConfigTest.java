@@ -14,9 +14,15 @@ class MqttConfigTest {
   @TempDir Path directory;
 
   @ParameterizedTest
-  @CsvSource({"mqtt://localhost,1883", "mqtts://localhost,8883", "mqtts://[::1]:99/,99"})
+  @CsvSource({
+    "mqtt://localhost,1883",
+    "mqtts://localhost,8883",
+    "mqtts://[::1]:99/,99",
+    "mqtt://home_mosquitto,1883",
+    "mqtt://home_mosquitto:99,99"
+  })
   void derivesThePortFromTheUrl(String url, int expectedPort) throws IOException {
-    assertThat(readConfig("'url': '" + url + "'").getPort()).isEqualTo(expectedPort);
+    assertThat(readConfig("'url': '" + url + "'").getAddress().port()).isEqualTo(expectedPort);
   }
 
   @ParameterizedTest
@@ -28,7 +34,7 @@ class MqttConfigTest {
       'username': 'home'                                   | url
       'url': 'localhost:1883'                              | expected mqtt://HOST
       'url': 'mqtt://home:hunter2@localhost'               | expected mqtt://HOST
-      'url': 'mqtt://localhost:70000'                      | port of url
+      'url': 'mqtt://localhost:70000'                      | port of localhost
       'url': 'mqtt://localhost', 'password': 'hunter2'     | requires a username
       'url': 'mqtt://localhost', 'ca_file': 'ca.pem'       | mqtts://
       'url': 'mqtt://localhost', 'discovery_prefix': 'a/#' | wildcards

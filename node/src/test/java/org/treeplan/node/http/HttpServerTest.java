@@ -163,4 +163,14 @@ class HttpServerTest {
         .contains(
             "process_cpu_seconds_total ", "jvm_memory_used_bytes{area=\"heap\"", "example 7.0");
   }
+
+  @ParameterizedTest
+  @CsvSource({"/health,200", "/refuse/UNAVAILABLE,503", "/principal,401", "/length,405"})
+  void respondsToHeadWithTheStatusOfGetAndNoBody(String path, int expectedStatus) {
+    var response =
+        SERVER.sendRequest(SERVER.createRequest(path).method("HEAD", BodyPublishers.noBody()));
+    assertThat(response.statusCode()).isEqualTo(expectedStatus);
+    assertThat(response.body()).isEmpty();
+    readSuccess(SERVER.sendRequest(SERVER.createRequest("/health")));
+  }
 }

@@ -103,6 +103,10 @@ class GridRoutesTest {
 
     assertThat(grid.findValuesAsText("status")).containsExactly("enforced", "omitted", "too_small");
     assertThat(grid.get("unassigned_count").asInt()).isEqualTo(200);
+    JsonNode stricterGrid = replica.getJson(PATH + "?min_movers=600");
+    assertThat(stricterGrid.get("min_home_count").asInt()).isEqualTo(1200);
+    assertThat(stricterGrid.findValuesAsText("status"))
+        .containsExactly("too_small", "enforced", "too_small");
     assertThat(replica.getJson(RUN_PATH).at("/warnings/0/message").asText())
         .contains("not enforced at \"b\"");
     assertThat(replica.getJson(RUN_PATH).at("/warnings/1/message").asText())
@@ -161,6 +165,8 @@ class GridRoutesTest {
     assertThat(replica.getJson("/v1/runs/2027-01-12-2/rounds/latest").get("nodes"))
         .containsExactly(replica.getJson(RUN_PATH + "/rounds/latest").at("/nodes/1"));
     assertThat(run.get("warnings").findValuesAsText("code")).contains("node_limit_not_met");
+    assertThat(replica.sendRequest("GET", "/metrics", "").body())
+        .contains("treeplan_run_limit_unmet 1.0", "treeplan_run_peak_raised 0.0");
     assertThat(Json.MAPPER.convertValue(run, RunView.class).meetsLimits()).isFalse();
   }
 

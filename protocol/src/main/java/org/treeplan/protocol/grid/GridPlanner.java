@@ -58,6 +58,10 @@ public final class GridPlanner {
   }
 
   /** Returns the roster's agents that the definition connects to no node. */
+  public int getMinHomeCount() {
+    return minHomeCount;
+  }
+
   public int countUnassignedAgents() {
     return (int) Arrays.stream(agentNodes).filter(node -> node == NO_NODE).count();
   }
