@@ -42,7 +42,9 @@ record CandidateChooser(
       int[] eligible, int followedIndex, Optional<PlanCurve> served, boolean isUnchanged) {
     if (eligibility.version().isOptedOut()) {
       return applyRule(
-          eligibility.findDefault(eligible).orElse(followedIndex >= 0 ? followedIndex : eligible[0]));
+          eligibility
+              .findDefault(eligible)
+              .orElse(followedIndex >= 0 ? followedIndex : eligible[0]));
     }
     Instruction free = applyRule(eligible);
     Instruction narrowed = free;
@@ -62,9 +64,10 @@ record CandidateChooser(
   }
 
   /**
-   * Returns the candidates that keep the night of {@code served}. If a revision has none, it returns
-   * those with the night x that has the least {@code p.x / |p| + w |x - served|}, for the next
-   * date's prices p without their mean. The weight w is private noise, so that homes do not herd.
+   * Returns the candidates that keep the night of {@code served}. If a revision has none, it
+   * returns those with the night x that has the least {@code p.x / |p| + w |x - served|}, for the
+   * next date's prices p without their mean. The weight w is private noise, so that homes do not
+   * herd.
    */
   private int[] selectNight(int[] eligible, PlanCurve served, KnownRound next) {
     int[] sharing = eligibility.selectSharingNight(eligible, served);
@@ -82,7 +85,8 @@ record CandidateChooser(
             .min(
                 Comparator.comparingDouble(
                     index -> {
-                      int[] night = eligibility.getNight(index).power().computeSlotMeans(slotSeconds);
+                      int[] night =
+                          eligibility.getNight(index).power().computeSlotMeans(slotSeconds);
                       double cost = 0;
                       double squares = 0;
                       for (int slot = 0; slot < night.length; slot++) {

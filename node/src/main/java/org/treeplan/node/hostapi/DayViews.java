@@ -1,7 +1,5 @@
 package org.treeplan.node.hostapi;
 
-import org.treeplan.node.plans.VersionTerms;
-import org.treeplan.protocol.member.Candidates;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.io.IOException;
 import java.time.Instant;
@@ -11,7 +9,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.core.optimize.RecommendationChooser;
 import org.treeplan.core.plan.Burden;
 import org.treeplan.core.plan.PlanSet;
@@ -20,8 +17,9 @@ import org.treeplan.node.hostapi.InstructionReader.InstructionView;
 import org.treeplan.node.hostapi.InstructionReader.Resolved;
 import org.treeplan.node.plans.PlanStore;
 import org.treeplan.node.plans.PlanVersion;
+import org.treeplan.node.plans.VersionTerms;
 import org.treeplan.protocol.host.KnownRound;
-import org.treeplan.protocol.member.Selection;
+import org.treeplan.protocol.member.Candidates;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.runtime.RefusedException;
 
@@ -113,8 +111,7 @@ final class DayViews {
   /** Skips the amendments that kept the agent's plan. Empty if no round counts the instruction. */
   private Optional<Change> findLastChange(AgentConfig agent, DayPlan plan) {
     int[] watts = plan.computeWatts();
-    Optional<KnownRound> round =
-        plan.round().filter(unused -> !plan.instruction().isWaiting());
+    Optional<KnownRound> round = plan.round().filter(unused -> !plan.instruction().isWaiting());
     for (; round.isPresent(); round = findBase(round.get())) {
       int[] previous = findPreviousValues(agent, plan, round.get()).orElse(watts);
       if (!Arrays.equals(previous, watts)) {
@@ -126,7 +123,8 @@ final class DayViews {
   }
 
   /** Returns the instruction with the candidate of the result that {@code amendment} replaces. */
-  private Optional<int[]> findPreviousValues(AgentConfig agent, DayPlan plan, KnownRound amendment) {
+  private Optional<int[]> findPreviousValues(
+      AgentConfig agent, DayPlan plan, KnownRound amendment) {
     PlanSet plans = plan.getVersion().getPlans();
     return findBase(amendment)
         .map(base -> schedule.applyRound(agent, Optional.of(base), Candidates.of(plans)))
@@ -146,9 +144,7 @@ final class DayViews {
     return amendment
         .request()
         .findBase()
-        .flatMap(
-            base ->
-                schedule.rounds().getRounds(amendment.request().date()).findRound(base));
+        .flatMap(base -> schedule.rounds().getRounds(amendment.request().date()).findRound(base));
   }
 
   private static int[] computeDefaultValues(PlanVersion version, int slotSeconds) {

@@ -22,8 +22,8 @@ import org.treeplan.node.plans.VersionTerms;
 import org.treeplan.protocol.host.KnownRound;
 
 /**
- * Creates and restores a home's {@link HomeBackup}. A disk records the number of each backup that it
- * writes, so a higher number proves that the disk is new or old. Thread-safe.
+ * Creates and restores a home's {@link HomeBackup}. A disk records the number of each backup that
+ * it writes, so a higher number proves that the disk is new or old. Thread-safe.
  */
 final class HomeBackups {
   private final PlanEditor editor;
@@ -41,7 +41,7 @@ final class HomeBackups {
 
   /** Empty without an instruction. Waits for no write. */
   Optional<HomeBackup> createBackup(AgentConfig agent, DeliveryDay day, KnownRound round) {
-    
+
     synchronized (served.getLock(agent.number())) {
       ServedPlan record = schedule.getServedPlan(agent, day);
       long number = Math.max(record.backupMillis() + 1, schedule.getNow().toEpochMilli());
@@ -153,7 +153,8 @@ final class HomeBackups {
     return IntStream.of(0, backedUp.continuation().fixedSecond(), Acceptance.IGNORES_ELAPSED)
         .mapToObj(
             comparedSecond ->
-                new Acceptance(dates, instruction, PlanCurve.EMPTY, second, comparedSecond, nowMillis)
+                new Acceptance(
+                        dates, instruction, PlanCurve.EMPTY, second, comparedSecond, nowMillis)
                     .checkSubmission(own.getSubmitted(), merged))
         .filter(result -> result.findRefusal().isEmpty())
         .map(Acceptance.Result::version)
@@ -195,7 +196,9 @@ final class HomeBackups {
                 .map(
                     next -> {
                       long millis = next.getTerms().source().submittedMillis();
-                      return millis > backup.numberMillis() && millis < endMillis && !next.isRestored()
+                      return millis > backup.numberMillis()
+                              && millis < endMillis
+                              && !next.isRestored()
                           ? next.withTerms(terms -> terms.withCarryOver(carryOver))
                           : next;
                     })

@@ -1,7 +1,5 @@
 package org.treeplan.node.hostapi;
 
-import org.treeplan.node.plans.HomeStates;
-import java.io.UncheckedIOException;
 import java.io.IOException;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
@@ -11,7 +9,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -24,6 +21,7 @@ import org.treeplan.node.config.AgentConfig;
 import org.treeplan.node.config.HostConfig;
 import org.treeplan.node.plans.Eligibility;
 import org.treeplan.node.plans.HomeBackup;
+import org.treeplan.node.plans.HomeStates;
 import org.treeplan.node.plans.PlanStore;
 import org.treeplan.node.plans.PlanVersion;
 import org.treeplan.node.plans.RoundFiles;
@@ -41,8 +39,6 @@ import org.treeplan.protocol.runtime.RefusedException;
 public final class HomePlans implements PlanSource, HomeStates {
   private static final Logger LOG = LoggerFactory.getLogger(HomePlans.class);
 
-  
-
   private record Services(HomeSchedule schedule, PlanEditor editor, HomeBackups backups) {}
 
   private interface Update {
@@ -53,7 +49,7 @@ public final class HomePlans implements PlanSource, HomeStates {
   private final Map<Integer, AgentConfig> agentsByNumber;
   private final PlanStore store;
   private final RoundFiles rounds;
-  
+
   private volatile @Nullable Services services;
   private boolean hasLedgerTime;
   private boolean hasCorrectedPlans;
@@ -122,7 +118,8 @@ public final class HomePlans implements PlanSource, HomeStates {
     return schedule
         .derivePlan(getAgent(agent), day, schedule.findRound(day))
         .map(plan -> listOffered(plan, request, isNightFrozen))
-        .map(indexes -> new Candidates(stored.get().getPlans(), indexes, stored.get().isOptedOut()));
+        .map(
+            indexes -> new Candidates(stored.get().getPlans(), indexes, stored.get().isOptedOut()));
   }
 
   /** Returns the candidates that equal the instruction wherever the run cannot change it. */
@@ -227,8 +224,8 @@ public final class HomePlans implements PlanSource, HomeStates {
   }
 
   /**
-   * Stores the ledger's time once per slot, and corrects the requests of a host that had not learned
-   * that time. Call it every second, on one thread.
+   * Stores the ledger's time once per slot, and corrects the requests of a host that had not
+   * learned that time. Call it every second, on one thread.
    */
   void checkTime() {
     HomeSchedule schedule = getServices().schedule();
@@ -254,7 +251,9 @@ public final class HomePlans implements PlanSource, HomeStates {
     HomeSchedule schedule = getServices().schedule();
     LocalDate today = schedule.getToday();
     LongStream.of(0, 1)
-        .forEach(offset -> getServices().editor().updateCarryOvers(config.agents(), today.plusDays(offset)));
+        .forEach(
+            offset ->
+                getServices().editor().updateCarryOvers(config.agents(), today.plusDays(offset)));
     if (config.agents().size() == 1) {
       schedule.recordPlans(config.agents(), today);
       rounds.getServed().syncDate(today.toString());
@@ -280,7 +279,9 @@ public final class HomePlans implements PlanSource, HomeStates {
       return true;
     } catch (IOException | RefusedException e) {
       LOG.error(
-          "Cannot update the plans for {}; check the data directory's disk: {}", date, e.toString());
+          "Cannot update the plans for {}; check the data directory's disk: {}",
+          date,
+          e.toString());
       return false;
     }
   }

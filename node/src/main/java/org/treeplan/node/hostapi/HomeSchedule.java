@@ -1,9 +1,5 @@
 package org.treeplan.node.hostapi;
 
-import org.treeplan.protocol.member.FollowRule;
-import org.treeplan.protocol.member.Selection;
-import org.treeplan.core.plan.PlanSet;
-import org.treeplan.protocol.member.Candidates;
 import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.Instant;
@@ -17,6 +13,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.core.calendar.Horizon;
+import org.treeplan.core.plan.PlanSet;
 import org.treeplan.node.config.AgentConfig;
 import org.treeplan.node.config.ClusterConfig;
 import org.treeplan.node.http.Requests;
@@ -32,8 +29,11 @@ import org.treeplan.node.plans.StepSeries;
 import org.treeplan.node.plans.VersionTerms;
 import org.treeplan.protocol.host.HostQueries;
 import org.treeplan.protocol.host.Instruction;
-import org.treeplan.protocol.host.RoundReader;
 import org.treeplan.protocol.host.KnownRound;
+import org.treeplan.protocol.host.RoundReader;
+import org.treeplan.protocol.member.Candidates;
+import org.treeplan.protocol.member.FollowRule;
+import org.treeplan.protocol.member.Selection;
 import org.treeplan.protocol.runtime.RefusedException;
 
 /**
@@ -125,7 +125,7 @@ record HomeSchedule(ClusterConfig cluster, HostQueries host, PlanStore store, Ro
   private Optional<DayPlan> derivePlan(
       AgentConfig agent, DeliveryDay day, Optional<KnownRound> round, Optional<DayPlan> previous) {
     ServedPlan stored = getServedPlan(agent, day);
-    
+
     Optional<PlanVersion> found =
         findVersion(agent, day)
             .map(current -> previous.map(plan -> addCarryOver(current, plan)).orElse(current))
@@ -190,10 +190,9 @@ record HomeSchedule(ClusterConfig cluster, HostQueries host, PlanStore store, Ro
   private static SortedMap<Integer, String> listFirstExclusions(
       Eligibility eligibility, CandidateChooser chooser, int firstSecond) {
     PlanVersion version = eligibility.version();
-    Instruction free = chooser.applyRule(eligibility.listEligible(eligibility.listExclusions(-1, 0)));
-    int index =
-        !free.isWaiting() ? free.plan().planIndex()
-            : version.getPlans().getDefaultIndex();
+    Instruction free =
+        chooser.applyRule(eligibility.listEligible(eligibility.listExclusions(-1, 0)));
+    int index = !free.isWaiting() ? free.plan().planIndex() : version.getPlans().getDefaultIndex();
     return eligibility.listExclusions(
         index, version.findStepStart(index, firstSecond, eligibility.slotSeconds()));
   }
@@ -206,13 +205,18 @@ record HomeSchedule(ClusterConfig cluster, HostQueries host, PlanStore store, Ro
         .map(curve -> PlanVersion.ofInstruction(curve, day.slotSeconds(), -1))
         .or(
             () ->
-                round.flatMap(known -> createReader(known).findInstruction(agent.toIdentity(), Optional.empty()))
+                round
+                    .flatMap(
+                        known ->
+                            createReader(known)
+                                .findInstruction(agent.toIdentity(), Optional.empty()))
                     .map(Instruction::plan)
                     .map(
                         plan -> {
                           int slotSeconds = round.orElseThrow().request().slotSeconds();
                           return PlanVersion.ofInstruction(
-                              new PlanCurve(StepSeries.ofSlots(plan.watts(), slotSeconds), List.of()),
+                              new PlanCurve(
+                                  StepSeries.ofSlots(plan.watts(), slotSeconds), List.of()),
                               slotSeconds,
                               plan.planIndex());
                         }));
@@ -267,8 +271,7 @@ record HomeSchedule(ClusterConfig cluster, HostQueries host, PlanStore store, Ro
             carryOver ->
                 carryOver.withNight(
                     previous.getNight(Optional.of(version)),
-                    () ->
-                        previous.eligibility().dates().extractNight(previous.getDefaultCurve())))
+                    () -> previous.eligibility().dates().extractNight(previous.getDefaultCurve())))
         .map(carryOver -> version.withTerms(terms -> terms.withCarryOver(carryOver)))
         .orElse(version);
   }
@@ -347,7 +350,8 @@ record HomeSchedule(ClusterConfig cluster, HostQueries host, PlanStore store, Ro
 
   /** Returns -1 for an instant before {@code day}. */
   static int toSecond(DeliveryDay day, Instant time) {
-    return (int) Math.max(-1, Math.min(Duration.between(day.getStart(), time).toSeconds(), MAX_SECOND));
+    return (int)
+        Math.max(-1, Math.min(Duration.between(day.getStart(), time).toSeconds(), MAX_SECOND));
   }
 
   /** A plan can go on until the end of the next day. */

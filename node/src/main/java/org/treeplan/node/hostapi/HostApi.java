@@ -45,8 +45,7 @@ public final class HostApi implements HttpApi {
   private final SelectionRoutes selections;
   private final InstructionReader instructions;
 
-  public HostApi(
-      HostConfig config, HostQueries host, HomePlans homePlans, SignInRoute signIn) {
+  public HostApi(HostConfig config, HostQueries host, HomePlans homePlans, SignInRoute signIn) {
     this.host = host;
     this.signIn = signIn;
     this.homePlans = homePlans;
@@ -62,7 +61,7 @@ public final class HostApi implements HttpApi {
     selections = new SelectionRoutes(config.agents(), host, store);
     instructions = new InstructionReader(schedule);
     planning = new PlanningViews(schedule);
-    
+
     store.verifyDates(instructions.getCurrentTime().toLocalDate().minusDays(1));
   }
 
@@ -177,7 +176,10 @@ public final class HostApi implements HttpApi {
     health.registerMetrics(registry);
   }
 
-  /** Protects instructions from a wrong clock. May block on disk I/O; call it every second, on one thread. */
+  /**
+   * Protects instructions from a wrong clock. May block on disk I/O; call it every second, on one
+   * thread.
+   */
   public void checkTime() {
     homePlans.checkTime();
   }

@@ -12,11 +12,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.node.config.AgentConfig;
-import org.treeplan.node.plans.PlanVersion;
 import org.treeplan.protocol.host.Instruction;
 import org.treeplan.protocol.host.KnownRound;
 import org.treeplan.protocol.host.KnownRound.Confirmation;
-import org.treeplan.protocol.member.Selection;
 import org.treeplan.protocol.runtime.RefusedException;
 import org.treeplan.protocol.token.Token;
 

@@ -1,10 +1,10 @@
 package org.treeplan.node.hostapi;
 
-import java.util.function.Predicate;
 import java.io.IOException;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -99,7 +99,8 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
         if (stored.isEmpty()) {
           throw e;
         }
-        LOG.warn("Cannot update the second copy of an opt-out for {}: {}", day.date(), e.toString());
+        LOG.warn(
+            "Cannot update the second copy of an opt-out for {}: {}", day.date(), e.toString());
       }
       return stored;
     }
@@ -139,7 +140,8 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
                   .checkSubmission(reserved.getSubmitted(), reserved.getTerms().withReservation(0));
           Optional<String> refusal = result.findRefusal();
           refusal.ifPresent(
-              reason -> LOG.warn("This run skips the next_run plans for {}: {}", day.date(), reason));
+              reason ->
+                  LOG.warn("This run skips the next_run plans for {}: {}", day.date(), reason));
           return refusal.isPresent() ? latest : List.of(result.version());
         });
   }
@@ -273,7 +275,9 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
     Optional<DayPlan> previous = schedule.findPreviousPlan(agent, day);
     CarryOver carryOver =
         known
-            .map(version -> previous.map(plan -> HomeSchedule.addCarryOver(version, plan)).orElse(version))
+            .map(
+                version ->
+                    previous.map(plan -> HomeSchedule.addCarryOver(version, plan)).orElse(version))
             .flatMap(version -> version.getTerms().carryOver())
             .map(CarryOver::withLaterSubmission)
             .orElseGet(
@@ -368,7 +372,8 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
   /** Exceeds the numbers of this and the adjacent dates' requests, whatever the clock says. */
   private long createRequestMillis(AgentConfig agent, DeliveryDay day) {
     return LongStream.rangeClosed(-1, 1)
-        .mapToObj(offset -> store.listLatest(agent.number(), day.date().plusDays(offset).toString()))
+        .mapToObj(
+            offset -> store.listLatest(agent.number(), day.date().plusDays(offset).toString()))
         .mapToLong(latest -> PlanStore.getRequestMillis(latest) + 1)
         .reduce(schedule.getNow().toEpochMilli(), Math::max);
   }

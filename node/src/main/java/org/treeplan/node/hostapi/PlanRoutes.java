@@ -1,9 +1,8 @@
 package org.treeplan.node.hostapi;
 
+import io.javalin.http.Context;
 import java.util.List;
 import java.util.Locale;
-import org.treeplan.node.plans.Overlap;
-import io.javalin.http.Context;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -12,6 +11,7 @@ import java.util.concurrent.TimeUnit;
 import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.node.config.AgentConfig;
 import org.treeplan.node.http.Requests;
+import org.treeplan.node.plans.Overlap;
 import org.treeplan.node.plans.PlanVersion;
 import org.treeplan.node.plans.Submission;
 import org.treeplan.protocol.runtime.RefusedException;
@@ -54,7 +54,8 @@ final class PlanRoutes {
                 .orElse(Overlap.UNSTATED),
             0);
     Submission submission =
-        parser.parseSubmission(context, body, schedule.findFollowedPlan(agent, day), agent.powerLimitWatts());
+        parser.parseSubmission(
+            context, body, schedule.findFollowedPlan(agent, day), agent.powerLimitWatts());
     context.future(
         () -> {
           if (!pendingBytes.tryAcquire(byteCount)) {
@@ -77,9 +78,10 @@ final class PlanRoutes {
         schedule
             .store()
             .findLatest(agent.number(), day.date().toString())
-.filter(version -> !version.isRestored())
+            .filter(version -> !version.isRestored())
             .orElseThrow(() -> refuseMissingPlans(agent, day));
-    context.json(PlanView.listRemainingPlans(latest, writes.findKeptIndex(agent, day, latest), day));
+    context.json(
+        PlanView.listRemainingPlans(latest, writes.findKeptIndex(agent, day, latest), day));
   }
 
   static RefusedException refuseMissingPlans(AgentConfig agent, DeliveryDay day) {
@@ -118,7 +120,9 @@ final class PlanRoutes {
                   day,
                   sequence,
                   Set.of(RequestOrder.Target.PLANS),
-                  () -> editor.submitPlans(agent, day, submission, options.withReservation(afterMillis)));
+                  () ->
+                      editor.submitPlans(
+                          agent, day, submission, options.withReservation(afterMillis)));
             },
             executor)
         .thenCompose(

@@ -1,21 +1,21 @@
 package org.treeplan.node.hostapi;
 
-import java.util.Objects;
-import org.treeplan.node.plans.Payloads;
-import org.treeplan.node.plans.PlanCurve;
-import org.treeplan.node.plans.PlanVersion;
-import org.treeplan.node.plans.StepSeries;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonRawValue;
 import java.time.Duration;
 import java.time.OffsetDateTime;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.core.plan.PlanSet;
+import org.treeplan.node.plans.Payloads;
+import org.treeplan.node.plans.PlanCurve;
+import org.treeplan.node.plans.PlanVersion;
+import org.treeplan.node.plans.StepSeries;
 import org.treeplan.node.plans.Submission;
 
 /** One stored plan, in the shape in which it can be submitted again. */
@@ -44,7 +44,8 @@ record PlanView(
             : IntStream.range(0, plans.getPlanCount())
                 .mapToObj(
                     index ->
-                        describePlan(submission, index, index == plans.getDefaultIndex(), day, true))
+                        describePlan(
+                            submission, index, index == plans.getDefaultIndex(), day, true))
                 .toList());
   }
 
@@ -74,7 +75,8 @@ record PlanView(
         "W",
         IntStream.range(0, curve.getEndSecond() / stepSeconds)
             .mapToObj(
-                step -> Objects.requireNonNull(Payloads.toNumber(power.getValue(step * stepSeconds))))
+                step ->
+                    Objects.requireNonNull(Payloads.toNumber(power.getValue(step * stepSeconds))))
             .toList(),
         Payloads.formatPayload(annotation.payload(), curve, stepSeconds).orElse(null));
   }

@@ -1,8 +1,5 @@
 package org.treeplan.node.hostapi;
 
-import java.util.List;
-import java.util.Optional;
-import java.util.TreeMap;
 import io.github.bucket4j.Bucket;
 import io.javalin.http.Context;
 import io.javalin.http.Header;
@@ -12,9 +9,12 @@ import io.javalin.http.TooManyRequestsResponse;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.LocalDate;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -64,7 +64,7 @@ final class PlanWrites {
   }
 
   private final HomeSchedule schedule;
-  
+
   private final HostQueries host;
   private final PlanStore store;
   private final RequestOrder order = new RequestOrder();
@@ -72,7 +72,7 @@ final class PlanWrites {
 
   PlanWrites(HomeSchedule schedule) {
     this.schedule = schedule;
-    
+
     host = schedule.host();
     store = schedule.store();
   }
@@ -106,7 +106,7 @@ final class PlanWrites {
       long sequence,
       Set<RequestOrder.Target> targets,
       PlanWriter<T> writer) {
-    
+
     return order.applyRequest(
         agent.number(), day.date(), sequence, targets, () -> storePlans(day, writer));
   }

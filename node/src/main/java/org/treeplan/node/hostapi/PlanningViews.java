@@ -78,7 +78,9 @@ record PlanningViews(HomeSchedule schedule) {
       return "enrolled_later";
     }
     if (!identity.accepts(run.spec(), run.policy())) {
-      return identity.acceptsMinMovers(run.spec(), run.policy().roster()) ? "too_few_homes" : "min_movers";
+      return identity.acceptsMinMovers(run.spec(), run.policy().roster())
+          ? "too_few_homes"
+          : "min_movers";
     }
     return schedule
             .store()

@@ -1,8 +1,8 @@
 package org.treeplan.node.hostapi;
 
-import java.util.Optional;
 import io.javalin.http.Context;
 import java.util.List;
+import java.util.Optional;
 import org.treeplan.node.series.InputErrors;
 import org.treeplan.protocol.runtime.RefusedException;
 

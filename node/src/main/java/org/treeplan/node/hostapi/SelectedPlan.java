@@ -1,8 +1,5 @@
 package org.treeplan.node.hostapi;
 
-import org.treeplan.node.plans.Payloads;
-import org.treeplan.node.plans.PlanCurve;
-import org.treeplan.node.plans.Submission;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonRawValue;
 import java.time.Duration;
@@ -13,8 +10,11 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.core.plan.PlanSet;
+import org.treeplan.node.plans.Payloads;
+import org.treeplan.node.plans.PlanCurve;
 import org.treeplan.node.plans.PlanStore;
 import org.treeplan.node.plans.PlanVersion;
+import org.treeplan.node.plans.Submission;
 import org.treeplan.protocol.member.Selection;
 import org.treeplan.protocol.run.RunRequest;
 

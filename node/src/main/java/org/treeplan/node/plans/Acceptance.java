@@ -75,7 +75,8 @@ public record Acceptance(
                 && curves.stream().noneMatch(PlanCurve::hasNamedLoads));
     Optional<String> ambiguity =
         source.overlap() == Overlap.REPLACE
- ? Optional.empty() : findUnnamedChange(submitted, curves, continuesPower);
+            ? Optional.empty()
+            : findUnnamedChange(submitted, curves, continuesPower);
     if (ambiguity.isPresent()) {
       IntStream.range(0, planCount).forEach(index -> reasons.putIfAbsent(index, ambiguity.get()));
     }
@@ -154,7 +155,8 @@ public record Acceptance(
             .orElse(StepSeries.EMPTY)
             .shift(midnight);
     return instruction.flatMap(
-        served -> comparePower(curve, served.power().fillGaps(next), Math.max(midnight, fixedSecond)));
+        served ->
+            comparePower(curve, served.power().fillGaps(next), Math.max(midnight, fixedSecond)));
   }
 
   private Optional<PlanCurve.Difference> comparePower(
@@ -166,8 +168,8 @@ public record Acceptance(
   }
 
   /**
-   * The next date's power has the night's loads. A change without a name may be one, and a plan that
-   * ends before a moved load may have moved it again.
+   * The next date's power has the night's loads. A change without a name may be one, and a plan
+   * that ends before a moved load may have moved it again.
    */
   private Optional<String> findUnnamedChange(
       Submission submitted, List<PlanCurve> curves, boolean continuesPower) {

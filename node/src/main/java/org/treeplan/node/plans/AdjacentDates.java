@@ -110,7 +110,8 @@ public record AdjacentDates(
   /** Lists the deferrable loads that both dates name, without the runs that both have. */
   private static List<SharedDevice> listDevices(
       PlanCurve night, NextPlan later, int nightSeconds, Overlap overlap, boolean isReplaced) {
-    Submission.Annotation annotation = later.version().getSubmitted().getAnnotation(later.planIndex());
+    Submission.Annotation annotation =
+        later.version().getSubmitted().getAnnotation(later.planIndex());
     var plan = new PlanCurve(StepSeries.EMPTY, annotation.setpoints());
     Optional<CarryOver> carryOver = later.version().getTerms().carryOver();
     return night
@@ -129,7 +130,11 @@ public record AdjacentDates(
                       .orElse(submitted)
                       .crop(start, nightSeconds);
               return new SharedDevice(
-                  name, earlier.removeRuns(submitted), own.removeRuns(earlier), overlap, isReplaced);
+                  name,
+                  earlier.removeRuns(submitted),
+                  own.removeRuns(earlier),
+                  overlap,
+                  isReplaced);
             })
         .toList();
   }
@@ -142,7 +147,10 @@ public record AdjacentDates(
       return Optional.empty();
     }
     if (device.overlap() == Overlap.ADD) {
-      return device.earlier().combine(device.later(), (first, second) -> first * second).listRuns()
+      return device
+          .earlier()
+          .combine(device.later(), (first, second) -> first * second)
+          .listRuns()
           .stream()
           .findFirst()
           .map(

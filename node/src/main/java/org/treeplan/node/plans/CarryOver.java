@@ -134,7 +134,8 @@ public record CarryOver(
   /** Equal runs count once. */
   private static StepSeries overlayRuns(StepSeries own, StepSeries carried) {
     return own.combine(
-        carried, (value, other) -> StepSeries.isRunning(value) || Double.isNaN(other) ? value : other);
+        carried,
+        (value, other) -> StepSeries.isRunning(value) || Double.isNaN(other) ? value : other);
   }
 
   private static PlanCurve getCurve(Optional<Night> night) {

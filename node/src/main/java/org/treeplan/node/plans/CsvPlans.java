@@ -94,7 +94,8 @@ public final class CsvPlans {
         plan.readColumn(EmhassPlan.GRID_COLUMN, followed, maxWatts),
         0,
         false,
-        new Submission.Annotation(Optional.empty(), Optional.of("{}"), plan.readSetpoints(followed)));
+        new Submission.Annotation(
+            Optional.empty(), Optional.of("{}"), plan.readSetpoints(followed)));
   }
 
   private void addSpreadsheetPlans(SeriesTable table, List<Candidate> candidates) {

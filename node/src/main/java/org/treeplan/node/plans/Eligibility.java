@@ -54,8 +54,7 @@ public record Eligibility(PlanVersion version, int slotSeconds, AdjacentDates da
     PlanCurve night = dates.extractNight(curve);
     return Arrays.stream(indexes)
         .filter(
-            index ->
-                getNight(index).findMutualDifference(night, 0, dates.nightSeconds()).isEmpty())
+            index -> getNight(index).findMutualDifference(night, 0, dates.nightSeconds()).isEmpty())
         .toArray();
   }
 

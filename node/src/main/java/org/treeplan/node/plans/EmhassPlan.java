@@ -13,7 +13,6 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.core.plan.PlanSet;
-import org.treeplan.node.http.Json;
 import org.treeplan.node.series.Column;
 import org.treeplan.node.series.CsvRow;
 import org.treeplan.node.series.DecimalSeparator;

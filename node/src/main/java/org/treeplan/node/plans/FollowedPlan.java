@@ -20,7 +20,8 @@ public record FollowedPlan(DeliveryDay day, PlanCurve curve, int nowSecond) {
     int slotSeconds = day.slotSeconds();
     return nowSecond >= 0
         && (second <= curve.getEndSecond()
-            || (second < getDaySeconds(day) && second / slotSeconds <= nowSecond / slotSeconds + 1));
+            || (second < getDaySeconds(day)
+                && second / slotSeconds <= nowSecond / slotSeconds + 1));
   }
 
   public static int getDaySeconds(DeliveryDay day) {

@@ -48,7 +48,9 @@ public final class HostClock {
         .ifPresent(
             millis ->
                 writer.execute(
-                    () -> MessageFile.FORMAT_1.writeMessage(file, CODEC.encode(new StoredTime(millis)))));
+                    () ->
+                        MessageFile.FORMAT_1.writeMessage(
+                            file, CODEC.encode(new StoredTime(millis)))));
   }
 
   /** Returns the last time that the previous process stored, at most a slot before its end. */

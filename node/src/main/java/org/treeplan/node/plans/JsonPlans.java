@@ -173,7 +173,7 @@ public final class JsonPlans {
       }
     } else {
       series = parseSchedule(plan);
-      }
+    }
     payload.ifPresent(json -> setpoints.addAll(Payloads.extractSetpoints(json, series)));
     String isDefault = findText(plan, "default").orElse("false");
     if (!isDefault.matches("true|false")) {

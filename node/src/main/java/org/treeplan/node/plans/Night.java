@@ -13,7 +13,7 @@ public record Night(
     boolean continuesPower,
     boolean isLater,
     Overlap overlap) {
-    Night asEarlier() {
+  Night asEarlier() {
     return new Night(curve, submissionDigest, continuesPower, false, overlap);
   }
 

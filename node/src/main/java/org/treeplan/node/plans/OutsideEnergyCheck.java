@@ -1,12 +1,12 @@
 package org.treeplan.node.plans;
 
-import java.util.Optional;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.ZoneId;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import org.treeplan.core.calendar.Horizon;
 import org.treeplan.core.plan.EnergyTolerance;
 import org.treeplan.node.series.InputErrors;

@@ -129,8 +129,8 @@ public record PlanCurve(StepSeries power, List<Setpoint> setpoints) {
             name ->
                 findDifference(
                     name,
- getSeries(name).padWithZeros(0, getEndSecond()),
- other.getSeries(name).padWithZeros(0, other.getEndSecond()),
+                    getSeries(name).padWithZeros(0, getEndSecond()),
+                    other.getSeries(name).padWithZeros(0, other.getEndSecond()),
                     fromSecond,
                     toSecond)
                     .stream())
@@ -146,7 +146,8 @@ public record PlanCurve(StepSeries power, List<Setpoint> setpoints) {
                     .findDifference(this, fromSecond, toSecond)
                     .map(
                         found ->
-                            new Difference(found.second, found.name, found.otherValue, found.value)));
+                            new Difference(
+                                found.second, found.name, found.otherValue, found.value)));
   }
 
   /** Returns the longest step that divides a slot, and within which no value changes. */

@@ -1,7 +1,5 @@
 package org.treeplan.node.plans;
 
-import java.util.Optional;
-import org.treeplan.protocol.host.KnownRound;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -15,12 +13,12 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiConsumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -28,9 +26,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.treeplan.node.storage.DurableFiles;
 import org.treeplan.protocol.host.EnrolledKeys;
+import org.treeplan.protocol.host.KnownRound;
 import org.treeplan.protocol.host.KnownRounds;
 import org.treeplan.protocol.host.RoundStore;
-
 import org.treeplan.protocol.runtime.RefusedException;
 import org.treeplan.protocol.schema.Codec;
 
@@ -116,7 +114,8 @@ public final class RoundFiles implements RoundStore, AutoCloseable {
   }
 
   private @Nullable KnownRounds readFile(String date) {
-    return MessageFile.FORMAT_6.readMessage(getFile(date), CODEC)
+    return MessageFile.FORMAT_6
+        .readMessage(getFile(date), CODEC)
         .orElse(cachedDates.size() < MAX_CACHED_DATE_COUNT ? KnownRounds.NONE : null);
   }
 
@@ -126,8 +125,6 @@ public final class RoundFiles implements RoundStore, AutoCloseable {
         .distinct()
         .toList();
   }
-
-  
 
   public HostClock getClock() {
     return clock;
@@ -215,7 +212,8 @@ public final class RoundFiles implements RoundStore, AutoCloseable {
   @Override
   public EnrolledKeys readEnrolledKeys() {
     try {
-      return MessageFile.FORMAT_1.readMessage(directory.resolve(KEY_FILE_NAME), KEY_CODEC)
+      return MessageFile.FORMAT_1
+          .readMessage(directory.resolve(KEY_FILE_NAME), KEY_CODEC)
           .orElse(EnrolledKeys.NONE);
     } catch (RefusedException e) {
       LOG.error("The enrolled keys are unknown until the ledger answers: {}", e.getMessage());
@@ -304,7 +302,8 @@ public final class RoundFiles implements RoundStore, AutoCloseable {
     boolean hasFailed = false;
     for (var change : Map.copyOf(unwrittenDates).entrySet()) {
       try {
-        MessageFile.FORMAT_6.writeMessage(getFile(change.getKey()), CODEC.encode(change.getValue()));
+        MessageFile.FORMAT_6.writeMessage(
+            getFile(change.getKey()), CODEC.encode(change.getValue()));
         unwrittenDates.remove(change.getKey(), change.getValue());
       } catch (UncheckedIOException e) {
         hasFailed = true;

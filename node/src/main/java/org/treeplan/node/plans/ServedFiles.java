@@ -1,23 +1,20 @@
 package org.treeplan.node.plans;
 
-import java.util.Optional;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.LocalDate;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.treeplan.node.storage.DurableFiles;
-
 import org.treeplan.protocol.runtime.RefusedException;
 import org.treeplan.protocol.schema.Codec;
 
@@ -38,7 +35,8 @@ public final class ServedFiles {
 
     Shard(Path file) {
       this.file = file;
-      MessageFile.FORMAT_6.readMessage(file, CODEC)
+      MessageFile.FORMAT_6
+          .readMessage(file, CODEC)
           .ifPresent(stored -> stored.plans().forEach(plan -> plans.put(plan.agent(), plan)));
     }
   }
@@ -151,7 +149,6 @@ public final class ServedFiles {
       if (PlanStore.isExpired(directory.resolve(date), now)) {
         DurableFiles.deleteRecursively(directory.resolve(date));
         shardsByDate.remove(date);
-        
       }
     }
   }

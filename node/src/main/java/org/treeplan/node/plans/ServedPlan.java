@@ -40,17 +40,44 @@ public record ServedPlan(
 
   public ServedPlan withElapsedSecond(int second) {
     return new ServedPlan(
-        agent, curve, submittedMillis, requestMillis, planIndex, candidateHash, run, round, second, backupMillis);
+        agent,
+        curve,
+        submittedMillis,
+        requestMillis,
+        planIndex,
+        candidateHash,
+        run,
+        round,
+        second,
+        backupMillis);
   }
 
   public ServedPlan withBackupMillis(long millis) {
     return new ServedPlan(
-        agent, curve, submittedMillis, requestMillis, planIndex, candidateHash, run, round, elapsedSecond, millis);
+        agent,
+        curve,
+        submittedMillis,
+        requestMillis,
+        planIndex,
+        candidateHash,
+        run,
+        round,
+        elapsedSecond,
+        millis);
   }
 
   /** Returns this record with a curve that the next instruction continues. */
   public ServedPlan withCurve(PlanCurve other, int index) {
     return new ServedPlan(
-        agent, Optional.of(other), submittedMillis, requestMillis, index, 0, run, round, elapsedSecond, backupMillis);
+        agent,
+        Optional.of(other),
+        submittedMillis,
+        requestMillis,
+        index,
+        0,
+        run,
+        round,
+        elapsedSecond,
+        backupMillis);
   }
 }

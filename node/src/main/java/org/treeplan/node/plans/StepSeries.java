@@ -99,8 +99,7 @@ public record StepSeries(int[] startSeconds, double[] values) {
   StepSeries addScaled(StepSeries other, double factor) {
     return combine(
         other,
-        (own, added) ->
-            Double.isNaN(added) ? own : factor * added + (Double.isNaN(own) ? 0 : own));
+        (own, added) -> Double.isNaN(added) ? own : factor * added + (Double.isNaN(own) ? 0 : own));
   }
 
   /** Returns this series with the values of {@code other} in its gaps. */

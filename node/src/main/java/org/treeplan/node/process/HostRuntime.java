@@ -1,6 +1,5 @@
 package org.treeplan.node.process;
 
-import org.treeplan.node.hostapi.HomePlans;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.InstantSource;
@@ -14,6 +13,7 @@ import org.treeplan.node.crypto.NativeCryptography;
 import org.treeplan.node.fault.AgentFaultInjector;
 import org.treeplan.node.fault.AgentTrafficMeter;
 import org.treeplan.node.fault.LinkFaultInjector;
+import org.treeplan.node.hostapi.HomePlans;
 import org.treeplan.node.hostapi.HostApi;
 import org.treeplan.node.hostapi.SignInRoute;
 import org.treeplan.node.plans.PlanStore;
