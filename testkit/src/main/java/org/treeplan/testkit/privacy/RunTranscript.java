@@ -244,11 +244,11 @@ final class RunTranscript {
   private List<ReplyTruth> resolveList(RoleTask.CheckList list) {
     Scope scope = list.scope();
     Topology topology = Objects.requireNonNull(topologiesByLayout.get(scope.layout()));
-    return IntStream.range(0, list.positions().length)
+    return IntStream.range(0, list.memberIndexes().length)
         .mapToObj(
             row ->
                 replies.getReply(
-                    topology.getMember(scope.cohort(), list.positions()[row]),
+                    topology.getMember(scope.cohort(), list.memberIndexes()[row]),
                     scope.iteration() - list.nonceAges()[row]))
         .toList();
   }

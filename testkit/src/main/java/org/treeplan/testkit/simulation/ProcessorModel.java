@@ -76,7 +76,7 @@ final class ProcessorModel {
       return 0;
     }
     if (request.task() instanceof RoleTask.CheckList list) {
-      return MASK_NANOS * list.positions().length;
+      return MASK_NANOS * list.memberIndexes().length;
     } else if (request.task() instanceof RoleTask.Collect collect) {
       return APPROVAL_NANOS_PER_COHORT * collect.checksums().size();
     }

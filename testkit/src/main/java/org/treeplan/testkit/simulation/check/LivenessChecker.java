@@ -69,7 +69,7 @@ public final class LivenessChecker implements Observer {
       if (poll.kind() == IterationKind.MOVE && poll.iteration() == list.scope().iteration()) {
         Topology topology = rounds.getTopology(poll);
         BitSet listed = getListedAgents(rounds.getRun(request.run()));
-        Arrays.stream(list.positions())
+        Arrays.stream(list.memberIndexes())
             .forEach(position -> listed.set(topology.getMember(list.scope().cohort(), position)));
       }
     }
