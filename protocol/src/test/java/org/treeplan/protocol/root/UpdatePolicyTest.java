@@ -16,7 +16,7 @@ class UpdatePolicyTest {
   @Test
   void spacesTheUpdatesOfAFewHomesAndOpensALastOne() {
     assertThat(listUpdateSeconds(policy, 1, true))
-        .containsExactly(400, 399, 398, 199, 99, 49, 23, 11, 5, 2, 1);
+        .containsExactly(400, 399, 398, 199, 99, 49, 24, 23, 11, 5, 2, 1);
   }
 
   @Test
