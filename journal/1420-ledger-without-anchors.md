@@ -41,7 +41,8 @@ The operator no longer gets the sum of an update, so nothing separates a revisio
 | --- | --- |
 | Commit the gate's update as a round, and use it as the baseline | It can raise the cost, which no round may. It would also use up novelty |
 | Publish the sum of the latest default plans | A second total that few homes can change, outside the disclosure rule |
-| **Round 0 of the first run, minus the previous result's change of its lookahead** | |
+| Carry over the previous result minus its first round 0 | Tried first. The profile of a home that an amendment had added counted as moved load, which a test found |
+| **Round 0 of the first run, minus what each run of the previous result has changed in its lookahead** | |
 
 The day's own baseline is as before. Only the load carried over from the previous day changes: revisions of that night now count as moved load. The operator's guide says so.
 

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.treeplan.core.grid.Grid;
@@ -21,7 +22,7 @@ import org.treeplan.protocol.run.RunStatus;
  * moves, and a day's plans include the load that the previous day's result moved past midnight.
  *
  * <p>The ledger gets no sum of an update, so it cannot tell plans that changed after round 0 from
- * moves. Both count as the difference between a result and its first round 0.
+ * moves. Both count as the difference between a run's result and its round 0.
  */
 record Baselines(LedgerState state) {
   /** The node {@code id} of {@code tree}, the grid of the run that the baseline is for. */
@@ -44,11 +45,12 @@ record Baselines(LedgerState state) {
   BaselineView createBaseline(RunStatus run) {
     RunStatus first = findFirstRun(run);
     Optional<RunStatus> previous = findPreviousResult(first);
+    List<RunStatus> previousRuns = previous.map(this::listAmendedRuns).orElse(List.of());
     Function<Optional<TreeNode>, long[]> computeWatts =
         node -> {
           long[] watts = findWatts(first, listRoundZeroTotals(first), node).orElseThrow();
           long[] carried =
-              previous.flatMap(result -> findCarriedWatts(result, node)).orElse(new long[0]);
+              previousRuns.isEmpty() ? new long[0] : computeCarriedWatts(previousRuns, node);
           for (int slot = 0; slot < Math.min(carried.length, watts.length); slot++) {
             watts[slot] -= carried[slot];
           }
@@ -100,35 +102,45 @@ record Baselines(LedgerState state) {
         .filter(other -> other.request().slotSeconds() == run.request().slotSeconds());
   }
 
-  private Optional<long[]> findCarriedWatts(RunStatus result, Optional<TreeNode> node) {
-    RunRequest request = result.request();
-    RunStatus first = findFirstRun(result);
-    boolean repeatsMorning =
-        !first.health().hasOnlyLongPlans()
-            && !Stream.of(first, result)
-                .allMatch(run -> run.request().search().objective().name().equals("price"));
-    return findMovedWatts(first, result, node)
-        .map(
-            moved ->
-                CarriedLoad.computeWatts(
-                    moved,
-                    request.getHorizon().mapToDaySlots(),
-                    request.getDaySlotCount(),
-                    repeatsMorning));
+  /** Returns {@code result} and the runs that it has amended, newest first. */
+  private List<RunStatus> listAmendedRuns(RunStatus result) {
+    Map<String, RunStatus> runsById =
+        state.listRuns(result.request().date()).stream()
+            .collect(Collectors.toMap(RunStatus::id, run -> run));
+    return Stream.iterate(
+            Optional.of(result),
+            Optional::isPresent,
+            run -> run.orElseThrow().request().findBase().map(state::getRunId).map(runsById::get))
+        .map(Optional::orElseThrow)
+        .toList();
   }
 
-  /** Returns the total of {@code result} minus round 0 of {@code first}. */
-  private Optional<long[]> findMovedWatts(
-      RunStatus first, RunStatus result, Optional<TreeNode> node) {
-    Optional<long[]> before = findWatts(first, listRoundZeroTotals(first), node);
-    Optional<long[]> after =
-        findWatts(result, result.latestRound().orElseThrow().listZoneTotals(), node);
-    if (before.isEmpty() || after.isEmpty()) {
-      return Optional.empty();
+  /** {@code runs} are those of {@link #listAmendedRuns}. */
+  private long[] computeCarriedWatts(List<RunStatus> runs, Optional<TreeNode> node) {
+    RunRequest request = runs.get(0).request();
+    boolean repeatsMorning =
+        !runs.get(runs.size() - 1).health().hasOnlyLongPlans()
+            && !runs.stream()
+                .allMatch(run -> run.request().search().objective().name().equals("price"));
+    return CarriedLoad.computeWatts(
+        sumMovedWatts(runs, node),
+        request.getHorizon().mapToDaySlots(),
+        request.getDaySlotCount(),
+        repeatsMorning);
+  }
+
+  /** Sums each run's result minus its round 0, which already has the profiles of new homes. */
+  private long[] sumMovedWatts(List<RunStatus> runs, Optional<TreeNode> node) {
+    long[] sum = new long[runs.get(0).request().getSlotCount()];
+    for (RunStatus run : runs) {
+      Optional<long[]> before = findWatts(run, listRoundZeroTotals(run), node);
+      Optional<long[]> after =
+          findWatts(run, run.latestRound().orElseThrow().listZoneTotals(), node);
+      if (before.isPresent() && after.isPresent()) {
+        Arrays.setAll(sum, slot -> sum[slot] + after.get()[slot] - before.get()[slot]);
+      }
     }
-    long[] moved = after.get();
-    Arrays.setAll(moved, slot -> moved[slot] - before.get()[slot]);
-    return after;
+    return sum;
   }
 
   private List<long[]> listRoundZeroTotals(RunStatus run) {

@@ -1,6 +1,7 @@
 package org.treeplan.testkit.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.treeplan.testkit.simulation.EventQueue.SECOND;
 
 import java.time.Duration;
 import java.util.Arrays;
