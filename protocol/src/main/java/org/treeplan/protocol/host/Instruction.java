@@ -11,7 +11,7 @@ import org.treeplan.protocol.member.Selection;
 public record Instruction(Source source, Selection plan, Selection.Kind countedAs) {
   /** Where the plan comes from. */
   public enum Source {
-    /** It is the counted plan, in all slots that are not frozen. */
+    /** It has the counted power in all slots that are not frozen. */
     SELECTION,
     /** The agent has revised its plans, and follows a cheap one near its counted plan. */
     NEAREST,
@@ -21,7 +21,7 @@ public record Instruction(Source source, Selection plan, Selection.Kind countedA
     DEFAULT
   }
 
-  /** Returns whether the round counts the agent at another plan. */
+  /** Returns whether the round counts the agent at another power. */
   public boolean isWaiting() {
     return source != Source.SELECTION;
   }

@@ -96,15 +96,15 @@ public final class RoundReader {
     var rule = new FollowRule(slots, candidates, round.isDayOnly(agent));
     Optional<CountedPlan> counted = match.map(TokenResolver.Match::getCounted);
     int countedIndex = counted.map(plan -> rule.findCountedIndex(plan).orElse(-1)).orElse(-1);
-    if (countedIndex >= 0) {
-      return createInstruction(Instruction.Source.SELECTION, agent, candidates, countedIndex, kind);
-    }
-    return createInstruction(
-        classifyWaiting(candidates, counted.isPresent()),
-        agent,
-        candidates,
-        rule.chooseWaitingIndex(identity, counted, round.findTotal()),
-        kind);
+    int index =
+        countedIndex >= 0
+            ? countedIndex
+            : rule.chooseWaitingIndex(identity, counted, round.findTotal());
+    Instruction.Source origin =
+        counted.filter(plan -> rule.hasCountedWatts(plan, index)).isPresent()
+            ? Instruction.Source.SELECTION
+            : classifyWaiting(candidates, counted.isPresent());
+    return createInstruction(origin, agent, candidates, index, kind);
   }
 
   private Instruction.Source classifyWaiting(Candidates candidates, boolean hasCountedPlan) {

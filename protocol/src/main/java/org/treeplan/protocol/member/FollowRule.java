@@ -54,19 +54,24 @@ public final class FollowRule {
   }
 
   /**
-   * Returns an eligible candidate that has the power of {@code counted} in all unfrozen slots. The
-   * home waits if there is none.
+   * Returns an eligible candidate that has the local cost of {@code counted}, and its power in all
+   * unfrozen slots. The home waits if there is none.
    */
   public OptionalInt findCountedIndex(CountedPlan counted) {
     return Arrays.stream(candidates.eligibleIndexes())
+        .filter(index -> plans.getLocalCost(index) == counted.localCost())
         .filter(createMatcher(counted))
         .boxed()
         .min(
             Comparator.<Integer, Boolean>comparing(index -> !keepsUncountedEnergy(index))
-                .thenComparing(index -> (index != plans.getDefaultIndex()) != counted.isMoved())
-                .thenComparing(index -> plans.getLocalCost(index) != counted.localCost()))
+                .thenComparing(index -> (index != plans.getDefaultIndex()) != counted.isMoved()))
         .map(OptionalInt::of)
         .orElseGet(OptionalInt::empty);
+  }
+
+  /** Returns whether a candidate has the power of {@code counted} in all unfrozen slots. */
+  public boolean hasCountedWatts(CountedPlan counted, int index) {
+    return createMatcher(counted).test(index);
   }
 
   /**
@@ -101,7 +106,7 @@ public final class FollowRule {
     return startIndex;
   }
 
-  /** Like {@link #findCountedIndex}, but also accepts a candidate that is not eligible. */
+  /** Returns whether any candidate, eligible or not, has the power of {@code counted}. */
   boolean hasSubmitted(CountedPlan counted) {
     return IntStream.range(0, plans.getPlanCount()).anyMatch(createMatcher(counted));
   }
@@ -140,7 +145,7 @@ public final class FollowRule {
     IntToDoubleFunction distance =
         index -> computeDistance(spliced.getWatts(index), counted.watts());
     int nearestIndex = findMinimum(streamAcceptedIndexes(), distance);
-    if (total.isEmpty()) {
+    if (total.isEmpty() || hasCountedWatts(counted, nearestIndex)) {
       return nearestIndex;
     }
     double[] prices = computeNormalizedPrices(total.get());

@@ -11,7 +11,8 @@ import java.util.stream.IntStream;
 
 /**
  * The members of one zone's update. In each {@link Part} it has no change, {@code minMovers} novel
- * plans that no earlier total can cancel, or a fresh random split of the homes that change the part.
+ * plans that no earlier total can cancel, or a fresh random split of the homes that change the
+ * part.
  */
 public final class UpdateSelection {
   /** Two smaller splits would too often differ in only a few homes (journal/1400-updates.md). */
@@ -41,6 +42,9 @@ public final class UpdateSelection {
       int[] leftOut = selectLeftOut(part.get(), random);
       members = Arrays.stream(members).filter(toPredicate(leftOut).negate()).toArray();
     }
+    if (!hidesLocalCosts(members)) {
+      members = Arrays.stream(members).filter(agent -> changes.apply(agent).isExposed()).toArray();
+    }
   }
 
   /** Returns the selected agents, in the order of the candidates. */
@@ -50,7 +54,13 @@ public final class UpdateSelection {
 
   /** Returns whether the sum of {@code repliedAgents} may be opened. */
   public boolean permitsOpening(int[] repliedAgents) {
-    return findUnhiddenPart(repliedAgents).isEmpty();
+    return findUnhiddenPart(repliedAgents).isEmpty() && hidesLocalCosts(repliedAgents);
+  }
+
+  /** A member that changes no part changes its local cost. */
+  private boolean hidesLocalCosts(int[] agents) {
+    long count = Arrays.stream(agents).filter(agent -> !changes.apply(agent).isExposed()).count();
+    return count == 0 || count >= minMovers;
   }
 
   private Optional<Part> findUnhiddenPart(int[] agents) {

@@ -3,8 +3,6 @@ package org.treeplan.protocol.host;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
-import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -18,11 +16,13 @@ import org.treeplan.protocol.authority.Grant;
 import org.treeplan.protocol.authority.RunAuthority;
 import org.treeplan.protocol.authority.SignedGrant;
 import org.treeplan.protocol.crypto.Cryptography;
+import org.treeplan.protocol.crypto.FakeCryptography;
 import org.treeplan.protocol.crypto.Keys;
 import org.treeplan.protocol.member.AgentIdentity;
-import org.treeplan.protocol.member.BaseResult;
+import org.treeplan.protocol.member.MemoryHistory;
 import org.treeplan.protocol.message.CohortPoll;
 import org.treeplan.protocol.message.IterationKind;
+import org.treeplan.protocol.message.LookaheadMode;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.Poll;
 import org.treeplan.protocol.privacy.RosterPolicy;
@@ -39,7 +39,7 @@ class HostedRunTest {
   private static final int HOST = 1;
   private static final int AGENT = HOST * TestSpecs.AGENTS_PER_HOST;
   private static final byte[] SEED_SHARE = new byte[Keys.KEY_BYTES];
-  private static final byte[] VALID_SIGNATURE = {1};
+  private static final byte[] VALID_SIGNATURE = FakeCryptography.VALID_SIGNATURE;
 
   private final ManualScheduler scheduler = new ManualScheduler();
   private final RecordingNetwork network = new RecordingNetwork();
@@ -107,14 +107,7 @@ class HostedRunTest {
   private void sendPoll(SignedGrant grant, long iteration, int... agents) {
     run.receivePoll(
         new Message.HostPoll(
-            new Poll(
-                grant,
-                iteration,
-                IterationKind.ROLL_CALL,
-                0,
-                false,
-                Optional.empty(),
-                new BitSet()),
+            new Poll(grant, iteration, IterationKind.ROLL_CALL, 0, false, Optional.empty(), 1, 0),
             List.of(
                 new CohortPoll(
                     0,
@@ -123,6 +116,8 @@ class HostedRunTest {
                     agents,
                     TokenTable.create(agents.length),
                     ZoneSignal.NONE,
+                    Optional.empty(),
+                    LookaheadMode.FREE,
                     Optional.empty()))));
     scheduler.runFor(Duration.ZERO);
   }
@@ -144,7 +139,7 @@ class HostedRunTest {
             AgentFaults.NONE,
             drops,
             Set.of()),
-        BaseResult.NONE,
+        new MemoryHistory(),
         new Uplink(scheduler, network, HOST, false, () -> {}),
         (agent, date) -> List.of(),
         List.of(new AgentIdentity(AGENT, new byte[AgentIdentity.SECRET_BYTES], 1, 10_000, true)),
@@ -157,34 +152,5 @@ class HostedRunTest {
 
   private static long toIteration(int epoch, int sequenceNumber) {
     return ((long) epoch << Integer.SIZE) + sequenceNumber;
-  }
-
-  /** Accepts only {@link #VALID_SIGNATURE}, and encrypts nothing. */
-  static final class FakeCryptography implements Cryptography {
-    @Override
-    public byte[] computePublicKey(byte[] privateKey) {
-      return Keys.computePublicKey(privateKey);
-    }
-
-    @Override
-    public byte[] agreeSecret(byte[] privateKey, byte[] peerPublicKey) {
-      return Keys.agreeSecret(privateKey, peerPublicKey);
-    }
-
-    @Override
-    public byte[] seal(byte[] publicKey, byte[] context, byte[] plaintext) {
-      return plaintext;
-    }
-
-    @Override
-    public Optional<byte[]> open(
-        byte[] privateKey, byte[] publicKey, byte[] context, byte[] ciphertext) {
-      return Optional.of(ciphertext);
-    }
-
-    @Override
-    public boolean isSignedByLedger(byte[] message, byte[] signature) {
-      return Arrays.equals(signature, VALID_SIGNATURE);
-    }
   }
 }

@@ -5,18 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.treeplan.protocol.agent.LedgerClient;
-import org.treeplan.protocol.authority.DropCounter;
 import org.treeplan.protocol.member.AgentIdentity;
 import org.treeplan.protocol.message.Call;
 import org.treeplan.protocol.message.Reply;
-import org.treeplan.protocol.runtime.AgentFaults;
 import org.treeplan.protocol.runtime.ManualScheduler;
-import org.treeplan.protocol.runtime.RecordingNetwork;
 
 class SecretCheckTest {
   private final ManualScheduler scheduler = new ManualScheduler();
@@ -29,41 +25,10 @@ class SecretCheckTest {
           (replica, request, isRetry) -> requests.add(request),
           new SplittableRandom(1));
 
-  private static final class EmptyStore implements RoundStore {
-    @Override
-    public void updateRounds(String date, UnaryOperator<KnownRounds> update) {}
-
-    @Override
-    public KnownRounds getRounds(String date) {
-      return KnownRounds.NONE;
-    }
-
-    @Override
-    public List<String> listDates() {
-      return List.of();
-    }
-
-    @Override
-    public void storeEnrolledKeys(EnrolledKeys keys) {}
-
-    @Override
-    public EnrolledKeys readEnrolledKeys() {
-      return EnrolledKeys.NONE;
-    }
-  }
-
   @Test
   void aRestoreUndoesARemoval() {
-    var environment =
-        new HostEnvironment(
-            scheduler,
-            new RecordingNetwork(),
-            new SplittableRandom(1),
-            new HostedRunTest.FakeCryptography(),
-            (agent, date) -> List.of(),
-            new EmptyStore(),
-            AgentFaults.NONE,
-            new DropCounter());
+    HostEnvironment environment =
+        new MemoryStore().createEnvironment(scheduler, (agent, date) -> List.of());
     var check =
         new SecretCheck(
             environment,

@@ -58,9 +58,17 @@ class UpdateSelectionTest {
   void anExposedSiteNeedsNoOtherHomeAndHidesNone() {
     addHomes(31, ENERGY, ENERGY);
     changes.add(new Change(ENERGY, ENERGY, true));
-    changes.add(Change.NONE);
+    changes.add(new Change(0, 0, true));
 
     assertThat(selectMembers(1).getMembers()).containsExactly(31, 32);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"31, 0", "32, 32"})
+  void changesOfTheLocalCostAloneNeedMinMoversHomes(int homeCount, int expectedCount) {
+    addHomes(homeCount, 0, 0);
+
+    assertThat(selectMembers(1).getMembers()).hasSize(expectedCount);
   }
 
   @Test
@@ -116,7 +124,10 @@ class UpdateSelectionTest {
       int[] members = selectMembers(seed).getMembers();
       for (Part part : Part.values()) {
         List<Change> movers =
-            Arrays.stream(members).mapToObj(changes::get).filter(home -> home.changes(part)).toList();
+            Arrays.stream(members)
+                .mapToObj(changes::get)
+                .filter(home -> home.changes(part))
+                .toList();
         long waitingCount = changes.stream().filter(home -> home.changes(part)).count();
         if (!movers.isEmpty()
             && movers.stream().filter(home -> home.isAnonymous(part)).count() < MIN_MOVERS) {

@@ -1,0 +1,106 @@
+package org.treeplan.protocol.member;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.treeplan.protocol.member.TestPlans.BASE_WATTS;
+import static org.treeplan.protocol.member.TestPlans.DAY;
+import static org.treeplan.protocol.member.TestPlans.createIdentity;
+import static org.treeplan.protocol.member.TestPlans.createPlans;
+import static org.treeplan.protocol.member.TestPlans.createRequest;
+import static org.treeplan.protocol.member.TestPlans.createWatts;
+
+import java.util.Optional;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.treeplan.core.cost.Limits;
+import org.treeplan.core.cost.Objective;
+import org.treeplan.core.plan.Freeze;
+import org.treeplan.core.plan.PlanSet;
+
+class FollowRuleTest {
+  private static final RunSlots SLOTS = new RunSlots(createRequest(32));
+  private static final Optional<CountedPlan> COUNTED =
+      Optional.of(
+          new CountedPlan(createWatts(DAY, BASE_WATTS, 3), 0, true, DAY, new Freeze(0, DAY)));
+  private static final PlanSet REVISED = createPlans(DAY, BASE_WATTS + 10, 18, 3, 13);
+
+  @Test
+  void takesTheNearestCandidateWithoutPricesOrAtFlatOnes() {
+    assertThat(chooseIndex(REVISED, COUNTED, Optional.empty())).isOne();
+    assertThat(chooseIndex(REVISED, COUNTED, createTotal(createPrices(slot -> 5)))).isOne();
+  }
+
+  @Test
+  void leavesTheNearestCandidateOnlyForAClearlyLowerPrice() {
+    Objective slightlyCheaper = createPrices(slot -> slot == 13 ? 9 : slot == 3 ? 10 : 30);
+    Objective muchCheaper = createPrices(slot -> slot == 13 ? 9 : 30);
+
+    assertThat(chooseIndex(REVISED, COUNTED, createTotal(slightlyCheaper))).isOne();
+    assertThat(chooseIndex(REVISED, COUNTED, createTotal(muchCheaper))).isEqualTo(2);
+  }
+
+  @Test
+  void equalHomesDisagreeNearTheThreshold() {
+    var rule = new FollowRule(SLOTS, Candidates.of(REVISED), false);
+    Optional<RoundTotal> total = createTotal(createPrices(slot -> slot < 12 ? 30 : 10));
+
+    assertThat(
+            IntStream.range(0, 200)
+                .filter(
+                    agent -> rule.chooseWaitingIndex(createIdentity(agent), COUNTED, total) == 1)
+                .count())
+        .isBetween(60L, 140L);
+  }
+
+  @Test
+  void breaksNoLimitForALowerPrice() {
+    long[] upperWatts = LongStream.range(0, DAY).map(slot -> slot == 13 ? 100 : 10_000).toArray();
+    Objective capped =
+        createPrices(slot -> slot == 13 ? 9 : 30).withLimits(new Limits(new long[0], upperWatts));
+
+    assertThat(chooseIndex(REVISED, COUNTED, createTotal(capped))).isOne();
+  }
+
+  @Test
+  void keepsTheCountedPowerAtAnyPriceIfTheHouseholdAcceptsItsNewCost() {
+    int[][] watts = {createWatts(DAY, BASE_WATTS, 13), createWatts(DAY, BASE_WATTS, 3)};
+    long[] costs = {0, 7};
+    Optional<RoundTotal> total = createTotal(createPrices(slot -> slot == 13 ? 9 : 30));
+
+    assertThat(chooseIndex(new PlanSet(watts, costs, 0), COUNTED, total)).isOne();
+    assertThat(chooseIndex(new PlanSet(watts, costs, 0, Optional.of(1.0)), COUNTED, total))
+        .isZero();
+  }
+
+  @Test
+  void aHomeAtItsProfileRespondsToPricesOrElseTakesItsDefaultPlan() {
+    Optional<RoundTotal> total = createTotal(createPrices(slot -> slot == 13 ? 9 : 30));
+
+    assertThat(chooseIndex(REVISED, Optional.empty(), total)).isEqualTo(2);
+    assertThat(chooseIndex(REVISED, Optional.empty(), Optional.empty())).isZero();
+  }
+
+  @Test
+  void ignoresCandidatesThatAreNotEligible() {
+    var candidates = new Candidates(createPlans(DAY, BASE_WATTS, 18, 3, 13), new int[] {2}, false);
+    var rule = new FollowRule(SLOTS, candidates, false);
+
+    assertThat(rule.findCountedIndex(COUNTED.orElseThrow())).isEmpty();
+    assertThat(rule.chooseWaitingIndex(createIdentity(0), COUNTED, Optional.empty())).isEqualTo(2);
+  }
+
+  private static int chooseIndex(
+      PlanSet plans, Optional<CountedPlan> counted, Optional<RoundTotal> total) {
+    return new FollowRule(SLOTS, Candidates.of(plans), false)
+        .chooseWaitingIndex(createIdentity(0), counted, total);
+  }
+
+  private static Objective createPrices(LongUnaryOperator priceBySlot) {
+    return Objective.of("price", LongStream.range(0, DAY).map(priceBySlot).toArray());
+  }
+
+  private static Optional<RoundTotal> createTotal(Objective objective) {
+    return Optional.of(new RoundTotal(objective, new long[DAY]));
+  }
+}
