@@ -24,6 +24,8 @@ import org.treeplan.protocol.authority.RunAuthority;
 import org.treeplan.protocol.authority.SignedGrant;
 import org.treeplan.protocol.member.Member;
 import org.treeplan.protocol.member.MemberPoll;
+import org.treeplan.protocol.member.RunHistory;
+import org.treeplan.protocol.member.RunSlots;
 import org.treeplan.protocol.message.CohortPoll;
 import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.message.LookaheadMode;

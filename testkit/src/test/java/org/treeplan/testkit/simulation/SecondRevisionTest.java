@@ -1,6 +1,10 @@
 package org.treeplan.testkit.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.treeplan.testkit.simulation.EventQueue.SECOND;
+import static org.treeplan.testkit.simulation.SimulatedDate.PEAK;
+import static org.treeplan.testkit.simulation.SimulatedDate.SLOT_COUNT;
+import static org.treeplan.testkit.simulation.SimulatedDate.addLoad;
 
 import java.util.Arrays;
 import java.util.function.IntFunction;
