@@ -21,7 +21,8 @@ import org.treeplan.testkit.simulation.check.TotalTruth;
 /**
  * Finds the fewest homes that a linear combination of a date's totals leaves in a part, per zone.
  * Each distinct energy of a home is an unknown of its own, because an observer who could cancel one
- * home's energies by their ratio would already know them. The energy of moves is exempt.
+ * home's energies by their ratio would already know them. The energy of moves is exempt,
+ * so only a total with an update of the energy can end a combination of that part.
  */
 final class DisclosureAudit {
   /** A combination whose latest total is {@code total}, and in which only {@code agents} remain. */
@@ -63,7 +64,7 @@ final class DisclosureAudit {
       List<Column> columns = collectOverlappingColumns(agents, zones.subList(0, zone));
       columns.add(zones.get(zone));
       for (Part part : Part.values()) {
-        if (part != Part.LOOKAHEAD || latest.run().getRequest().includesLookahead()) {
+        if (isAudited(part, zones.get(zone))) {
           CombinationSearch.findMinRemainder(
                   agents.stream().mapToObj(agent -> new HomeTerms(agent, part, columns)).toList(),
                   limitByZone.applyAsInt(zone))
@@ -72,6 +73,22 @@ final class DisclosureAudit {
       }
     }
     return remainders;
+  }
+
+  private boolean isAudited(Part part, Column column) {
+    return switch (part) {
+      case LOAD -> true;
+      case ENERGY -> column.agents().stream().anyMatch(this::hasNewEnergyUpdate);
+      case LOOKAHEAD -> latest.run().getRequest().includesLookahead();
+    };
+  }
+
+  private boolean hasNewEnergyUpdate(int agent) {
+    CountedPlan update = latest.plans()[agent].findEnergyUpdate(parts::computeEnergy);
+    return update.isJoined()
+        && earlierColumns.stream()
+            .filter(column -> column.agents().get(agent))
+            .noneMatch(column -> column.total().plans()[agent].findEnergyUpdate(parts::computeEnergy).equals(update));
   }
 
   private List<Column> listColumns(TotalTruth total) {
@@ -132,7 +149,7 @@ final class DisclosureAudit {
     private long projectPlan(CountedPlan plan, int index) {
       long seed = SplitMix.mix(agent, index);
       if (part == Part.ENERGY) {
-        long energy = parts.computeValues(part, plan.findEnergyUpdate(parts::computeEnergy))[0];
+        long energy = parts.computeValues(part, plan)[0];
         return energy == 0 ? 0 : Math.floorMod(SplitMix.mix(seed, energy), CombinationSearch.PRIME);
       }
       long[] values = parts.computeValues(part, plan);

@@ -52,8 +52,11 @@ public final class SimulatedReplica extends Machine {
     onOutage(durationNanos);
   }
 
-  /** Writes the snapshot from which the next process starts. */
-  public void takeSnapshot() {
+  /** Writes the snapshot from which the next process starts, unless this one is dead. */
+ public void takeSnapshot() {
+ if (!getProcess().isAlive()) {
+ return;
+}
     snapshot = SimulatedLog.encodeSnapshot(getLedger().getLocalState());
     snapshotIndex = appliedCount;
     simulation.notifyObservers(observer -> observer.onSnapshot(snapshot));

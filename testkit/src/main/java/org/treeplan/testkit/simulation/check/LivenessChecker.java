@@ -84,7 +84,7 @@ public final class LivenessChecker implements Observer {
         () -> "run " + run.getId() + " is not final at its cutoff");
   }
 
-  /** Requires a turn for each agent that {@code isAvailable} and does not wait. */
+  /** Requires a turn for each agent that {@code isAvailable} and does not wait, if those are enough for a sum. */
   public void checkParticipation(RunTruth run, StopReason reason, IntPredicate isAvailable) {
     if (run.findBase().isPresent()
         && (reason == StopReason.OPTIMAL || reason == StopReason.STALLED)) {
@@ -92,10 +92,11 @@ public final class LivenessChecker implements Observer {
       return;
     }
     BitSet listed = getListedAgents(run);
-    BitSet excluded =
-        IntStream.range(0, run.getAgentCount())
-.filter(agent -> isAvailable.test(agent) && !listed.get(agent) && !run.isWaiting(agent))
-            .collect(BitSet::new, BitSet::set, BitSet::or);
+    int[] active = IntStream.range(0, run.getAgentCount()).filter(agent -> isAvailable.test(agent) && !run.isWaiting(agent)).toArray();
+    if (active.length < run.getRequest().tree().minMovers()) {
+      return;
+    }
+    BitSet excluded = Arrays.stream(active).filter(agent -> !listed.get(agent)).collect(BitSet::new, BitSet::set, BitSet::or);
     require(
         excluded.isEmpty(),
         Invariant.LIVE,

@@ -45,7 +45,8 @@ final class WaitingChecker implements Observer {
 
   private final Simulation simulation;
   private final RoundChecker rounds;
-  private final Map<Integer, Update> sentUpdates = new HashMap<>();
+  private final Map<RunTruth, Integer> epochsByRun = new HashMap<>();
+ private final Map<Integer, Update> sentUpdates = new HashMap<>();
   private final Map<Integer, Update> openedUpdates = new HashMap<>();
 
   WaitingChecker(Simulation simulation, RoundChecker rounds) {
@@ -62,13 +63,20 @@ final class WaitingChecker implements Observer {
           .filter(reply -> reply.isUpdate() && reply.poll().hasRounds())
           .map(reply -> new Update(rounds.getRun(answer.run()), answer.iteration(), answer.reply().orElseThrow().token(), reply.next()))
           .ifPresent(update -> sentUpdates.put(answer.member().agent(), update));
-    } else if (message instanceof Message.RelayPoll poll && !sentUpdates.isEmpty()) {
+    } else if (message instanceof Message.RelayPoll poll) {
+      RunTruth run = rounds.getRun(poll.poll().getRun());
+      int epoch = Scope.getEpoch(poll.poll().iteration());
+      if (epoch > epochsByRun.getOrDefault(run, 0)) {
+        // A new root must open the updates again, if they are still novel.
+        epochsByRun.put(run, epoch);
+        openedUpdates.values().removeIf(update -> update.run().equals(run));
+      }
       poll.cohorts().forEach(cohort -> recordOpenedUpdates(cohort, poll.poll().iteration()));
     }
   }
 
   private void recordOpenedUpdates(CohortPoll cohort, long iteration) {
-    for (int row = 0; row < cohort.agents().length; row++) {
+    for (int row = 0; row < cohort.agents().length && !sentUpdates.isEmpty(); row++) {
       int agent = cohort.agents()[row];
       Update sent = sentUpdates.get(agent);
       if (sent != null && sent.token().equals(cohort.tokens().get(row))) {

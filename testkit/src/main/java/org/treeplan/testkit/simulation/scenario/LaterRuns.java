@@ -109,7 +109,8 @@ final class LaterRuns {
     if (first.lookahead().isPresent()) {
       request = request.withLookahead(daySlotCount / 2, objective);
     }
-    if (hasRemovedHome || random.nextInt(5) > 0) {
+    // The ledger refuses a fresh run that would change the frozen slots of enrolled homes.
+ if (hasRemovedHome || (frozenSlotCount > 0 && simulation.getShape().enrolledCount() > 0) || random.nextInt(5) > 0) {
       request = request.withAmendment(Amendment.REQUESTED);
     }
     request = request.withFrozenSlotCount(frozenSlotCount);

@@ -190,7 +190,7 @@ final class RandomScenario {
     boolean hasOnlyStandIns = simulation.getShape().enrolledCount() == 0;
     return new TreeSettings(
         random.nextInt(2, 5),
-        minMovers == 1 && random.nextInt(5) == 0 ? 1 : random.nextInt(4, agentCount / 3 + 1),
+        minMovers == 1 && random.nextInt(5) == 0 ? 1 : random.nextInt(Math.max(4, minMovers), agentCount / 3 + 1),
         minMovers,
         random.nextLong(),
         hasOnlyStandIns && random.nextInt(4) == 0,
