@@ -16,7 +16,11 @@ public final class CountedPlan {
   public record Candidate(PlanSet plans, int index) {
     public int[] getWatts() {
       return plans.getWatts(index);
-    }
+}
+
+public long getLocalCost() {
+ return plans.getLocalCost(index);
+}
   }
 
   private final int[] watts;

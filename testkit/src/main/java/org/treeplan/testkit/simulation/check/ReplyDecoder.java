@@ -189,7 +189,8 @@ public final class ReplyDecoder implements Observer {
           if (Arrays.equals(next.toAggregate(), slotCount, sum.length, sum, slotCount, sum.length)) {
             require(
     plans.getSlotCount() > run.getRequest().getDaySlotCount()
-        || previous.isLong(run.getRequest().getDaySlotCount())
+        || !previous.isJoined()
+ || previous.isLong(run.getRequest().getDaySlotCount())
         || !new PlanParts(run.getRequest()).differIn(Part.LOOKAHEAD, previous, next),
     Invariant.EXACT,
     () -> "agent %s changes the lookahead of a short plan in run %s".formatted(agent, run.getId()));

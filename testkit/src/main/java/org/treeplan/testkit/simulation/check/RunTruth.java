@@ -165,9 +165,10 @@ public final class RunTruth {
         .toList();
   }
 
-  /** Returns the one of {@link #listCandidates} that the latest round counts. */
-  public Optional<CountedPlan.Candidate> findCountedCandidate(int agent) {
-    return listCandidates(agent).stream().filter(candidate -> isCounted(agent, candidate.getWatts())).findFirst();
+  /** Returns the one of {@link #listCandidates} that the latest round counts, with its local cost. */
+ public Optional<CountedPlan.Candidate> findCountedCandidate(int agent) {
+    Optional<Long> localCost = getCountedPlan(agent).findCandidate().map(CountedPlan.Candidate::getLocalCost);
+return listCandidates(agent).stream().filter(candidate -> isCounted(agent, candidate.getWatts()) && localCost.equals(Optional.of(candidate.getLocalCost()))).findFirst();
   }
 
   /** Returns whether {@code agent} has plans, but not the one that the latest round counts. */

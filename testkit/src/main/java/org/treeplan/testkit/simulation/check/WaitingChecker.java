@@ -20,6 +20,7 @@ import org.treeplan.protocol.attendance.AgentStatus;
 import org.treeplan.protocol.attendance.RunAttendance;
 import org.treeplan.protocol.message.CohortPoll;
 import org.treeplan.protocol.message.Message;
+import org.treeplan.protocol.message.Scope;
 import org.treeplan.protocol.privacy.Part;
 import org.treeplan.protocol.token.Token;
 import org.treeplan.testkit.simulation.ClusterShape;
