@@ -27,6 +27,9 @@ public final class FieldCommand implements Runnable {
   @Option(names = "--seeds", description = "The number of consecutive seeds.")
   private int seedCount = 1;
 
+  @Option(names = "--zones", description = "The number of feeders, whose limits never bind.")
+  private int zoneCount = 1;
+
   @Override
   public void run() {
     System.getProperties().putIfAbsent("org.slf4j.simpleLogger.log.org.treeplan.protocol", "error");
@@ -36,7 +39,7 @@ public final class FieldCommand implements Runnable {
         Map<String, Object> line = new LinkedHashMap<>();
         line.put("workload", String.valueOf(directory.getFileName()));
         line.put("seed", seed);
-        line.putAll(new SimulatedField(seed, plans).execute());
+        line.putAll(new SimulatedField(seed, plans).withZones(zoneCount).execute());
         System.out.println(Json.format(line));
       }
     }

@@ -34,6 +34,10 @@ public record FieldConditions(
   public static final double LEAD_SECONDS = 60;
   public static final double WINDOW_SECONDS = 300;
 
+
+  /** The default gate closure of a manual run. */
+  static final double GATE_SECONDS = 120;
+
   static final int ROUND_TRIP_MILLIS = 40;
   static final int JITTER_MILLIS = 20;
 
@@ -181,13 +185,13 @@ public record FieldConditions(
         plans.getDefaultIndex());
   }
 
-  /** Returns the time of the last return or submission, unless homes revise until the cutoff. */
+  /** Returns the time of the last return, submission or gate closure, unless homes revise until the cutoff. */
   OptionalDouble findLastArrivalSeconds() {
     return revisesUntilCutoff
         ? OptionalDouble.empty()
         : OptionalDouble.of(
             Math.max(
-                outage.map(Outage::endSeconds).orElse(0.0),
+                Math.max(GATE_SECONDS, outage.map(Outage::endSeconds).orElse(0.0)),
                 homes.stream().mapToDouble(Home::submitSeconds).max().orElse(0)));
   }
 

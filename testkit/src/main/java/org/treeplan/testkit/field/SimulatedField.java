@@ -8,6 +8,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.treeplan.core.cost.Objective;
+import org.treeplan.core.grid.Grid;
+import org.treeplan.protocol.grid.GridDefinition;
+import org.treeplan.testkit.simulation.Population;
 import org.treeplan.core.optimize.SearchSettings;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.message.Message;
@@ -67,9 +70,29 @@ public final class SimulatedField {
                     agent -> conditions.homes().get(agent).declareWattHours(plans.get(agent)))));
     simulation = cluster.getSimulation();
     simulation.getNetwork().setJitterNanos(FieldConditions.JITTER_MILLIS * MILLISECOND);
-    request =
+    RunRequest gateless =
         cluster.createRequest(
             tree, SearchSettings.create(Objective.of("peak")), toNanos(0), CUTOFF_NANOS, false);
+    request = gateless.withGateClosure(gateless.startAtMillis() + (long) (1000 * FieldConditions.GATE_SECONDS));
+  }
+
+  /** Spreads the homes over {@code zoneCount} feeders whose limits never bind. */
+  SimulatedField withZones(int zoneCount) {
+    if (zoneCount > 1) {
+      cluster.setGrid(
+          new GridDefinition(
+              IntStream.range(0, zoneCount)
+                  .mapToObj(
+                      zone ->
+                          new GridDefinition.Entry(
+                              new Grid.Node("feeder-" + zone, Grid.NO_NODE, Objective.MAX_CURVE_VALUE, Objective.MAX_CURVE_VALUE),
+                              IntStream.iterate(zone, agent -> agent < plans.size(), agent -> agent + zoneCount)
+                                  .mapToObj(Population::formatAgentId)
+                                  .toList()))
+                  .toList(),
+              1));
+    }
+    return this;
   }
 
   public CheckedCluster getCluster() {
@@ -148,6 +171,8 @@ public final class SimulatedField {
             .getLocalState()
             .getRun(run.getId());
     figures.put("iterations", status.health().iterationCount());
+    figures.put("rounds", rounds.size());
+    figures.put("zones", run.getGrid().grid().getZoneCount());
     figures.put("epochs", status.epoch());
     figures.put("named_faulty", status.health().faultyAgents().length);
     figures.putAll(conditions.summarize());
