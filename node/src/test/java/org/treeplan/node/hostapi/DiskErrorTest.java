@@ -1,5 +1,6 @@
 package org.treeplan.node.hostapi;
 
+import static org.treeplan.node.hostapi.PlanBuilder.DEVICE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -43,9 +44,9 @@ class DiskErrorTest extends HomeRoutesFixture {
   void aRoundWaitsUntilItsFileCanBeRead() throws IOException {
     putPlans(TODAY, -1, 18, 2, 21);
     commitPlan(1);
+    ledger.openRun().countPlan(2);
     injectReadError("rounds/2027-02-02");
-
-    commitPlan(2);
+    ledger.storeRound(true);
     assertThat(fetchHealth()).contains("degraded");
     repairFile("rounds/2027-02-02");
     rounds.retryWrites();
@@ -61,9 +62,7 @@ class DiskErrorTest extends HomeRoutesFixture {
     sendRequest("PUT", "opt-out/" + TODAY.date(), "");
     injectReadError("plans/2027-02-02/0.opt-out-1");
 
-    assertThat(
-            submitPlans(TODAY, "", createCarPlan(TODAY, 0, 24, 18), createCarPlan(TODAY, 0, 24, 2)))
-        .isEqualTo(507);
+    submitPlans(507, TODAY, "", planCharges(TODAY, DEVICE, 18, 2));
   }
 
   @Test
@@ -90,13 +89,8 @@ class DiskErrorTest extends HomeRoutesFixture {
     putPlans(TODAY, -1, 18, 26);
     putPlans(TOMORROW, -1, 18, 21);
     Files.createDirectories(directory.resolve("plans/2027-02-03/000000000002-0.segment/occupied"));
-    commitPlan(1);
-
-    storeRound(
-        new TestRounds(AGENT, TOMORROW)
-            .openRun(now, false)
-            .commitPlan(store, 1)
-            .createRound(now, List.of()));
+    ledger.openRun().countPlan(1).storeRound(true);
+    nextLedger.openRun().countPlan(1).storeRound(true);
 
     assertChargingHours(26, 45);
     assertThat(getInstruction(TOMORROW).toString())
@@ -163,16 +157,16 @@ class DiskErrorTest extends HomeRoutesFixture {
           if (Files.exists(directory.resolve("plans/2027-02-02/000000000002-0.segment"))) {
             setHour(11);
           }
-          return HomeSchedule.countElapsedSlots(TODAY, now);
+          return HomeSchedule.toSecond(TODAY, now) / 900;
         });
 
     int status =
         isOptOut
             ? fetchStatus("PUT", "opt-out/" + TODAY.date(), "")
-            : submitPlans(TODAY, "", createCarPlan(TODAY, 9, 36, 18));
+            : fetchStatus("PUT", "plans/" + TODAY.date(), formatPlans(planCharge(TODAY, 9, DEVICE, 18)));
 
     assertChargingHours(10);
-    assertThat(status).isEqualTo(isOptOut ? 200 : 400);
+    assertThat(status).isEqualTo(isOptOut ? 200 : 409);
     restartHost();
     assertChargingHours(10);
   }

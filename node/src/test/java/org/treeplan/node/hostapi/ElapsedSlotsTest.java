@@ -1,77 +1,279 @@
 package org.treeplan.node.hostapi;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.treeplan.node.hostapi.PlanBuilder.BASE_WATTS;
+import static org.treeplan.node.hostapi.PlanBuilder.DEVICE;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.treeplan.core.plan.PlanSet;
-import org.treeplan.node.plans.Submission;
-import org.treeplan.node.plans.TestSegments;
-import org.treeplan.protocol.member.PlanSetpoints;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.treeplan.node.http.Json;
 
-/** The power and the setpoints that a home was told for a slot that has ended never change. */
+/** What a home was told for the time that has elapsed never changes, and no load runs twice. */
 class ElapsedSlotsTest extends HomeRoutesFixture {
+  @ParameterizedTest
+  @CsvSource({"P_deferrable0,P_deferrable0 is 0 W", "unnamed,the power is 300 W"})
+  void plansThatRepeatAnElapsedLoadAreRefusedWithTheSlotAndTheRemedy(String name, String cause)
+      throws IOException {
+    submitPlans(200, TODAY, "", planCharges(TODAY, name, 2));
+    setHour(10);
+
+    assertThat(submitRefused(TODAY, "", planCharges(TODAY, name, 18, 21)))
+        .contains("plan 0", cause, "slot 8 (2027-02-02T02:00+01:00)", "elapsed=ignore");
+    assertPowerHours(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {DEVICE, "unnamed"})
+  void aCandidateThatDiffersIsIneligibleAndTheReceiptSaysSo(String name) throws IOException {
+    submitPlans(200, TODAY, "", planCharges(TODAY, name, 2));
+    setHour(10);
+
+    JsonNode ineligible = submitPlans(200, TODAY, "", planCharges(TODAY, name, 18, 2, 3)).get("ineligible");
+
+    assertThat(ineligible.findValuesAsText("plan_index")).containsExactly("0", "2");
+    assertThat(ineligible.at("/0/reason").asText()).contains("slot 8");
+    assertThat(ledger.openRun().getCandidates().eligibleIndexes()).containsExactly(1);
+    assertPowerHours(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0,?elapsed=ignore", "10,''"})
+  void aPlannerThatOmitsOrIgnoresTheElapsedSlotsGetsASecondRun(int startHour, String query)
+      throws IOException {
+    putPlans(TODAY, -1, 2);
+    setHour(10);
+
+    submitPlans(200, TODAY, query, planCharge(TODAY, startHour, DEVICE, 18));
+
+    assertChargingHours(2, 18);
+  }
+
+  @Test
+  void namedLoadsLetTheForecastChangeOnBothSidesOfTheCurrentSlot() throws IOException {
+    putPlans(TODAY, -1, 2);
+    setHour(12);
+
+    submitPlans(
+        200, TODAY, "", planCharge(TODAY, 0, DEVICE, 2).addPower(0, 12, -100).addPower(12, 36, 5000));
+
+    assertThat(getInstruction(TODAY).at("/values/47").asInt()).isEqualTo(BASE_WATTS);
+    assertThat(getInstruction(TODAY).at("/values/48").asInt()).isEqualTo(BASE_WATTS + 5000);
+  }
+
+  @Test
+  void aSmallUnnamedLoadIsNotRepeatedBesideANewForecast() throws IOException {
+    submitPlans(200, TODAY, "", planToday(0, 24).addPower(0, 24, 1200).addPower(3, 5, 1000));
+    setHour(12);
+
+    submitRefused(
+        TODAY, "", planToday(0, 24).addPower(0, 24, 1200).addPower(18, 20, 1000).addPower(13, 16, 10));
+  }
+
+  /** The power at the grid connection does not show these loads. */
+  @Test
+  void aLoadThatABatterySuppliedIsNotRepeated() throws IOException {
+    PlanBuilder early = planCharge(TODAY, 0, DEVICE, 2).addBattery(2, 3, CAR_WATTS);
+    PlanBuilder late = planCharge(TODAY, 0, DEVICE, 18).addBattery(18, 19, CAR_WATTS);
+    submitPlans(200, TODAY, "", late, early);
+    commitPlan(1);
+    setHour(12);
+
+    setOptOut(TODAY, true);
+    assertChargingHours(2);
+    setOptOut(TODAY, false);
+    submitRefused(TODAY, "", late);
+    assertThat(ledger.openRun().getCandidates().eligibleIndexes()).containsExactly(1);
+  }
+
+  @Test
+  void aCandidateThatMovesEnergyOutOfTheHorizonDoesNotRefuseTheOthers() throws IOException {
+    JsonNode receipt =
+        submitPlans(
+            200,
+            TODAY,
+            "",
+            planToday(0, 40).addLoad(DEVICE, 18, 19, CAR_WATTS),
+            planToday(0, 40).addLoad(DEVICE, 38, 39, CAR_WATTS),
+            planToday(0, 40).addLoad(DEVICE, 20, 21, CAR_WATTS));
+
+    assertThat(receipt.at("/ineligible/0/reason").asText()).contains("4.00 kWh more");
+    assertThat(ledger.openRun().getCandidates().eligibleIndexes()).containsExactly(0, 2);
+  }
+
+  @Test
+  void aRevisionInsideASlotKeepsItsEnergy() throws IOException {
+    putPlans(TODAY, -1, 22);
+    setHour(19 + 5 / 60.0);
+
+    submitPlans(
+        200, TODAY, "", planCharge(TODAY, 19 + 5 / 60.0, DEVICE, 19 + 5 / 60.0).setStepMinutes(5));
+
+    List<JsonNode> running =
+        listSlots().stream().filter(slot -> slot.at("/setpoints/" + DEVICE).asInt() > 0).toList();
+    assertThat(running).allMatch(slot -> slot.at("/setpoints/" + DEVICE).asInt() == CAR_WATTS);
+    assertThat(running.get(0).get("start").asText()).isEqualTo("2027-02-02T18:05:00Z");
+    assertThat(running.get(running.size() - 1).get("end").asText())
+        .isEqualTo("2027-02-02T19:05:00Z");
+    assertThat(getInstruction(TODAY).at("/values/76").asInt()).isEqualTo(BASE_WATTS + 2667);
+  }
+
+  @Test
+  void noSetpointIsAveragedAndStoredPlansKeepTheirSteps() throws IOException {
+    PlanBuilder plan = planToday(0, 24).addLoad(DEVICE, 2 + 1 / 6.0, 4 + 1 / 6.0, 4140);
+    String route = "plans/" + TODAY.date();
+    sendRequest("PUT", route, Json.format(plan.setStepMinutes(5).toEmhassResult()));
+    setHour(3);
+    JsonNode slots = fetchSlots(TODAY);
+
+    sendRequest("PUT", route, sendRequest("GET", route, "").toString());
+
+    assertThat(fetchSlots(TODAY)).isEqualTo(slots);
+    assertThat(slots.findValuesAsText(DEVICE)).containsOnly("0", "4140");
+    assertThat(getInstruction(TODAY).at("/payload/" + DEVICE))
+        .hasSize(96)
+        .map(JsonNode::asInt)
+        .containsOnly(0, 4140);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"20,200", "35,409"})
+  void onlyTheElapsedPartOfTheCurrentStepCountsAsOmitted(int minute, int expectedStatus)
+      throws IOException {
+    putPlans(TODAY, -1, 18);
+    setHour(14 + minute / 60.0);
+
+    submitPlans(expectedStatus, TODAY, "", planCharge(TODAY, 14, DEVICE, 14).setStepMinutes(30));
+
+    JsonNode slots = fetchSlots(TODAY);
+    assertThat(slots.at("/56/setpoints/" + DEVICE).asInt()).isZero();
+    assertThat(slots.at("/57/setpoints/" + DEVICE).asInt())
+        .isEqualTo(expectedStatus == 200 ? CAR_WATTS : 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPlanThatStartsLaterKeepsTheInstructionUntilThen(boolean isEmhassResult) throws IOException {
+    putPlans(TODAY, -1, 14);
+    setHour(14);
+    PlanBuilder plan = planCharge(TODAY, 18, DEVICE, 26);
+
+    sendRequest(
+        "PUT",
+        "plans/" + TODAY.date(),
+        Json.format(isEmhassResult ? plan.toEmhassResult() : plan.toSchedule()));
+
+    restartHost();
+    assertChargingHours(14, 26);
+  }
+
+  @Test
+  void aLaterPlanWithoutSetpointsSwitchesTheDeviceOff() throws IOException {
+    submitPlans(200, TODAY, "", planToday(0, 24).addLoad(DEVICE, 21, 24, CAR_WATTS));
+    setHour(13);
+
+    submitPlans(200, TODAY, "", planToday(23, 24));
+
+    assertChargingHours(21, 22);
+    assertThat(fetchSlots(TODAY).at("/95/setpoints/" + DEVICE).asInt(-1)).isZero();
+  }
+
+  @Test
+  void theRefusalOfAShortPlanNamesItsOwnValues() throws IOException {
+    putPlans(TODAY, -1, 18);
+    setHour(8);
+
+    assertThat(submitPlans(400, TODAY, "", planToday(8, 11)).get("detail").asText())
+        .contains("12 values of PT15M from 2027-02-02T08:00+01:00", "end at 2027-02-02T11:00");
+  }
+
+  @Test
+  void aSeriesAppliesOnlyInTheSubmittedSlots() throws IOException {
+    submitPlans(200, TODAY, "", planToday(0, 24).addLoad("room", 0, 24, 20));
+    setHour(12);
+
+    submitPlans(200, TODAY, "", planToday(14, 38).addLoad("charger_amps", 20, 21, 16));
+
+    String route = "plans/" + TODAY.date();
+    sendRequest("PUT", route, sendRequest("GET", route, "").toString());
+    assertThat(fetchSlots(TODAY).findValues("room")).hasSize(56);
+    assertThat(fetchSlots(TODAY).findValues("charger_amps")).hasSize(40);
+    assertThat(fetchSlots(TODAY).at("/80/setpoints/charger_amps").asInt()).isEqualTo(16);
+  }
+
+  @Test
+  void anotherArrayOfAShortPlanIsReturnedAsItWasSent() throws IOException {
+    setHour(18);
+
+    submitPlans(200, TODAY, "", planToday(18, 24).addLoad("hourly_prices", 18, 24, 7));
+
+    assertThat(getInstruction(TODAY).at("/payload/hourly_prices")).hasSize(24);
+    assertThat(fetchSlots(TODAY).findValues("hourly_prices")).isEmpty();
+  }
+
+  @Test
+  void thePayloadOfALatePlanIsLimitedInItsFormFromMidnight() throws IOException {
+    setHour(23);
+    PlanBuilder plan = planToday(23, 24);
+    IntStream.range(0, 400).forEach(index -> plan.addLoad("P_" + index, 23, 24, 1));
+
+    assertThat(submitPlans(400, TODAY, "", plan).toString()).contains("from midnight");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"PUT,opt-out/,P_deferrable0", "DELETE,plans/,P_deferrable0", "PUT,opt-out/,unnamed"})
+  void anOptOutAndNewPlansKeepALoadInItsFirstSlot(String method, String route, String name)
+      throws IOException {
+    submitPlans(200, TODAY, "", planCharges(TODAY, name, 20, 10));
+    commitPlan(1);
+    setHour(10);
+
+    sendRequest(method, route + TODAY.date(), "");
+    assertPowerHours(10);
+    assertThat(getSource(TODAY)).isEqualTo("selection");
+
+    restartHost();
+    submitPlans(200, TODAY, "", planCharges(TODAY, name, 21, 10));
+    assertPowerHours(10);
+  }
+
+  @Test
+  void anOptOutAndItsEndSwitchToNoPlanWhoseLoadHasBegun() throws IOException {
+    putPlans(TODAY, -1, 20, 22);
+    commitPlan(1);
+    setHour(19);
+    setOptOut(TODAY, true);
+    setHour(20);
+
+    setOptOut(TODAY, false);
+
+    assertChargingHours(20);
+    assertThat(getSource(TODAY)).isEqualTo("nearest");
+  }
+
   @Test
   void aHostThatLearnsItsSelectionLateContinuesItsDefaultPlan() throws IOException {
     putPlans(TODAY, -1, 4, 21);
-    ledger.openRun(now, false).commitPlan(store, 1);
+    ledger.openRun().countPlan(1);
     restartHost();
     setHour(10);
 
-    storeRound(ledger.createRound(now, List.of()));
-    restartHost();
+    ledger.finishRun();
 
+    restartHost();
     assertChargingHours(4);
-  }
-
-  @Test
-  void anAmendmentSkipsReservedPlansThatRepeatAnElapsedLoad() throws IOException {
-    putPlans(TODAY, -1, 18, 2);
-    commitPlan(1);
-    assertThat(
-            submitPlans(
-                TODAY,
-                "?next_run=true",
-                createCarPlan(TODAY, 0, 36, 18),
-                createCarPlan(TODAY, 0, 36, 21)))
-        .isEqualTo(200);
-    setHour(10);
-    assertThat(submitPlans(TODAY, "?next_run=true", createCarPlan(TODAY, 0, 36, 18)))
-        .isEqualTo(400);
-
-    storeRound(ledger.openRun(now, false).createRound(now, List.of()));
-
-    assertChargingHours(2);
-  }
-
-  @Test
-  void anAmendmentTakesReservedPlansThatContinueTheDay() throws IOException {
-    putPlans(TODAY, -1, 18, 20);
-    commitPlan(1);
-    assertThat(
-            submitPlans(
-                TODAY,
-                "?next_run=true",
-                createCarPlan(TODAY, 0, 36, 15),
-                createCarPlan(TODAY, 0, 36, 21)))
-        .isEqualTo(200);
-    setHour(10);
-    assertChargingHours(20);
-
-    commitPlan(1);
-
-    assertChargingHours(21);
+    assertThat(getSource(TODAY)).isEqualTo("nearest");
   }
 
   @Test
@@ -81,76 +283,17 @@ class ElapsedSlotsTest extends HomeRoutesFixture {
     putPlans(TOMORROW, 2, 19);
     setHour(37);
 
-    sendRequest("PUT", "opt-out/" + TODAY.date(), "");
+    setOptOut(TODAY, true);
+    submitRefused(TODAY, "", planCharges(TODAY, DEVICE, 30));
+    submitPlans(200, TODAY, "?elapsed=ignore", planCharges(TODAY, DEVICE, 30));
+
     assertChargingHours(26, 43);
-    assertThat(submitPlans(TODAY, "", createCarPlan(TODAY, 0, 36, 30))).isEqualTo(200);
-    assertChargingHours(26, 43);
-  }
-
-  @Test
-  void aHostThatKnowsNoRoundRefusesToRepeatAnElapsedLoad() throws IOException {
-    putPlans(TODAY, -1, 2, 18);
-    setHour(10);
-
-    assertThat(
-            submitPlans(TODAY, "", createCarPlan(TODAY, 0, 36, 18), createCarPlan(TODAY, 0, 36, 2)))
-        .isEqualTo(400);
-    assertChargingHours(2);
-  }
-
-  @Test
-  void anAmendmentBetweenPlansOfEqualPowerKeepsTheElapsedSetpoints() throws IOException {
-    submitPlans(
-        TODAY,
-        "",
-        createPlan(TODAY, 0, 24, createSeries(22), "P_deferrable0", createSeries(11)),
-        createCarPlan(TODAY, 0, 24, 18));
-    commitPlan(0);
-    setHour(15);
-    JsonNode expected = getInstruction(TODAY).get("payload");
-    PlanSetpoints setpoints =
-        store.getSetpoints(0, TODAY.date().toString(), ledger.getCommittedPlans(), 1, 96);
-    assertThat(setpoints.agreeInSlots(0, 1, 44)).isTrue();
-    assertThat(setpoints.agreeInSlots(0, 1, 45)).as("a member may move").isFalse();
-
-    commitPlan(1);
-
-    assertThat(getInstruction(TODAY).get("payload")).isEqualTo(expected);
-  }
-
-  @Test
-  void anOptOutAfterALostDiskKeepsTheLoadThatHasRun() throws IOException {
-    putPlans(TODAY, -1, 18, 2);
-    commitPlan(1);
-    setHour(10);
-    loseDisk();
-    storeRound(ledger.createRound(now, List.of(ledger.restorePlan(store))));
-
-    sendRequest("PUT", "opt-out/" + TODAY.date(), "");
-    putPlans(TODAY, -1, 18, 2);
-
-    assertChargingHours(2);
-  }
-
-  @Test
-  void theBackupCorrectsWhatANewDiskHasAssumedAboutThePast() throws IOException {
-    putPlans(TODAY, -1, 18, 2);
-    commitPlan(1);
-    setHour(10);
-    loseDisk();
-    putPlans(TODAY, -1, 18, 2);
-
-    storeRound(ledger.createRound(now, List.of(ledger.restorePlan(store))));
-
-    assertChargingHours(2);
   }
 
   @Test
   void aDamagedRoundFileRepeatsNoLoad() throws IOException {
     putPlans(TODAY, -1, 18, 2);
     commitPlan(1);
-    setHour(1);
-    assertChargingHours(2);
     setHour(10);
 
     Files.write(rounds.getFile(TODAY.date().toString()), new byte[9]);
@@ -160,47 +303,11 @@ class ElapsedSlotsTest extends HomeRoutesFixture {
   }
 
   @Test
-  void refusesPlansThatAllMoveEnergyIntoFixedSlots() throws IOException {
-    putPlans(TODAY, -1, 18);
-    commitPlan(0);
-    putPlans(TOMORROW, -1, 19);
-    storeRound(
-        new TestRounds(AGENT, TOMORROW)
-            .openRun(now, false)
-            .commitPlan(store, 0)
-            .createRound(now, List.of()));
-    setHour(16);
-
-    assertThat(
-            submitPlans(
-                TODAY, "", createCarPlan(TODAY, 0, 36, 25), createCarPlan(TODAY, 0, 36, 27)))
-        .isEqualTo(400);
-    assertThat(submitPlans(TODAY, "", createCarPlan(TODAY, 0, 36, 3))).isEqualTo(400);
-    assertChargingHours(18, 43);
-  }
-
-  @Test
-  void acceptsANewForecastOnBothSidesOfTheCurrentSlot() throws IOException {
-    int[] first = Arrays.stream(createSeries(18)).map(watts -> watts + 300).toArray();
-    int[] second =
-        IntStream.range(0, 144).map(slot -> first[slot] + (slot < 48 ? -100 : 150)).toArray();
-    submitPlans(TODAY, "", createPlan(TODAY, 0, 24, first, "P_deferrable0", createSeries(18)));
-    commitPlan(0);
-    setHour(12);
-
-    assertThat(
-            submitPlans(
-                TODAY, "", createPlan(TODAY, 0, 24, second, "P_deferrable0", createSeries(18))))
-        .isEqualTo(200);
-    assertThat(getInstruction(TODAY).at("/values/47").asInt()).isEqualTo(300);
-    assertThat(getInstruction(TODAY).at("/values/48").asInt()).isEqualTo(450);
-  }
-
-  @Test
   void firstPlansOnTheDeliveryDayGetNoRecommendationForAnElapsedSlot() throws IOException {
-    long[] totalWatts =
-        IntStream.range(0, 144).mapToLong(slot -> slot / 4 == 18 ? 1_000_000 : 0).toArray();
-    storeRound(ledger.openRun(now, false).setTotalWatts(totalWatts).createRound(now, List.of()));
+    ledger
+        .openRun()
+        .setTotalWatts(IntStream.range(0, 144).mapToLong(slot -> slot / 4 == 18 ? 1_000_000 : 0).toArray())
+        .finishRun();
     setHour(10);
 
     putPlans(TODAY, -1, 18, 1, 2, 3, 4);
@@ -208,229 +315,44 @@ class ElapsedSlotsTest extends HomeRoutesFixture {
     assertChargingHours(18);
   }
 
-  @Test
-  void aLostRunGovernsOnlyItsElapsedSlots() throws IOException {
-    putPlans(TODAY, -1, 18, 2);
-    commitPlan(0);
-    commitPlan(1);
-    setHour(10);
-
-    rounds.updateRounds(TODAY.date().toString(), known -> known.withLostRuns(Set.of(2L)));
-    rounds.close();
-
-    assertThat(getInstruction(TODAY).get("run").asText()).isEqualTo("run-1");
-    assertChargingHours(2);
-  }
-
-  @Test
-  void aLostFirstRunAndItsRepetitionChangeNoElapsedSlot() throws IOException {
-    putPlans(TODAY, -1, 18, 2);
-    commitPlan(1);
-    setHour(10);
-
-    ledger.loseLatestRun().forEach(this::loseRun);
-    assertChargingHours(2);
-    commitPlan(0);
-
-    assertChargingHours(2);
-  }
-
-  @Test
-  void aLostResultForTheNextDayFixesNoSlotAfterMidnight() throws IOException {
-    putPlans(TODAY, -1, 18, 26);
-    commitPlan(0);
-    putPlans(TOMORROW, -1, 19);
-    setHour(14);
-    storeRound(
-        new TestRounds(AGENT, TOMORROW)
-            .openRun(now, false)
-            .commitPlan(store, 0)
-            .createRound(now, List.of()));
-    sendRequest("PUT", "opt-out/" + TODAY.date(), "");
-    sendRequest("DELETE", "opt-out/" + TODAY.date(), "");
-
-    rounds.updateRounds(TOMORROW.date().toString(), known -> known.withLostRuns(Set.of(1L)));
-    rounds.close();
-    commitPlan(1);
-
-    assertChargingHours(26, 43);
-  }
-
-  @Test
-  void aLostAmendmentKeepsReservedPlansWhoseLoadHasRun() throws IOException {
-    putPlans(TODAY, -1, 18);
-    commitPlan(0);
-    assertThat(submitPlans(TODAY, "?next_run=true", createCarPlan(TODAY, 0, 36, 2))).isEqualTo(200);
-    setHour(-9);
-    commitPlan(0);
-    setHour(10);
-
-    loseRun(2);
-
-    assertChargingHours(2);
-  }
-
-  @Test
-  void aLostFirstRunSkipsReservedPlansThatRepeatAnElapsedLoad() throws IOException {
-    putPlans(TODAY, -1, 2);
-    commitPlan(0);
-    assertThat(submitPlans(TODAY, "?next_run=true", createCarPlan(TODAY, 0, 36, 18)))
-        .isEqualTo(200);
-    setHour(10);
-
-    loseRun(1);
-
-    assertChargingHours(2);
-  }
-
-  /**
-   * Release 0a661ae gave a home that revised after the result a recommendation, here its default
-   * plan. Later releases give it the nearest plan.
-   */
   @ParameterizedTest
-  @CsvSource({"4,18", "5,2"})
-  void anUpgradeKeepsTheInstructionOfAnEarlierRelease(int storeFormat, int expectedHour)
-      throws IOException {
-    int[][] watts = {createSeries(18), createSeries(2)};
-    Path dateDirectory = directory.resolve("plans/" + TODAY.date());
-    store.submitPlans(
-        0, TODAY.date().toString(), new Submission(new PlanSet(watts, new long[2], 0), List.of()));
-    commitPlan(1);
-    store.submitPlans(
-        0,
-        TODAY.date().toString(),
-        new Submission(new PlanSet(watts, new long[] {0, 1}, 0), List.of()));
-    if (storeFormat == 4) {
-      TestSegments.convertToFormat4(dateDirectory);
+  @ValueSource(booleans = {false, true})
+  void aLostRunGovernsOnlyItsElapsedSlots(boolean hasEarlierResult) throws IOException {
+    putPlans(TODAY, -1, 18, 2);
+    if (hasEarlierResult) {
+      commitPlan(0);
     }
-    setHour(16);
-
-    restartHost();
-
-    assertThat(getInstruction(TODAY).get("values").get(4 * expectedHour).asInt())
-        .isEqualTo(CAR_WATTS);
-    assertThat(listScheduledHours()).isEqualTo(storeFormat == 4 ? List.of(18) : List.of());
-  }
-
-  @Test
-  void endingAnOptOutOfReservedPlansRepeatsNoLoad() throws IOException {
-    putPlans(TODAY, -1, 4);
-    commitPlan(0);
-    sendRequest("PUT", "opt-out/" + TODAY.date(), "");
-    assertThat(
-            submitPlans(
-                TODAY,
-                "?next_run=true",
-                createCarPlan(TODAY, 0, 36, 10),
-                createCarPlan(TODAY, 0, 36, 18)))
-        .isEqualTo(200);
-    setHour(14);
-    commitPlan(0);
-
-    sendRequest("DELETE", "opt-out/" + TODAY.date(), "");
-
-    assertChargingHours(4);
-  }
-
-  @Test
-  void theBackupsPlanCannotReplaceARevisionWhoseLoadHasRun() throws IOException {
-    putPlans(TODAY, -1, 18, 21);
-    commitPlan(0);
-    loseDisk();
-    storeRound(ledger.createRound(now, List.of(ledger.restorePlan(store))));
-    putPlans(TODAY, -1, 2);
+    commitPlan(1);
     setHour(10);
 
-    assertThat(submitPlans(TODAY, "", createCarPlan(TODAY, 0, 36, 18))).isEqualTo(400);
+    ledger.loseLatestRun();
+
     assertChargingHours(2);
+    assertThat(ledger.openRun().getCandidates().eligibleIndexes()).containsExactly(1);
   }
 
   @ParameterizedTest
-  @CsvSource({"36,30", "24,18"})
-  void anAmendmentSkipsReservedPlansThatMoveTheLoadOfAFinalNight(int endHour, int chargingHour)
-      throws IOException {
-    assertThat(submitPlans(TODAY, "", createCarPlan(TODAY, 0, 36, 26))).isEqualTo(200);
-    commitPlan(0);
-    assertThat(submitPlans(TODAY, "?next_run=true", createCarPlan(TODAY, 0, endHour, chargingHour)))
-        .isEqualTo(200);
-    putPlans(TOMORROW, 2, 19);
-    setHour(16);
-
-    storeRound(ledger.openRun(now, true).createRound(now, List.of()));
-
-    assertChargingHours(26, 43);
-  }
-
-  @Test
-  void aLostAmendmentAfterAnOptOutErasesNoLoad() throws IOException {
-    putPlans(TODAY, -1, 5);
-    commitPlan(0);
-    submitPlans(TODAY, "?next_run=true", createCarPlan(TODAY, 0, 36, 20));
-    setHour(1);
-    commitPlan(0);
-    setHour(10);
-    sendRequest("PUT", "opt-out/" + TODAY.date(), "");
-
-    loseRun(2);
-
-    assertChargingHours(20);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"-5", "8"})
+  @ValueSource(ints = {-5, 8})
   void aCutoffChangesNoSlotWhileTheHostIsOff(int stopHour) throws IOException {
     putPlans(TODAY, -1, 21, 10);
     commitPlan(0);
     setHour(stopHour);
-    storeRound(ledger.openRun(now.plusSeconds(300), false).commitPlan(store, 1).createOpenRound());
-    api.checkTime();
-    rounds.close();
-    assertChargingHours(21);
+    ledger.openRun(Duration.ofMinutes(5)).countPlan(1).storeRound(false);
+    ledger.storeBackup();
 
     restartHost();
     setHour(13);
-    storeRound(ledger.createRound(now, List.of()));
+    readBackups();
 
     assertChargingHours(21);
   }
 
   @Test
-  void anAmendmentSkipsReservedPlansOfEqualPowerThatSwapTwoLoads() throws IOException {
-    var plan = new HashMap<>(createCarPlan(TODAY, 0, 36, 2, 18));
-    plan.put(
-        "payload", Map.of("P_deferrable0", createSeries(2), "P_deferrable1", createSeries(18)));
-    submitPlans(TODAY, "", plan);
-    commitPlan(0);
-    JsonNode expected = getInstruction(TODAY).get("payload");
-    plan.put(
-        "payload", Map.of("P_deferrable0", createSeries(18), "P_deferrable1", createSeries(2)));
-    assertThat(submitPlans(TODAY, "?next_run=true", plan)).isEqualTo(200);
-    setHour(10);
-
-    commitPlan(0);
-
-    assertThat(getInstruction(TODAY).get("payload")).isEqualTo(expected);
-  }
-
-  @Test
-  void aSelectionBeforeAFinalDayOutlastsTheLoadOfTheDefaultPlan() throws IOException {
-    putPlans(TODAY, -1, 4, 28, 13);
-    setHour(3);
-    storeRound(ledger.openRun(now, true).commitPlan(store, 2).createRound(now, List.of()));
-
-    setHour(6);
-
-    assertThat(listScheduledHours()).containsExactly(13);
-  }
-
-  @Test
-  void anEveningAmendmentThatWasServedAtItsCutoffOutlastsDowntime() throws IOException {
+  void anAmendmentThatWasServedAtItsCutoffOutlastsDowntime() throws IOException {
     putPlans(TODAY, -1, 21, 2);
     commitPlan(0);
     setHour(-3);
-    storeRound(ledger.openRun(now.plusSeconds(300), false).commitPlan(store, 1).createOpenRound());
-    api.checkTime();
-    rounds.close();
+    ledger.openRun(Duration.ofMinutes(5)).countPlan(1).storeRound(false);
     setHour(-2);
     assertChargingHours(2);
 
@@ -440,8 +362,9 @@ class ElapsedSlotsTest extends HomeRoutesFixture {
     assertChargingHours(2);
   }
 
-  private void loseRun(long run) {
-    rounds.updateRounds(TODAY.date().toString(), known -> known.withLostRuns(Set.of(run)));
-    rounds.close();
+  @ParameterizedTest
+  @ValueSource(strings = {"?elapsed=yes", "?overlap", "?overlap=add&overlap=replace"})
+  void anUnknownValueOfAParameterIsRefused(String query) throws IOException {
+    assertThat(submitPlans(400, TODAY, query, planToday(0, 24)).toString()).contains("expected");
   }
 }

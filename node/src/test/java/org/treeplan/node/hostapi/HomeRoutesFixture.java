@@ -1,9 +1,12 @@
 package org.treeplan.node.hostapi;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.treeplan.node.hostapi.PlanBuilder.BASE_WATTS;
+import static org.treeplan.node.hostapi.PlanBuilder.DEVICE;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -13,7 +16,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
@@ -27,9 +33,11 @@ import org.treeplan.node.http.TestServer;
 import org.treeplan.node.plans.PlanStore;
 import org.treeplan.node.plans.RoundFiles;
 import org.treeplan.node.storage.DurableFiles;
-import org.treeplan.protocol.host.KnownRound;
 
-/** One home's routes, with real stores and scripted rounds. */
+/**
+ * One home's routes, with real stores and scripted rounds. Hours count from the start of {@link
+ * #TODAY}, except in a plan, where they count from the start of its day.
+ */
 abstract class HomeRoutesFixture {
   static final ZoneId ZONE = ZoneId.of("Europe/Amsterdam");
   static final DeliveryDay TODAY = new DeliveryDay(LocalDate.parse("2027-02-02"), ZONE, 900);
@@ -39,12 +47,15 @@ abstract class HomeRoutesFixture {
   static final int CAR_WATTS = 4000;
 
   final HostApiTest.ScriptedHost host = new HostApiTest.ScriptedHost();
-  final TestRounds ledger = new TestRounds(AGENT, TODAY);
+  private final NavigableMap<LocalDate, TestRounds> ledgers = new TreeMap<>();
+  final TestRounds ledger = getLedger(TODAY.date());
+  final TestRounds nextLedger = getLedger(TOMORROW.date());
   @TempDir Path directory;
   Instant now;
   volatile Duration localClockError = Duration.ZERO;
   PlanStore store;
   RoundFiles rounds;
+  HomePlans homePlans;
   TestServer server;
   HostApi api;
 
@@ -52,6 +63,12 @@ abstract class HomeRoutesFixture {
   void startServer() throws IOException {
     setHour(-10);
     startHost();
+  }
+
+  @AfterEach
+  void stopServer() {
+    server.close();
+    rounds.close();
   }
 
   void restartHost() throws IOException {
@@ -63,174 +80,207 @@ abstract class HomeRoutesFixture {
     Endpoint unused = Endpoint.createLoopback(1);
     var cluster =
         new ClusterConfig(List.of(new ClusterConfig.Replica(unused, unused, unused)), ZONE, 900);
+    var config = new HostConfig(1, 0, "home", cluster, null, unused, "host-token", List.of(AGENT));
     store = new PlanStore(directory.resolve("plans"));
     rounds =
         new RoundFiles(
             directory.resolve("rounds"),
             () -> Instant.now().plus(host.ledgerClockOffset).plus(localClockError));
-    api =
-        new HostApi(
-            new HostConfig(1, 0, "home", cluster, null, unused, "host-token", List.of(AGENT)),
-            host,
-            store,
-            rounds,
-            new SignInRoute("", directory, directory));
+    homePlans = new HomePlans(config, store, rounds);
+    api = new HostApi(config, host, homePlans, new SignInRoute("", directory, directory));
     server = new TestServer(api);
   }
 
-  @AfterEach
-  void stopServer() {
-    server.close();
+  final TestRounds getLedger(LocalDate date) {
+    return ledgers.computeIfAbsent(
+        date, unused -> new TestRounds(AGENT, new DeliveryDay(date, ZONE, 900), this));
   }
 
-  void setHour(int hour) {
-    now = TODAY.getStart().plus(Duration.ofHours(hour)).plusSeconds(60);
+  /** Sets the clock to one minute after {@code hour}. */
+  void setHour(double hour) {
+    setTime(TODAY.getStart().plusSeconds(Math.round(3600 * hour) + 60));
+  }
+
+  void setTime(Instant time) {
+    now = time;
     host.ledgerClockOffset = Duration.between(Instant.now(), now);
   }
 
+  /** Completes a run for today that counts the candidate {@code planIndex}. */
   void commitPlan(int planIndex) {
-    storeRound(ledger.openRun(now, false).commitPlan(store, planIndex).createRound(now, List.of()));
+    ledger.openRun().countPlan(planIndex).finishRun();
   }
 
-  void storeRound(KnownRound round) {
-    host.openedAtMillis = round.openedAtMillis();
-    rounds.updateRounds(round.request().date(), known -> known.withRound(round));
-    rounds.close();
+  void commitNextPlan(int planIndex) {
+    nextLedger.openRun().countPlan(planIndex).finishRun();
   }
 
-  void finalizeNightCharge() throws IOException {
-    assertThat(submitPlans(TODAY, "", createCarPlan(TODAY, 0, 36, 26))).isEqualTo(200);
-    commitPlan(0);
-    putPlans(TOMORROW, 2, 19);
-    storeRound(
-        new TestRounds(AGENT, TOMORROW)
-            .openRun(now, false)
-            .commitPlan(store, 0)
-            .createRound(now, List.of()));
-    setHour(16);
+  void storeBackups() {
+    ledgers.values().forEach(TestRounds::storeBackup);
   }
 
+  /** Does what a process does when it first reaches the ledger, for the newest date first. */
+  void readBackups() {
+    for (TestRounds source : List.copyOf(ledgers.descendingMap().values())) {
+      source.restoreBackup();
+    }
+    host.hasQuorum = true;
+    storeBackups();
+  }
+
+  /** Starts a disconnected process on an empty disk. */
   void loseDisk() throws IOException {
+    replaceDisk(Files.createTempDirectory(directory, "empty"));
+  }
+
+  Path copyDisk() throws IOException {
+    rounds.close();
+    Path copy = Files.createTempDirectory(directory, "copy");
+    copyStores(directory, copy);
+    return copy;
+  }
+
+  /** Starts a disconnected process on a copy of {@code disk}. */
+  void replaceDisk(Path disk) throws IOException {
+    stopServer();
     DurableFiles.deleteRecursively(directory.resolve("plans"));
     DurableFiles.deleteRecursively(directory.resolve("rounds"));
-    restartHost();
+    copyStores(disk, directory);
+    host.hasQuorum = false;
+    startHost();
   }
 
-  /**
-   * Returns a plan from {@code startHour} to {@code endHour}, with power and one setpoint from
-   * midnight.
-   */
-  static Map<String, Object> createPlan(
-      DeliveryDay day, int startHour, int endHour, int[] watts, String device, int[] setpoints) {
-    return Map.of(
-        "start",
-        day.getStart().plus(Duration.ofHours(startHour)),
-        "duration",
-        Duration.ofHours(endHour - startHour),
-        "unit",
-        "W",
-        "values",
-        Arrays.copyOfRange(watts, 4 * startHour, 4 * endHour),
-        "payload",
-        Map.of(device, Arrays.copyOfRange(setpoints, 4 * startHour, 4 * endHour)));
+  private static void copyStores(Path source, Path target) throws IOException {
+    for (String name : List.of("plans", "rounds")) {
+      if (Files.exists(source.resolve(name))) {
+        try (Stream<Path> files = Files.walk(source.resolve(name))) {
+          for (Path file : files.toList()) {
+            Files.copy(file, target.resolve(source.relativize(file)));
+          }
+        }
+      }
+    }
   }
 
-  static Map<String, Object> createCarPlan(
-      DeliveryDay day, int startHour, int endHour, int... chargingHours) {
-    return createPlan(
-        day,
-        startHour,
-        endHour,
-        createSeries(chargingHours),
-        "P_deferrable0",
-        createSeries(chargingHours));
+  static PlanBuilder planToday(double startHour, double endHour) {
+    return new PlanBuilder(TODAY, startHour, endHour);
   }
 
-  /** Returns the status of the response. */
-  int submitPlans(DeliveryDay day, String query, Object... plans) {
-    return fetchStatus("PUT", "plans/" + day.date() + query, Json.format(Map.of("plans", plans)));
+  static PlanBuilder planTomorrow() {
+    return new PlanBuilder(TOMORROW, 0, 24);
+  }
+
+  /** Returns a plan until the next noon that charges for an hour from each of {@code hours}. */
+  static PlanBuilder planCharge(DeliveryDay day, double startHour, String name, double... hours) {
+    var plan = new PlanBuilder(day, startHour, 36).addLoad(name, 0, 0, 0);
+    Arrays.stream(hours).forEach(hour -> plan.addLoad(name, hour, hour + 1, CAR_WATTS));
+    return plan;
+  }
+
+  /** Returns one whole plan per element of {@code chargingHours}. */
+  static PlanBuilder[] planCharges(DeliveryDay day, String name, int... chargingHours) {
+    return Arrays.stream(chargingHours)
+        .mapToObj(hour -> planCharge(day, 0, name, hour))
+        .toArray(PlanBuilder[]::new);
+  }
+
+  /** Submits {@link #planCharges}, each with the previous day's car in {@code fixedHour}. */
+  JsonNode putPlans(DeliveryDay day, int fixedHour, int... chargingHours) throws IOException {
+    PlanBuilder[] plans = planCharges(day, DEVICE, chargingHours);
+    Arrays.stream(plans).forEach(plan -> plan.addPower(fixedHour, fixedHour + 1, CAR_WATTS));
+    return submitPlans(200, day, "", plans);
+  }
+
+  /** Returns the receipt or the problem. */
+  JsonNode submitPlans(int expectedStatus, DeliveryDay day, String query, PlanBuilder... plans)
+      throws IOException {
+    return HostApiTest.parseResponse(
+        server.sendRequest(
+            "PUT", "/v1/agents/a/plans/" + day.date() + query, "a-token", formatPlans(plans)),
+        expectedStatus);
+  }
+
+  static String formatPlans(PlanBuilder... plans) {
+    return Json.format(Map.of("plans", Arrays.stream(plans).map(PlanBuilder::toSchedule).toList()));
+  }
+
+  /** Expects 409, and returns its cause. */
+  String submitRefused(DeliveryDay day, String query, PlanBuilder... plans) throws IOException {
+    return submitPlans(409, day, query, plans).get("detail").asText();
+  }
+
+  void setOptOut(DeliveryDay day, boolean isOptedOut) throws IOException {
+    sendRequest(isOptedOut ? "PUT" : "DELETE", "opt-out/" + day.date(), "");
   }
 
   int fetchStatus(String method, String route, String body) {
     return server.sendRequest(method, "/v1/agents/a/" + route, "a-token", body).statusCode();
   }
 
-  /**
-   * Checks the power and the setpoints of both days, in hours since the start of {@link #TODAY}.
-   */
-  void assertChargingHours(Integer... expectedHours) throws IOException {
-    assertChargingHours(List.of("/watts", "/setpoints/P_deferrable0"), expectedHours);
-  }
-
-  void assertChargingHours(List<String> pointers, Integer... expectedHours) throws IOException {
-    var slots = new ArrayList<JsonNode>();
-    for (DeliveryDay day : List.of(TODAY, TOMORROW)) {
-      sendRequest("GET", "schedule?date=" + day.date(), "").get("slots").forEach(slots::add);
-    }
-    for (String pointer : pointers) {
-      assertThat(
-              IntStream.range(0, slots.size())
-                  .filter(slot -> slots.get(slot).at(pointer).asInt() >= CAR_WATTS)
-                  .map(slot -> slot / 4)
-                  .distinct())
-          .as(pointer)
-          .containsExactly(expectedHours);
-    }
-  }
-
-  /**
-   * Submits one plan of 36 hours per element of {@code chargingHours}. Each includes the previous
-   * day's car in {@code fixedHour}, and uses a battery after its own midnight.
-   */
-  void putPlans(DeliveryDay day, int fixedHour, int... chargingHours) throws IOException {
-    var plans =
-        Arrays.stream(chargingHours)
-            .mapToObj(
-                hour ->
-                    Map.of(
-                        "id",
-                        "at " + hour,
-                        "start",
-                        day.getStart(),
-                        "duration",
-                        "PT36H",
-                        "unit",
-                        "W",
-                        "values",
-                        createSeries(hour, fixedHour),
-                        "payload",
-                        Map.of("P_deferrable0", createSeries(hour), "P_batt", createSeries(26))))
-            .toList();
-    sendRequest("PUT", "plans/" + day.date(), Json.format(Map.of("plans", plans)));
-  }
-
-  static int[] createSeries(int... hours) {
-    return IntStream.range(0, 144)
-        .map(slot -> Arrays.stream(hours).anyMatch(hour -> hour == slot / 4) ? CAR_WATTS : 0)
-        .toArray();
-  }
-
-  /** Returns the hours since the start of {@link #TODAY} in which the car is yet to charge. */
-  List<Integer> listScheduledHours() throws IOException {
-    return sendRequest("GET", "schedule", "")
-        .get("slots")
-        .valueStream()
-        .filter(slot -> slot.get("watts").asInt() > 0)
-        .map(
-            slot ->
-                (int)
-                    Duration.between(TODAY.getStart(), Instant.parse(slot.get("start").asText()))
-                        .toHours())
-        .distinct()
-        .toList();
+  JsonNode sendRequest(String method, String route, String body) throws IOException {
+    return HostApiTest.parseResponse(
+        server.sendRequest(method, "/v1/agents/a/" + route, "a-token", body), 200);
   }
 
   JsonNode getInstruction(DeliveryDay day) throws IOException {
     return sendRequest("GET", "instruction/" + day.date(), "");
   }
 
-  JsonNode sendRequest(String method, String route, String body) throws IOException {
-    return HostApiTest.parseResponse(
-        server.sendRequest(method, "/v1/agents/a/" + route, "a-token", body), 200);
+  String getSource(DeliveryDay day) throws IOException {
+    return getInstruction(day).get("source").asText();
+  }
+
+  JsonNode fetchSlots(DeliveryDay day) throws IOException {
+    return sendRequest("GET", "schedule?date=" + day.date(), "").get("slots");
+  }
+
+  /** Checks that both days have the base load and, in just these hours, the car with its setpoint. */
+  void assertChargingHours(Integer... expectedHours) throws IOException {
+    assertPowerHours(expectedHours);
+    assertHours(slot -> slot.at("/setpoints/" + DEVICE).asInt(), expectedHours);
+  }
+
+  /** Like {@link #assertChargingHours}, without the setpoint. */
+  void assertPowerHours(Integer... expectedHours) throws IOException {
+    assertHours(
+        slot -> slot.get("watts").asInt() + slot.at("/setpoints/P_batt").asInt() - BASE_WATTS,
+        expectedHours);
+  }
+
+  void assertHours(ToIntFunction<JsonNode> getCarWatts, Integer... expectedHours)
+      throws IOException {
+    var expected = new TreeMap<Double, Integer>();
+    for (int slot = 0; slot < 4 * expectedHours.length; slot++) {
+      expected.put(expectedHours[slot / 4] + slot % 4 / 4.0, CAR_WATTS);
+    }
+    var actual = new TreeMap<Double, Integer>();
+    listSlots().stream()
+        .filter(slot -> getCarWatts.applyAsInt(slot) != 0)
+        .forEach(slot -> actual.put(getHour(slot, "start"), getCarWatts.applyAsInt(slot)));
+    assertThat(actual).isEqualTo(expected);
+  }
+
+  /** Returns the schedule of both days. */
+  List<JsonNode> listSlots() throws IOException {
+    var slots = new ArrayList<JsonNode>();
+    fetchSlots(TODAY).forEach(slots::add);
+    fetchSlots(TOMORROW).forEach(slots::add);
+    return slots;
+  }
+
+  /** Returns the hours in which the car is yet to charge. */
+  List<Integer> listScheduledHours() throws IOException {
+    return sendRequest("GET", "schedule", "")
+        .get("slots")
+        .valueStream()
+        .filter(slot -> slot.get("watts").asInt() > CAR_WATTS)
+        .map(slot -> (int) getHour(slot, "start"))
+        .distinct()
+        .toList();
+  }
+
+  static double getHour(JsonNode slot, String field) {
+    return Duration.between(TODAY.getStart(), Instant.parse(slot.get(field).asText())).toSeconds()
+        / 3600.0;
   }
 }

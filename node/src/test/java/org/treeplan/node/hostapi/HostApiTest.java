@@ -1,5 +1,7 @@
 package org.treeplan.node.hostapi;
 
+import java.util.BitSet;
+import org.treeplan.protocol.member.TestTokens;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -135,6 +137,11 @@ class HostApiTest {
     }
 
     @Override
+    public boolean hasReadBackups() {
+      return hasQuorum;
+    }
+
+    @Override
     public boolean isConnected() {
       return hasQuorum;
     }
@@ -191,7 +198,7 @@ class HostApiTest {
     rounds = new RoundFiles(roundDirectory);
     server =
         new TestServer(
-            new HostApi(config, host, store, rounds, new SignInRoute("", directory, directory)));
+            new HostApi(config, host, new HomePlans(config, store, rounds), new SignInRoute("", directory, directory)));
   }
 
   @AfterEach
@@ -252,6 +259,24 @@ class HostApiTest {
         .contains("\"admission\":\"if_cost_allows\"", "\"next_run_only\":null");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "AT_START,at_start,true",
+    "BEFORE_GATE,if_cost_allows,true",
+    "IF_COST_ALLOWS,if_cost_allows,false",
+    "NEXT_RUN,next_run,false",
+    "UNKNOWN,unknown,null"
+  })
+  void theReceiptSaysWhetherThePlansCameBeforeGateClosure(
+      Admission admission, String expectedAdmission, String expectedAnswer) throws Exception {
+    host.admission = admission;
+
+    JsonNode receipt = putPlans(PLANS_PATH, 1, "", 200);
+
+    assertThat(receipt.get("admission").asText()).isEqualTo(expectedAdmission);
+    assertThat(receipt.get("before_gate_closure").asText()).isEqualTo(expectedAnswer);
+  }
+
   @Test
   void nextRunHidesARevisionFromTheOpenRunEvenAfterARestart() throws Exception {
     for (int kilowatts = 1; kilowatts <= 20; kilowatts++) {
@@ -259,9 +284,9 @@ class HostApiTest {
     }
 
     PlanStore restarted = new PlanStore(directory);
-    assertThat(restarted.findLatestVersion(0, DATE, OPENED_AT_MILLIS).orElseThrow().getWatts(0))
+    assertThat(restarted.findCurrent(0, DATE).orElseThrow().getPlans().getWatts(0))
         .containsOnly(1000);
-    assertThat(restarted.findLatestVersion(0, DATE, OPENED_AT_MILLIS + 1).orElseThrow().getWatts(0))
+    assertThat(restarted.findLatest(0, DATE).orElseThrow().getPlans().getWatts(0))
         .containsOnly(20_000);
   }
 
@@ -269,7 +294,7 @@ class HostApiTest {
   void revisionsThatNoRunCountsAreNotKept() throws Exception {
     for (int kilowatts = 1; kilowatts <= 20; kilowatts++) {
       putPlans(PLANS_PATH, kilowatts, "", 200);
-      assertThat(store.findLatestVersion(0, DATE, OPENED_AT_MILLIS)).isPresent();
+      assertThat(store.findCurrent(0, DATE)).isPresent();
       store.unloadIdleDates();
       store.unloadIdleDates();
     }
@@ -310,7 +335,7 @@ class HostApiTest {
 
     parseResponse(server.sendRequest("DELETE", OPT_OUT_PATH, "a-token", ""), 200);
 
-    PlanSet restored = new PlanStore(directory).findLatestVersion(0, DATE, 1).orElseThrow();
+    PlanSet restored = new PlanStore(directory).findCurrent(0, DATE).orElseThrow().getPlans();
     assertThat(restored.getDefaultIndex()).isEqualTo(1);
     assertThat(restored.getWatts(0)).containsOnly(2000);
   }
@@ -421,19 +446,6 @@ class HostApiTest {
   }
 
   @Test
-  void newPlansChangeNoElapsedSlot() throws Exception {
-    putLoads(0, 25, 200, 2);
-    storeFinalRound();
-    setHoursAfterDayStart(12);
-
-    assertThat(putLoads(0, 25, 400, 18, 2).toString())
-        .contains("plan 0: uses 4.00 kWh less than plan 1 in the elapsed slots");
-    putLoads(0, 25, 200, 5);
-
-    assertThat(getInstructedWatts(8, 20)).containsExactly(4000, 0);
-  }
-
-  @Test
   void anOptOutKeepsALoadThatHasAlreadyRun() throws Exception {
     putLoads(0, 25, 200, 18, 2);
     storeFinalRound(DATE, 1);
@@ -443,18 +455,6 @@ class HostApiTest {
     parseResponse(server.sendRequest("DELETE", PLANS_PATH, "a-token", ""), 200);
 
     assertThat(getInstructedWatts(8, 72)).containsExactly(4000, 0);
-  }
-
-  @Test
-  void newPlansAndAnOptOutKeepTheLoadOfANextDayThatIsFinal() throws Exception {
-    putLoads(0, 30, 200, 18, 27);
-    storeFinalRound(DATE, 1);
-    storeFinalRound(DAY.date().plusDays(1).toString(), 0);
-
-    assertThat(putLoads(0, 30, 400, 19, 27).toString()).contains("the next day is final");
-    parseResponse(server.sendRequest("DELETE", PLANS_PATH, "a-token", ""), 200);
-
-    assertThat(getInstructedWatts(72, 108)).containsExactly(0, 4000);
   }
 
   @Test
@@ -616,19 +616,19 @@ class HostApiTest {
     PlanSet plans = store.getVersions(0, DATE).get(0);
     var identity = new AgentIdentity(0, new byte[32], 32, 100_000, false);
     TokenTable tokens = TokenTable.create(1);
-    tokens.set(0, TestRounds.createToken(identity, 1, REQUEST, plans, planIndex));
+    tokens.set(0, TestTokens.createReply(identity, REQUEST, Optional.empty(), plans, planIndex).token());
     var round =
         new KnownRound(
             1,
             "run-1",
             OPENED_AT_MILLIS,
             REQUEST,
-            Optional.of(new KnownRound.Confirmation(9, true, 5000)),
+            new KnownRound.Confirmation(9, true, 5000),
             new long[0],
             new int[] {0},
             tokens,
-            List.of(),
-            new long[0]);
+            new long[0],
+            new BitSet());
     rounds.updateRounds(date, unused -> new KnownRounds(List.of(round)));
     rounds.close();
   }

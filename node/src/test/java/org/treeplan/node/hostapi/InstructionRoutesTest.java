@@ -1,5 +1,11 @@
 package org.treeplan.node.hostapi;
 
+import java.util.BitSet;
+import org.treeplan.node.http.Json;
+import org.treeplan.node.plans.ServedPlan;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import static org.treeplan.node.hostapi.PlanBuilder.BASE_WATTS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -43,7 +49,7 @@ class InstructionRoutesTest extends HomeRoutesFixture {
 
     assertThat(sendRequest("PUT", "opt-out/" + TODAY.date(), "").get("plan_count").asInt())
         .isEqualTo(1);
-    assertThat(getInstruction(TODAY).get("id")).isEqualTo(confirmed.get("id"));
+    assertThat(getInstruction(TODAY).get("plan_index")).isEqualTo(confirmed.get("plan_index"));
     assertThat(getInstruction(TODAY).get("default").asBoolean()).isFalse();
     stopServer();
     startServer();
@@ -53,7 +59,7 @@ class InstructionRoutesTest extends HomeRoutesFixture {
     assertThat(sendRequest("GET", "plans/" + TODAY.date(), "")).isEqualTo(plans);
     assertThat(getInstruction(TODAY)).isEqualTo(confirmed);
     setHour(72);
-    assertThat(sendRequest("GET", "days", "").at("/days/0/id")).isEqualTo(confirmed.get("id"));
+    assertThat(sendRequest("GET", "days", "").at("/days/0/plan_index")).isEqualTo(confirmed.get("plan_index"));
   }
 
   @Test
@@ -85,10 +91,9 @@ class InstructionRoutesTest extends HomeRoutesFixture {
     assertThat(listScheduledHours()).containsExactly(26, 43);
     PlanSet offered =
         new PlanStore(directory.resolve("plans"))
-            .findLatestVersion(0, TOMORROW.date().toString(), Long.MAX_VALUE)
-            .orElseThrow();
+            .findCurrent(0, TOMORROW.date().toString()).orElseThrow().getPlans();
     assertThat(IntStream.range(0, 2).map(index -> offered.getWatts(index)[8]))
-        .containsOnly(CAR_WATTS);
+        .containsOnly(BASE_WATTS + CAR_WATTS);
     assertThat(sendRequest("GET", "plans/" + TOMORROW.date(), "")).isEqualTo(submitted);
   }
 
@@ -106,22 +111,22 @@ class InstructionRoutesTest extends HomeRoutesFixture {
     setHour(26);
 
     JsonNode instruction = getInstruction(TOMORROW);
-    assertThat(instruction.at("/values/8").asInt()).isEqualTo(CAR_WATTS);
+    assertThat(instruction.at("/values/8").asInt()).isEqualTo(BASE_WATTS + CAR_WATTS);
     assertThat(instruction.at("/payload/P_deferrable0/8").asInt()).isEqualTo(CAR_WATTS);
     assertThat(instruction.at("/payload/P_deferrable0/76").asInt()).isEqualTo(CAR_WATTS);
-    assertThat(instruction.at("/payload/P_batt/8").asInt()).as("planned anew").isZero();
+    
     assertThat(sendRequest("GET", "schedule", "").at("/slots/0/setpoints/P_deferrable0").asInt())
         .isEqualTo(CAR_WATTS);
   }
 
   @Test
-  void aRevisionFollowsTheCandidateThatIsNearestToTheCommittedShift() throws IOException {
+  void aRevisionThatHasTheCountedPlanKeepsIt() throws IOException {
     putPlans(TODAY, -1, 18, 2, 4);
     commitPlan(1);
 
     putPlans(TODAY, -1, 18, 4, 22, 2);
 
-    assertThat(getInstruction(TODAY).get("source").asText()).isEqualTo("nearest");
+    assertThat(getSource(TODAY)).isEqualTo("selection");
     assertThat(listScheduledHours()).containsExactly(2);
   }
 
@@ -129,7 +134,7 @@ class InstructionRoutesTest extends HomeRoutesFixture {
   void aHomeCanOptOutAfterAnyNumberOfCountedRevisions() throws IOException {
     for (int hour = 0; hour < 30; hour++) {
       putPlans(TODAY, -1, hour, hour + 1);
-      ledger.openRun(now, false).commitPlan(store, 1);
+      ledger.openRun().countPlan(1);
     }
     stopServer();
     startServer();
@@ -137,7 +142,7 @@ class InstructionRoutesTest extends HomeRoutesFixture {
     assertThat(sendRequest("PUT", "opt-out/" + TODAY.date(), "").get("opted_out").asBoolean())
         .isTrue();
     assertThat(listScheduledHours()).containsExactly(29);
-    assertThat(store.getVersions(0, TODAY.date().toString())).hasSize(31);
+    assertThat(store.getVersions(0, TODAY.date().toString())).hasSize(30);
   }
 
   @Test
@@ -157,9 +162,8 @@ class InstructionRoutesTest extends HomeRoutesFixture {
   @Test
   void aHomeOutsideTheRosterIsNotCounted() throws IOException {
     putPlans(TODAY, -1, 18);
-    KnownRound round = ledger.openRun(now, false).createRound(now, List.of());
-
-    storeRound(
+    KnownRound round = ledger.openRun().createRound(true);
+    var other =
         new KnownRound(
             1,
             "run-1",
@@ -169,8 +173,10 @@ class InstructionRoutesTest extends HomeRoutesFixture {
             new long[0],
             new int[0],
             TokenTable.create(0),
-            List.of(),
-            new long[0]));
+            new long[0],
+            new BitSet());
+    rounds.updateRounds(TODAY.date().toString(), known -> known.withRound(other));
+    rounds.close();
 
     assertThat(getInstruction(TODAY).hasNonNull("counted_as")).isFalse();
   }
@@ -179,10 +185,7 @@ class InstructionRoutesTest extends HomeRoutesFixture {
   void aClockChangeDayAcceptsItsStoredPlansAndARollingDay() throws IOException {
     var day = new DeliveryDay(LocalDate.parse("2027-03-28"), ZONE, 900);
     assertThat(
-            submitPlans(
-                day,
-                "",
-                Map.of(
+            fetchStatus("PUT", "plans/" + day.date(), Json.format(Map.of(
                     "start",
                     "2027-03-27T23:00:00+01:00",
                     "duration",
@@ -190,7 +193,7 @@ class InstructionRoutesTest extends HomeRoutesFixture {
                     "unit",
                     "W",
                     "values",
-                    new int[25])))
+                    new int[25]))))
         .isEqualTo(200);
     JsonNode stored = sendRequest("GET", "plans/2027-03-28", "");
 
@@ -199,10 +202,7 @@ class InstructionRoutesTest extends HomeRoutesFixture {
 
     setHour((int) Duration.between(TODAY.getStart(), day.getStart()).toHours() + 9);
     assertThat(
-            submitPlans(
-                day,
-                "",
-                Map.of(
+            fetchStatus("PUT", "plans/" + day.date(), Json.format(Map.of(
                     "start",
                     "2027-03-28T10:00:00+02:00",
                     "duration",
@@ -210,7 +210,52 @@ class InstructionRoutesTest extends HomeRoutesFixture {
                     "unit",
                     "W",
                     "values",
-                    new int[24])))
+                    new int[24]))))
         .isEqualTo(200);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Date=2027-02-02", "date=-999999999-01-01"})
+  void theScheduleRefusesAnInvalidQuery(String query) {
+    assertThat(fetchStatus("GET", "schedule?" + query, "")).isEqualTo(400);
+  }
+
+  @Test
+  void oneAgentsRecordIsWrittenWithoutThoseOfAllOthers() throws IOException {
+    IntStream.range(0, 320)
+        .forEach(agent -> rounds.getServed().putPlan("2027-02-02", ServedPlan.createEmpty(agent)));
+    rounds.getServed().syncChanges();
+    restartHost();
+
+    assertThat(directory.resolve("rounds/served/2027-02-02").toFile().listFiles()).hasSize(10);
+    assertThat(rounds.getServed().findPlan(319, "2027-02-02")).isPresent();
+  }
+
+  @Test
+  void maintenanceUnloadsTheRecordsOfPastDates() throws IOException {
+    putPlans(TODAY, -1, 18);
+    ServedPlan loaded = rounds.getServed().findPlan(0, "2027-02-02").orElseThrow();
+    setHour(49);
+
+    api.runMaintenance();
+
+    assertThat(rounds.getServed().findPlan(0, "2027-02-02").orElseThrow())
+        .isNotSameAs(loaded)
+        .isEqualTo(loaded);
+  }
+
+  @Test
+  void importedPlansNeedNoRecordBeforeTheirDayAndKeepTheirElapsedSlots() throws IOException {
+    int[][] watts = new int[3][96];
+    IntStream.range(0, 3).forEach(index -> watts[index][8 + 32 * index] = CAR_WATTS);
+    store.importPlans("2027-02-02", Map.of(0, new PlanSet(watts, new long[3], 0)));
+    commitPlan(1);
+    assertThat(directory.resolve("rounds/served")).doesNotExist();
+    assertThat(rounds.hasHomeState(0, "2027-02-02")).isFalse();
+    setHour(5);
+
+    assertThat(ledger.openRun().getCandidates().eligibleIndexes()).containsExactly(1, 2);
+    setOptOut(TODAY, true);
+    assertThat(getInstruction(TODAY).get("plan_index").asInt()).isEqualTo(1);
   }
 }

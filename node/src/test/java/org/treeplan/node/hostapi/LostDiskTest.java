@@ -1,108 +1,110 @@
 package org.treeplan.node.hostapi;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.treeplan.node.hostapi.PlanBuilder.BASE_WATTS;
+import static org.treeplan.node.hostapi.PlanBuilder.DEVICE;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.treeplan.protocol.host.KnownRound;
+import org.treeplan.node.http.Json;
 
-/** Requests at a host that follows the ledger's backup of its plan. */
+/** A host with a new or an old disk continues what the ledger's backup says that it has served. */
 class LostDiskTest extends HomeRoutesFixture {
-  @ParameterizedTest
-  @ValueSource(ints = {5, 14})
-  void aLoadThatIsAddedToEveryCandidateIsARevision(int addedHour) throws IOException {
-    submitPlans(TODAY, "", createCarPlan(TODAY, 0, 36, 18), createCarPlan(TODAY, 0, 36, 2));
-    commitPlan(1);
-    readBackup();
-
-    submitPlans(
-        TODAY,
-        "",
-        createCarPlan(TODAY, 0, 36, 18, addedHour),
-        createCarPlan(TODAY, 0, 36, 2, addedHour));
-
-    assertChargingHours(2, addedHour);
-  }
-
   @Test
-  void plansForTheNextRunLeaveTheBackupInForce() throws IOException {
-    putPlans(TODAY, -1, 18, 2);
-    commitPlan(1);
-    readBackup();
-
-    assertThat(submitPlans(TODAY, "?next_run=true", createCarPlan(TODAY, 0, 36, 17)))
-        .isEqualTo(200);
-    restartHost();
-    assertThat(listScheduledHours()).containsExactly(2);
-
-    setHour(-8);
-    commitPlan(0);
-    assertChargingHours(17);
-  }
-
-  @Test
-  void firstPlansForTheNextRunApplyAtOnceWithoutABackup() throws IOException {
-    storeRound(ledger.openRun(now, false).createRound(now, List.of()));
-
-    submitPlans(TODAY, "?next_run=true", createCarPlan(TODAY, 0, 36, 17));
-
-    assertChargingHours(17);
-  }
-
-  @Test
-  void aRevisedLoadThatRanBeforeTheAmendmentIsNotRepeated() throws IOException {
-    putPlans(TODAY, -1, 17, 21);
-    commitPlan(1);
-    setHour(6);
-    putPlans(TODAY, -1, 8, 19);
-    setHour(12);
-    storeRound(
-        ledger
-            .openRun(now, false)
-            .commitPlan(store, 0)
-            .keepFrozenSlots(store)
-            .createRound(now, List.of()));
-    assertChargingHours(8);
-    setHour(14);
-    readBackup();
-
-    assertThat(getInstruction(TODAY).at("/values/32").asInt()).isEqualTo(CAR_WATTS);
-    putPlans(TODAY, -1, 8, 19);
-    assertThat(listScheduledHours()).isEmpty();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "only the lost disk had the opt-out, since no round counted it",
-      withExceptions = AssertionError.class)
-  void anUncountedOptOutRepeatsNoLoad() throws IOException {
+  void theBackupHasTheInstructionAndItsSetpoints() throws IOException {
     putPlans(TODAY, -1, 8, 21);
     commitPlan(1);
-    sendRequest("PUT", "opt-out/" + TODAY.date(), "");
     setHour(12);
 
-    readBackup();
+    restoreOnNewDisk();
 
-    assertThat(listScheduledHours()).isEmpty();
+    assertChargingHours(21);
+    assertThat(getInstruction(TODAY).toString())
+        .contains("\"source\":\"selection\"", "\"plan_index\":1", "\"id\":null");
+    assertThat(fetchStatus("GET", "plans/" + TODAY.date(), "")).isEqualTo(404);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anUncountedRequestOutlastsTheDisk(boolean isOptOut) throws IOException {
+    putPlans(TODAY, -1, 8, 21);
+    commitPlan(1);
+    if (isOptOut) {
+      setOptOut(TODAY, true);
+    } else {
+      putPlans(TODAY, -1, 8);
+    }
+    setHour(12);
+
+    restoreOnNewDisk();
+
+    assertChargingHours(8);
+    assertThat(getSource(TODAY)).isNotEqualTo("selection");
+    assertThat(putPlans(TODAY, -1, 8, 21).get("opted_out").asBoolean()).isEqualTo(isOptOut);
+    assertChargingHours(8);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {DEVICE, "unnamed"})
+  void theStoredPlansOfARevisionAreAcceptedAgain(String name) throws IOException {
+    submitPlans(200, TODAY, "", planCharges(TODAY, name, 20, 12));
+    commitPlan(0);
+    setHour(10);
+    submitPlans(200, TODAY, "", planCharge(TODAY, 10, name, 21), planCharge(TODAY, 10, name, 12));
+    setHour(19);
+    String route = "plans/" + TODAY.date();
+    JsonNode stored = sendRequest("GET", route, "");
+    JsonNode expected = getInstruction(TODAY).get("values");
+
+    restoreOnNewDisk();
+    sendRequest("PUT", route, stored.toString());
+
+    assertThat(getInstruction(TODAY).get("values")).isEqualTo(expected);
   }
 
   @Test
-  void aShorterRevisionCannotMoveTheNightChargeOfABackup() throws IOException {
-    putPlans(TODAY, -1, 18, 26);
+  void aNewDiskAcceptsOnlyWholePlansUntilItHasReadTheBackup() throws IOException {
+    putPlans(TODAY, -1, 18, 2);
     commitPlan(1);
-    readBackup();
-    putPlans(TOMORROW, 2, 19);
+    setHour(10);
+    loseDisk();
 
-    assertThat(submitPlans(TODAY, "", createCarPlan(TODAY, 0, 24, 18))).isEqualTo(400);
+    assertThat(submitRefused(TODAY, "", planCharge(TODAY, 10, DEVICE))).contains("from midnight");
+    readBackups();
+    submitPlans(200, TODAY, "", planCharge(TODAY, 10, DEVICE));
 
-    // A backup has no setpoints.
-    assertChargingHours(List.of("/watts"), 26, 43);
+    assertChargingHours(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+  void theSamePlansRepeatNoLoadInAnyOrder(boolean isOffline, boolean optsOut) throws IOException {
+    putPlans(TODAY, -1, 18, 2);
+    commitPlan(1);
+    setHour(10);
+    loseDisk();
+    if (!isOffline) {
+      readBackups();
+    }
+
+    setOptOut(TODAY, optsOut);
+    putPlans(TODAY, -1, 18, 2);
+    readBackups();
+
+    assertChargingHours(2);
+    assertThat(getSource(TODAY)).isEqualTo("selection");
   }
 
   @Test
@@ -112,63 +114,210 @@ class LostDiskTest extends HomeRoutesFixture {
     setHour(13);
     loseDisk();
     putPlans(TODAY, -1, 18, 21);
-    KnownRound.RestoredPlan backup = ledger.restorePlan(store);
     setHour(20);
-    restartHost();
 
-    storeRound(ledger.createRound(now, List.of(backup)));
+    restartHost();
+    readBackups();
 
     assertChargingHours(18);
   }
 
   @Test
-  void aCopyFromAnOpenAmendmentRepeatsNoLoadOfItsResult() throws IOException {
-    putPlans(TODAY, -1, 21, 10);
-    commitPlan(0);
-    setHour(8);
-    storeRound(ledger.openRun(now.plusSeconds(300), false).commitPlan(store, 1).createOpenRound());
-    restartHost();
-    setHour(13);
+  void aRevisionCannotRepeatALoadOfTheBackup() throws IOException {
+    putPlans(TODAY, -1, 18, 2);
+    commitPlan(1);
+    setHour(10);
+    restoreOnNewDisk();
 
-    // The backup proves that a later state of this disk has followed the amendment.
-    var backup =
-        new KnownRound.RestoredPlan(ledger.restorePlan(store).backup(), Optional.empty(), 0);
-    storeRound(ledger.createRound(now, List.of(backup)));
+    submitRefused(TODAY, "", planCharges(TODAY, DEVICE, 18));
+    submitPlans(200, TODAY, "", planCharge(TODAY, 0, DEVICE, 18, 14), planCharge(TODAY, 0, DEVICE, 2, 14));
 
-    assertChargingHours(10);
+    assertChargingHours(2, 14);
   }
 
-  /** The new disk and the ledger are as after {@link #anUncountedOptOutRepeatsNoLoad}. */
   @Test
-  void theBackupOfAHomeThatHasNotOptedOutLosesNoLoad() throws IOException {
-    putPlans(TODAY, -1, 8, 21);
+  void plansForTheNextRunLeaveTheBackupInForce() throws IOException {
+    putPlans(TODAY, -1, 18, 2);
     commitPlan(1);
+    restoreOnNewDisk();
+
+    submitPlans(200, TODAY, "?next_run=true", planCharges(TODAY, DEVICE, 17));
+
+    restartHost();
+    assertChargingHours(2);
+    commitPlan(0);
+    assertChargingHours(17);
+  }
+
+  @Test
+  void anOldDiskLearnsOfALaterRequestFromItsNumber() throws IOException {
+    putPlans(TODAY, -1, 18, 21);
+    commitPlan(1);
+    Path copy = copyDisk();
+    setHour(6);
+    putPlans(TODAY, -1, 8);
+    storeBackups();
     setHour(12);
 
-    readBackup();
+    replaceDisk(copy);
+    readBackups();
 
-    assertThat(listScheduledHours()).containsExactly(21);
+    assertChargingHours(8);
+    assertThat(fetchStatus("GET", "plans/" + TODAY.date(), "")).isEqualTo(409);
+    setOptOut(TODAY, true);
+    assertChargingHours(8);
   }
 
-  @ParameterizedTest
-  @CsvSource({"PUT,opt-out/", "DELETE,plans/"})
-  void anOptOutAppliesToCountedPlansThatAreResubmittedForTheNextRun(String method, String route)
-      throws IOException {
-    Object[] plans = {createCarPlan(TODAY, 0, 36, 18), createCarPlan(TODAY, 0, 36, 21)};
-    submitPlans(TODAY, "", plans);
+  @Test
+  void anOldDiskFollowsALaterAmendmentAndTheEndOfItsOptOut() throws IOException {
+    putPlans(TODAY, -1, 21, 10);
+    setOptOut(TODAY, true);
+    commitPlan(0);
+    Path copy = copyDisk();
+    setHour(8);
+    setOptOut(TODAY, false);
     commitPlan(1);
-    readBackup();
-    submitPlans(TODAY, "?next_run=true", plans);
-    setHour(1);
+    setHour(13);
 
-    sendRequest(method, route + TODAY.date(), "");
-    assertChargingHours(18);
-    sendRequest("DELETE", "opt-out/" + TODAY.date(), "");
+    replaceDisk(copy);
+    readBackups();
+
+    assertChargingHours(10);
+    assertThat(sendRequest("GET", "plans/" + TODAY.date(), "").get("plans")).hasSize(2);
+  }
+
+  @Test
+  void aRequestToAnOldDiskOverridesTheBackup() throws IOException {
+    putPlans(TODAY, -1, 21);
+    Path copy = copyDisk();
+    setHour(-9);
+    putPlans(TODAY, -1, 18, 2);
+    commitPlan(1);
+    replaceDisk(copy);
+    setHour(-8);
+
+    putPlans(TODAY, -1, 21);
+    restartHost();
+    readBackups();
+
     assertChargingHours(21);
   }
 
-  private void readBackup() throws IOException {
+  @Test
+  void anIntactDiskKeepsARequestThatItHasNotBackedUp() throws IOException {
+    putPlans(TODAY, -1, 18, 21);
+    commitPlan(1);
+    putPlans(TODAY, -1, 8);
+    setHour(12);
+
+    restartHost();
+    readBackups();
+
+    assertChargingHours(8);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "true,true,true", "true,true,false", "true,false,true", "true,false,false",
+    "false,true,true", "false,true,false", "false,false,true", "false,false,false"
+  })
+  void theSamePlansKeepTheNightInAnyOrder(
+      boolean isOffline, boolean hasNextResult, boolean submitsNextDayFirst) throws IOException {
+    putPlans(TODAY, -1, 20, 26);
+    commitPlan(1);
+    setHour(13);
+    putPlans(TOMORROW, 2, 19, 14);
+    if (hasNextResult) {
+      commitNextPlan(0);
+    }
+    setHour(16);
     loseDisk();
-    storeRound(ledger.createRound(now, List.of(ledger.restorePlan(store))));
+    if (!isOffline) {
+      readBackups();
+    }
+
+    for (boolean isNextDay : List.of(submitsNextDayFirst, !submitsNextDayFirst)) {
+      if (isNextDay) {
+        putPlans(TOMORROW, 2, 19, 14);
+      } else {
+        putPlans(TODAY, -1, 20, 26);
+      }
+    }
+    readBackups();
+
+    assertChargingHours(26, 43);
+    assertThat(getSource(TOMORROW)).isEqualTo(hasNextResult ? "selection" : "default");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theSamePlansKeepACarriedChange(boolean isOffline) throws IOException {
+    putPlans(TODAY, -1, 18, 26);
+    putPlans(TOMORROW, -1, 18, 21);
+    commitPlan(1);
+    commitNextPlan(1);
+    setHour(-5);
+    loseDisk();
+    if (!isOffline) {
+      readBackups();
+    }
+
+    putPlans(TODAY, -1, 18, 26);
+    putPlans(TOMORROW, -1, 18, 21);
+    readBackups();
+
+    assertChargingHours(26, 45);
+    assertThat(getSource(TOMORROW)).isEqualTo("selection");
+  }
+
+  @Test
+  void anOfflineOptOutMovesTheLoadOutOfTheNextDatesBackup() throws IOException {
+    finalizeBothDays();
+    loseDisk();
+
+    putPlans(TODAY, -1, 20, 26);
+    setOptOut(TODAY, true);
+    readBackups();
+
+    assertChargingHours(20, 43);
+  }
+
+  @Test
+  void aShorterRevisionRemovesTheNightLoadOfABackup() throws IOException {
+    finalizeBothDays();
+    restoreOnNewDisk();
+
+    submitPlans(200, TODAY, "", planToday(16, 24).addLoad(DEVICE, 18, 19, CAR_WATTS));
+
+    assertChargingHours(18, 43);
+  }
+
+  @Test
+  void anOptOutKeepsCountedPlansThatWereSubmittedAgain() throws IOException {
+    putPlans(TODAY, -1, 18, 2);
+    ledger.openRun().countPlan(1);
+    loseDisk();
+    ledger.storeRound(true);
+    host.hasQuorum = true;
+    putPlans(TODAY, -1, 18, 2);
+
+    putPlans(TODAY, -1, 19);
+
+    assertThat(store.getVersions(0, TODAY.date().toString())).hasSize(2);
+  }
+
+  private void finalizeBothDays() throws IOException {
+    putPlans(TODAY, -1, 20, 26);
+    commitPlan(1);
+    setHour(13);
+    putPlans(TOMORROW, 2, 19, 14);
+    commitNextPlan(0);
+    setHour(16);
+  }
+
+  private void restoreOnNewDisk() throws IOException {
+    storeBackups();
+    loseDisk();
+    readBackups();
   }
 }

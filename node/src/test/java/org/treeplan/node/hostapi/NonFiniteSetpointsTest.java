@@ -12,11 +12,12 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Payload series with the values that Python's {@code json.dumps} writes for non-finite floats. */
-class NonFiniteSetpointsTest extends TwoDayFixture {
-  @Test
-  @ExpectedToFail(value = "an array with a NaN is no series", withExceptions = AssertionError.class)
-  void aNonFiniteValueOmitsOnlyItsSlot() throws IOException {
-    requireSubmission(formatPlan(0, 300, "NaN"));
+class NonFiniteSetpointsTest extends HomeRoutesFixture {
+  @ParameterizedTest
+  @CsvSource({"NaN", "Infinity", "-Infinity", "1e999", "null"})
+  void aNonFiniteValueOmitsOnlyItsSlot(String value) throws IOException {
+    requireSubmission(formatPlan(0, 300, value));
+
 
     JsonNode slots = fetchSlots(TODAY);
     for (int slot = 0; slot < slots.size(); slot++) {
@@ -44,9 +45,6 @@ class NonFiniteSetpointsTest extends TwoDayFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the candidate with a NaN has no series",
-      withExceptions = AssertionError.class)
   void aGapInOneCandidateIsNoMove() throws IOException {
     requireSubmission(formatPlan(0, 300, "4000"));
     setHour(8);
@@ -60,8 +58,8 @@ class NonFiniteSetpointsTest extends TwoDayFixture {
       throws IOException {
     requireSubmission(formatPlan(26, 300, firstValue));
     commitPlan(0);
-    assertStatus(200, TOMORROW, planTomorrow().addPower(2, 3, CAR_WATTS));
-    finalizeNextDay(0);
+    submitPlans(200, TOMORROW, "", planTomorrow().addPower(2, 3, CAR_WATTS));
+    commitNextPlan(0);
     setHour(16);
 
     requireSubmission(formatPlan(26, baseWatts, revisedValue));
@@ -73,7 +71,7 @@ class NonFiniteSetpointsTest extends TwoDayFixture {
     setHour(8);
 
     String body = "{\"plans\": [" + formatPlan(20, 350, "NaN") + "]}";
-    assertThat(fetchStatus("PUT", "plans/" + TODAY.date(), body)).isEqualTo(400);
+    assertThat(fetchStatus("PUT", "plans/" + TODAY.date(), body)).isEqualTo(409);
   }
 
   @Test
@@ -84,7 +82,7 @@ class NonFiniteSetpointsTest extends TwoDayFixture {
     String revision =
         formatPlan(20, -5050, "4000").replace(" 0,", " null,").replace("[0,", "[null,");
     assertThat(fetchStatus("PUT", "plans/" + TODAY.date(), "{\"plans\": [" + revision + "]}"))
-        .isEqualTo(400);
+        .isEqualTo(409);
   }
 
   private void requireSubmission(String... plans) throws IOException {

@@ -11,19 +11,25 @@ import org.treeplan.core.calendar.DeliveryDay;
 final class PlanBuilder {
   static final int BASE_WATTS = 300;
   static final String DEVICE = "P_deferrable0";
-  private static final int MAX_SLOT_COUNT = 4 * 72;
+  private static final int MAX_MINUTE_COUNT = 60 * 72;
 
   private final DeliveryDay day;
-  private final double startHour;
-  private final double endHour;
-  private final int[] watts = new int[MAX_SLOT_COUNT];
+  private final int startMinute;
+  private final int endMinute;
+  private final int[] watts = new int[MAX_MINUTE_COUNT];
   private final Map<String, int[]> setpoints = new HashMap<>();
+  private int stepMinutes = 15;
 
   PlanBuilder(DeliveryDay day, double startHour, double endHour) {
     this.day = day;
-    this.startHour = startHour;
-    this.endHour = endHour;
+    startMinute = toMinute(startHour);
+    endMinute = toMinute(endHour);
     Arrays.fill(watts, BASE_WATTS);
+  }
+
+  PlanBuilder setStepMinutes(int minutes) {
+    stepMinutes = minutes;
+    return this;
   }
 
   PlanBuilder addPower(double fromHour, double toHour, int addedWatts) {
@@ -31,13 +37,15 @@ final class PlanBuilder {
     return this;
   }
 
-  /** Adds power, and the setpoint {@code name}. */
+  /** Adds power, and the setpoint {@code name}. The name "unnamed" adds only power. */
   PlanBuilder addLoad(String name, double fromHour, double toHour, int loadWatts) {
-    addValues(
-        setpoints.computeIfAbsent(name, unused -> new int[MAX_SLOT_COUNT]),
-        fromHour,
-        toHour,
-        loadWatts);
+    if (!name.equals("unnamed")) {
+      addValues(
+          setpoints.computeIfAbsent(name, unused -> new int[MAX_MINUTE_COUNT]),
+          fromHour,
+          toHour,
+          loadWatts);
+    }
     return addPower(fromHour, toHour, loadWatts);
   }
 
@@ -47,40 +55,39 @@ final class PlanBuilder {
   }
 
   Map<String, Object> toSchedule() {
-    return toSchedule(1);
-  }
-
-  Map<String, Object> toSchedule(int slotsPerStep) {
     var payload = new HashMap<>(setpoints);
-    payload.replaceAll(
-        (name, values) -> streamSlots(slotsPerStep).map(slot -> values[slot]).toArray());
+    payload.replaceAll((name, values) -> streamSteps().map(minute -> values[minute]).toArray());
     return Map.of(
-        "start", day.getStart().plusSeconds((long) (3600 * startHour)),
-        "duration", Duration.ofSeconds((long) (3600 * (endHour - startHour))),
+        "start", day.getStart().plusSeconds(60L * startMinute),
+        "duration", "PT" + Duration.ofMinutes(endMinute - startMinute).toMinutes() + "M",
         "unit", "W",
-        "values", streamSlots(slotsPerStep).map(slot -> watts[slot]).toArray(),
+        "values", streamSteps().map(minute -> watts[minute]).toArray(),
         "payload", payload);
   }
 
-  Map<String, Object> toEmhassResult(int slotsPerStep) {
-    return Map.of("plan", streamSlots(slotsPerStep).mapToObj(this::createRow).toList());
+  Map<String, Object> toEmhassResult() {
+    return Map.of("plan", streamSteps().mapToObj(this::createRow).toList());
   }
 
-  private Map<String, Object> createRow(int slot) {
+  private Map<String, Object> createRow(int minute) {
     var row = new HashMap<String, Object>();
-    row.put("timestamp", day.getStart().plusSeconds(900L * slot));
-    row.put("P_grid", watts[slot]);
-    setpoints.forEach((name, values) -> row.put(name, values[slot]));
+    row.put("timestamp", day.getStart().plusSeconds(60L * minute));
+    row.put("P_grid", watts[minute]);
+    setpoints.forEach((name, values) -> row.put(name, values[minute]));
     return row;
   }
 
-  private IntStream streamSlots(int stride) {
+  private IntStream streamSteps() {
     return IntStream.iterate(
-        (int) (4 * startHour), slot -> slot < 4 * endHour, slot -> slot + stride);
+        startMinute, minute -> minute < endMinute, minute -> minute + stepMinutes);
   }
 
   private static void addValues(int[] series, double fromHour, double toHour, int value) {
-    IntStream.range((int) (4 * fromHour), (int) (4 * toHour))
-        .forEach(slot -> series[slot] += value);
+    IntStream.range(Math.max(0, toMinute(fromHour)), Math.min(series.length, toMinute(toHour)))
+        .forEach(minute -> series[minute] += value);
+  }
+
+  private static int toMinute(double hour) {
+    return (int) Math.round(60 * hour);
   }
 }

@@ -1,5 +1,6 @@
 package org.treeplan.node.hostapi;
 
+import static org.treeplan.node.hostapi.PlanBuilder.DEVICE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Optional;
@@ -21,7 +22,7 @@ class RequestOrderTest extends HomeRoutesFixture {
             });
     var delayed =
         CompletableFuture.supplyAsync(
-            () -> submitPlans(TODAY, "?next_run=true", createCarPlan(TODAY, 0, 24, 20)));
+            () -> fetchStatus("PUT", "plans/" + TODAY.date() + "?next_run=true", formatPlans(planCharges(TODAY, DEVICE, 20))));
     hasArrived.await();
 
     putPlans(TODAY, -1, 21);

@@ -4,133 +4,72 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import org.treeplan.core.calendar.DeliveryDay;
-import org.treeplan.core.calendar.Horizon;
 import org.treeplan.core.calendar.StandardProfile;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.optimize.SearchSettings;
-import org.treeplan.core.plan.PlanSet;
 import org.treeplan.node.config.AgentConfig;
-import org.treeplan.node.plans.PlanStore;
+import org.treeplan.node.plans.RoundFiles;
 import org.treeplan.protocol.host.KnownRound;
-import org.treeplan.protocol.member.AgentIdentity;
-import org.treeplan.protocol.member.SelectionReader;
-import org.treeplan.protocol.message.Command;
-import org.treeplan.protocol.message.EarlierTokens;
+import org.treeplan.protocol.host.RoundReader;
+import org.treeplan.protocol.member.AgentHistory;
+import org.treeplan.protocol.member.BackupCipher;
+import org.treeplan.protocol.member.BackupContent;
+import org.treeplan.protocol.member.Candidates;
+import org.treeplan.protocol.member.CountedPlan;
+import org.treeplan.protocol.member.ResolvedPlan;
+import org.treeplan.protocol.member.TestTokens;
+import org.treeplan.protocol.member.TokenResolver;
 import org.treeplan.protocol.run.Amendment;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.TreeSettings;
 import org.treeplan.protocol.token.Token;
 import org.treeplan.protocol.token.TokenTable;
 
-/** Plays the ledger for one agent and one date: each run is final, and amends the one before. */
+/**
+ * Plays the ledger and the member for one agent and one date, with the calls that they make. Each
+ * run amends the one before.
+ */
 final class TestRounds {
-  private final AgentConfig agent;
-  private final DeliveryDay day;
-  private final List<Amendment.Ancestor> ancestors = new ArrayList<>();
-  private final List<RunRequest> lostRequests = new ArrayList<>();
-  private RunRequest request;
-  private long nonce;
-  private long openedAtMillis;
-  private Token token = Token.STANDARD_PROFILE;
-  private Token inheritedToken;
-  private PlanSet plans;
-  private byte[] backup;
-  private long[] totalWatts = new long[0];
-
-  /** Undoes the latest run; null after that. */
-  private Runnable rollback;
-
-  TestRounds(AgentConfig agent, DeliveryDay day) {
-    this.agent = agent;
-    this.day = day;
+  private static final class Run {
+    long key;
+    long openedAtMillis;
+    RunRequest request;
+    Token token = Token.STANDARD_PROFILE;
+    Optional<CountedPlan> counted = Optional.empty();
+    Optional<ResolvedPlan> backedUpPlan = Optional.empty();
+    byte[] homeState = {};
   }
 
-  /** Returns the token that names plan {@code planIndex}, with the key of {@code run}. */
-  static Token createToken(
-      AgentIdentity identity, long run, RunRequest request, PlanSet plans, int planIndex) {
-    long iteration = (long) (request.getAncestors().size() + 1) << Integer.SIZE;
-    long firstRun = request.getFirstRun(run);
-    // With 256 plans, the ciphertext 0 decrypts to the pad.
-    var probe = new PlanSet(new int[256][request.getSlotCount()], new long[256], 0);
-    int pad =
-        new SelectionReader(identity, (agent, date) -> List.of(probe), run, request)
-            .resolve(new Token(iteration, (byte) 0, identity.computeDigest(firstRun, probe), 0), 0)
-            .planIndex();
-    return new Token(
-        iteration, (byte) (pad ^ planIndex), identity.computeDigest(firstRun, plans), 0);
+  private final AgentConfig agent;
+  private final DeliveryDay day;
+  private final HomeRoutesFixture home;
+  private final Deque<Run> runs = new ArrayDeque<>();
+  private long runCount;
+  private long[] totalWatts = new long[0];
+
+  TestRounds(AgentConfig agent, DeliveryDay day, HomeRoutesFixture home) {
+    this.agent = agent;
+    this.day = day;
+    this.home = home;
   }
 
   boolean hasResult() {
-    return request != null;
+    return !runs.isEmpty();
   }
 
-  /** Opens a run with the cutoff {@code now}, which inherits the token. */
-  TestRounds openRun(Instant now, boolean freezesNextDay) {
-    rollback = captureState();
-    if (hasResult()) {
-      ancestors.add(new Amendment.Ancestor(getRun(), ancestors.size() + 1));
-    }
-    openedAtMillis = now.toEpochMilli();
-    inheritedToken = token;
-    Objective objective = Objective.of("peak");
-    long seconds = Duration.between(day.getStart(), now).toSeconds();
-    request =
-        new RunRequest(
-                ++nonce,
-                day.date().toString(),
-                day.timeZone().getId(),
-                day.getStart().toEpochMilli(),
-                day.slotSeconds(),
-                StandardProfile.createShape(day),
-                openedAtMillis,
-                openedAtMillis,
-                false,
-                TreeSettings.create(4, 512, 32, 1),
-                SearchSettings.create(objective))
-            .withLookahead(Horizon.ofHours(day, 12).lookaheadSlotCount(), objective)
-            .withLookaheadIncluded(true)
-            .withAmendment(new Amendment(List.copyOf(ancestors), false, freezesNextDay))
-            .withFrozenSlotCount(seconds < 0 ? 0 : (int) (seconds / day.slotSeconds()) + 1);
-    return this;
+  RunRequest getRequest() {
+    return runs.element().request;
   }
 
-  private Runnable captureState() {
-    var oldAncestors = List.copyOf(ancestors);
-    RunRequest oldRequest = request;
-    long oldOpenedAtMillis = openedAtMillis;
-    Token oldToken = token;
-    PlanSet oldPlans = plans;
-    byte[] oldBackup = backup;
-    return () -> {
-      ancestors.retainAll(oldAncestors);
-      request = oldRequest;
-      openedAtMillis = oldOpenedAtMillis;
-      token = oldToken;
-      plans = oldPlans;
-      backup = oldBackup;
-      rollback = null;
-    };
-  }
-
-  /** Restores the ledger to before its latest run, at most once, and returns the lost keys. */
-  Set<Long> loseLatestRun() {
-    if (rollback == null) {
-      return Set.of();
-    }
-    long run = getRun();
-    lostRequests.add(request);
-    rollback.run();
-    return Set.of(run);
-  }
-
-  /** Unlike the ledger, this class gives the key of a lost run to the next one. */
-  boolean hasRun(KnownRound round) {
-    return lostRequests.stream().noneMatch(lost -> lost.nonce() == round.request().nonce());
+  Optional<CountedPlan> findCountedPlan() {
+    return Optional.ofNullable(runs.peek()).flatMap(run -> run.counted);
   }
 
   TestRounds setTotalWatts(long[] watts) {
@@ -138,101 +77,144 @@ final class TestRounds {
     return this;
   }
 
-  int getFrozenSlotCount() {
-    return request.getFrozenSlotCount();
-  }
-
-  /** Commits a plan of the latest version in {@code store}. */
-  TestRounds commitPlan(PlanStore store, int planIndex) {
-    return commitPlan(
-        store,
-        store.findLatestVersion(agent.number(), request.date(), Long.MAX_VALUE).orElseThrow(),
-        planIndex);
-  }
-
-  TestRounds commitPlan(PlanStore store, PlanSet committed, int planIndex) {
-    plans = committed;
-    assertThat(store.pinVersion(agent.number(), request.date(), plans)).isTrue();
-    token = createToken(agent.toIdentity(), getRun(), request, plans, planIndex);
-    var reader = new SelectionReader(agent.toIdentity(), store, getRun(), request);
-    backup = reader.encryptBackup(reader.resolve(token, 0));
+  /** Opens a run with the cutoff {@code lead} from now, which freezes the slots until then. */
+  TestRounds openRun(Duration lead) {
+    var run = new Run();
+    run.key = ++runCount;
+    run.openedAtMillis = Math.max(home.now.toEpochMilli(), home.host.openedAtMillis + 1);
+    home.host.openedAtMillis = run.openedAtMillis;
+    Instant cutoff = home.now.plus(lead);
+    long seconds = Duration.between(day.getStart(), cutoff).toSeconds();
+    Objective objective = Objective.of("peak");
+    run.request =
+        new RunRequest(
+                run.key,
+                day.date().toString(),
+                day.timeZone().getId(),
+                day.getStart().toEpochMilli(),
+                day.slotSeconds(),
+                StandardProfile.createShape(day),
+                run.openedAtMillis,
+                cutoff.toEpochMilli(),
+                false,
+                TreeSettings.create(4, 512, 32, 1),
+                SearchSettings.create(objective))
+            .withLookahead(48, objective)
+            .withLookaheadIncluded(true)
+            .withFrozenLookahead(home.getLedger(day.date().plusDays(1)).hasResult())
+            .withFrozenSlotCount(seconds < 0 ? 0 : (int) (seconds / day.slotSeconds()) + 1);
+    if (hasResult()) {
+      Run base = runs.element();
+      run.request = run.request.withAmendment(new Amendment(base.key, runs.getLast().key));
+      run.token = base.token;
+      run.counted = base.counted;
+    }
+    runs.push(run);
+    home.homePlans.prepareRun(run.request, run.openedAtMillis, Runnable::run).join();
     return this;
   }
 
-  /** Backs up the committed plan for a home that was told {@code watts}. */
-  void backUpInstruction(PlanStore store, int[] watts) {
-    var reader = new SelectionReader(agent.toIdentity(), store, getRun(), request);
-    backup = reader.encryptBackup(reader.resolve(token, 0), watts);
+  TestRounds openRun() {
+    return openRun(Duration.ZERO);
   }
 
-  /** Backs up the committed plan as the ledger counts it, with the frozen slots of the base. */
-  TestRounds keepFrozenSlots(PlanStore store) {
-    TokenTable inherited = TokenTable.create(1);
-    inherited.set(0, inheritedToken);
-    var reader = new SelectionReader(agent.toIdentity(), store, getRun(), request);
-    backup =
-        reader.encryptBackup(
-            reader.resolve(
-                token,
-                0,
-                new int[0],
-                List.of(new EarlierTokens(inherited, getFrozenSlotCount())),
-                0));
+  Candidates getCandidates() {
+    return home.homePlans.findCandidates(agent.number(), getRequest()).orElseThrow();
+  }
+
+  /** Counts the agent at a candidate that its host offers. */
+  TestRounds countPlan(int planIndex) {
+    Run run = runs.element();
+    Candidates candidates = getCandidates();
+    assertThat(candidates.eligibleIndexes()).contains(planIndex);
+    assertThat(home.store.pinVersion(agent.number(), getDate(), candidates.plans())).isTrue();
+    TestTokens.Reply reply =
+        TestTokens.createReply(
+            agent.toIdentity(), run.request, run.counted, candidates.plans(), planIndex);
+    run.token = reply.token();
+    run.counted = Optional.of(reply.counted());
+    storeHistory(new AgentHistory(agent.number(), List.of(reply.splice()), List.of()));
     return this;
   }
 
-  PlanSet getCommittedPlans() {
-    return plans;
+  /** Closes the run, lets the host back it up, and makes it final. */
+  void finishRun() {
+    storeRound(false);
+    storeBackup();
+    storeRound(true);
   }
 
-  /** Returns the final round, as a host that learns it at {@code now} stores it. */
-  KnownRound createRound(Instant now, List<KnownRound.RestoredPlan> restoredPlans) {
-    return createRound(
-        token, new KnownRound.Confirmation(9, true, now.toEpochMilli()), restoredPlans);
+  void storeRound(boolean isFinal) {
+    KnownRound round = createRound(isFinal);
+    home.rounds.updateRounds(getDate(), known -> known.withRound(round));
+    home.rounds.close();
   }
 
-  /** Returns round 0, which has the token of the previous run. */
-  KnownRound createInheritedRound() {
-    return createRound(
-        inheritedToken, new KnownRound.Confirmation(0, false, openedAtMillis), List.of());
+  /** Replaces the backup of the result, as a connected host does after each request. */
+  void storeBackup() {
+    if (hasResult()) {
+      KnownRound round = createRound(true);
+      Run run = runs.element();
+      run.backedUpPlan =
+          createReader(round).findCountedPlan(agent.toIdentity()).map(TokenResolver.Match::plan);
+      run.homeState = home.rounds.exportHomeState(agent.number(), round);
+      home.rounds.getServed().syncChanges();
+    }
   }
 
-  /** Returns the last round, as a host stores it before the run is final. */
-  KnownRound createOpenRound() {
-    return createRound(
-        token, new KnownRound.Confirmation(9, false, openedAtMillis, new int[0], true), List.of());
+  /** Gives the result and its backup to a process that has just connected. */
+  void restoreBackup() {
+    if (!hasResult()) {
+      return;
+    }
+    Run run = runs.element();
+    storeRound(true);
+    if (createReader(createRound(true)).hasLostPlan(agent.toIdentity())) {
+      byte[] ciphertext =
+          new BackupCipher(agent.toIdentity(), run.request)
+              .encryptContent(new BackupContent(run.backedUpPlan, run.homeState));
+      storeHistory(new AgentHistory(agent.number(), List.of(), List.of(ciphertext)));
+    }
+    if (run.homeState.length > 0) {
+      home.rounds.restoreHomeState(agent.number(), getDate(), run.homeState).join();
+    }
   }
 
-  private KnownRound createRound(
-      Token committed,
-      KnownRound.Confirmation confirmation,
-      List<KnownRound.RestoredPlan> restoredPlans) {
+  /** Restores the ledger to before its latest run, and tells the host. */
+  void loseLatestRun() {
+    long key = runs.pop().key;
+    home.rounds.updateRounds(getDate(), known -> known.withLostRuns(Set.of(key)));
+    home.rounds.close();
+  }
+
+  KnownRound createRound(boolean isFinal) {
+    Run run = runs.element();
     TokenTable tokens = TokenTable.create(1);
-    tokens.set(0, committed);
+    tokens.set(0, run.token);
     return new KnownRound(
-        getRun(),
-        "run-" + getRun(),
-        openedAtMillis,
-        request,
-        Optional.of(confirmation),
+        run.key,
+        "run-" + run.key,
+        run.openedAtMillis,
+        run.request,
+        new KnownRound.Confirmation(9, isFinal, home.now.toEpochMilli()),
         totalWatts,
         new int[] {agent.number()},
         tokens,
-        restoredPlans,
-        new long[0]);
+        new long[0],
+        new BitSet());
   }
 
-  /** Returns the backup for a host whose disk has only {@code store}. */
-  KnownRound.RestoredPlan restorePlan(PlanStore store) {
-    return new KnownRound.RestoredPlan(
-        new Command.Backup(agent.number(), backup),
-        store
-            .findLatestVersion(agent.number(), request.date(), Long.MAX_VALUE)
-            .map(latest -> agent.toIdentity().computeDigest(request.getFirstRun(getRun()), latest)),
-        store.getRequestMillis(agent.number(), request.date(), Long.MAX_VALUE));
+  private void storeHistory(AgentHistory history) {
+    RoundFiles rounds = home.rounds;
+    rounds.updateRounds(getDate(), known -> known.withHistories(List.of(history)));
+    rounds.close();
   }
 
-  private long getRun() {
-    return ancestors.size() + 1L;
+  private RoundReader createReader(KnownRound round) {
+    return new RoundReader(round, home.rounds.getRounds(getDate()), home.store);
+  }
+
+  private String getDate() {
+    return day.date().toString();
   }
 }

@@ -1,5 +1,7 @@
 package org.treeplan.node.hostapi;
 
+import java.time.Instant;
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.LocalDate;
@@ -14,7 +16,7 @@ import org.treeplan.node.mqtt.TestEntities;
 import org.treeplan.node.plans.PlanStore;
 
 /** Checks that the instruction, the schedule, MQTT and the page's data agree. */
-record ViewChecker(AgentConfig agent, InstructionReader reader, PlanStore store) {
+record ViewChecker(AgentConfig agent, InstructionReader reader, HomeSchedule schedule) {
   void checkViews(List<String> history) {
     ZonedDateTime now = reader.getCurrentTime();
     Collection<String> payloads = TestEntities.readPayloads(agent, reader);
@@ -25,10 +27,15 @@ record ViewChecker(AgentConfig agent, InstructionReader reader, PlanStore store)
     for (LocalDate date : List.of(now.toLocalDate(), now.toLocalDate().plusDays(1))) {
       for (InstructionView instruction : reader.findInstruction(agent, date).stream().toList()) {
         List<Slot> slots = reader.listSlots(agent, date);
-        DayViews.Day page = new DayViews(reader, store).describeDay(agent, date.toString());
-        assertThat(slots.stream().mapToInt(Slot::watts).toArray())
+        DayViews.Day page = new DayViews(reader, schedule).describeDay(agent, date.toString());
+        Instant start = instruction.plan().start().toInstant();
+        assertThat(slots)
             .as("%s", history)
-            .isEqualTo(Arrays.copyOf(instruction.plan().values(), slots.size()));
+            .allMatch(
+                slot ->
+                    slot.watts()
+                        == instruction.plan()
+                            .values()[(int) Duration.between(start, slot.start()).toSeconds() / 900]);
         assertThat(payloads).as("%s", history).contains(Json.format(instruction));
         assertThat(Json.format(page.instruction()))
             .as("%s", history)

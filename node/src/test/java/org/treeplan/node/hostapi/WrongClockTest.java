@@ -1,5 +1,6 @@
 package org.treeplan.node.hostapi;
 
+import static org.treeplan.node.hostapi.PlanBuilder.DEVICE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -27,25 +28,12 @@ class WrongClockTest extends HomeRoutesFixture {
     assertChargingHours(2);
   }
 
+  /**
+   * A host whose clock has stopped while it was off has the same inputs as one that is paused after
+   * the request. It follows its clock, and reports that it is offline and then that it waits.
+   */
   @Test
-  @ExpectedToFail(
-      value = "a host without a connection cannot know the slots that elapsed while it was off",
-      withExceptions = AssertionError.class)
-  void anOptOutUnderAStoppedClockRepeatsNoLoadOfTheDowntime() throws IOException {
-    putPlans(TODAY, -1, 18, 2);
-    commitPlan(1);
-    connectHost(1);
-    restartOffline(1);
-
-    fetchStatus("PUT", "opt-out/" + TODAY.date(), "");
-
-    connectHost(10);
-    assertChargingHours(2);
-  }
-
-  /** The host has the inputs of the test above, but its clock was right, and it was then paused. */
-  @Test
-  void anOfflineOptOutBeforeAPauseLosesNoLoad() throws IOException {
+  void anOfflineOptOutAppliesByTheLocalClockAndIsReported() throws IOException {
 
     putPlans(TODAY, -1, 18, 2);
     commitPlan(1);
@@ -54,8 +42,11 @@ class WrongClockTest extends HomeRoutesFixture {
     sendRequest("PUT", "opt-out/" + TODAY.date(), "");
 
     assertChargingHours(18);
+    assertThat(server.sendRequest("GET", "/health", "none", "").body())
+        .contains("degraded", "the ledger has not answered yet");
     connectHost(10);
     assertChargingHours(18);
+    assertThat(getSource(TODAY)).isEqualTo("default");
   }
 
   @ParameterizedTest
@@ -97,7 +88,7 @@ class WrongClockTest extends HomeRoutesFixture {
     putPlans(TODAY, -1, 17);
     commitPlan(0);
     restartOffline(20);
-    assertThat(submitPlans(TODAY, "", createCarPlan(TODAY, 20, 24))).isEqualTo(200);
+    submitPlans(200, TODAY, "", planCharge(TODAY, 20, DEVICE));
 
     connectHost(16);
 
@@ -116,11 +107,22 @@ class WrongClockTest extends HomeRoutesFixture {
     assertThat(listScheduledHours()).containsExactly(17);
   }
 
+  @Test
+  void aRepeatedRevisionRepairsWhatAFastClockHasOverwritten() throws IOException {
+    reviseUnderAFastClock();
+    host.hasLedgerTime = true;
+    setHour(10);
+
+    putPlans(TODAY, -1, 11);
+
+    assertChargingHours(11);
+  }
+
   private void reviseUnderAFastClock() throws IOException {
     putPlans(TODAY, -1, 14);
     commitPlan(0);
     restartOffline(17);
-    putPlans(TODAY, -1, 11);
+    submitPlans(200, TODAY, "?elapsed=ignore", planCharges(TODAY, DEVICE, 11));
   }
 
   private void connectHost(int hour) {

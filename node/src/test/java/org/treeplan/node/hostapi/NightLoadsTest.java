@@ -1,0 +1,336 @@
+package org.treeplan.node.hostapi;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.treeplan.node.hostapi.PlanBuilder.BASE_WATTS;
+import static org.treeplan.node.hostapi.PlanBuilder.DEVICE;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.treeplan.node.http.Json;
+
+/** Each date owns the loads that it plans, and the next date gets only their exact changes. */
+class NightLoadsTest extends HomeRoutesFixture {
+  private static final String REPLACE = "?overlap=replace";
+
+  @ParameterizedTest
+  @CsvSource({"23.5,36", "23.5,24", "24.5,36"})
+  void aRevisionCancelsANightLoadBesideAFinalNextDate(double hour, int endHour) throws IOException {
+    submitPlans(200, TODAY, "", planCharge(TODAY, 0, DEVICE, 23, 24, 25));
+    commitPlan(0);
+    submitPlans(200, TOMORROW, "", planTomorrow().addPower(0, 2, CAR_WATTS));
+    commitNextPlan(0);
+    setHour(hour);
+
+    submitPlans(200, TODAY, "", planToday(hour, endHour).addLoad(DEVICE, 0, 0, 0));
+
+    assertThat(listSlots())
+        .filteredOn(slot -> getHour(slot, "start") >= 23)
+        .allSatisfy(
+            slot -> {
+              int expectedWatts = getHour(slot, "start") < hour ? CAR_WATTS : 0;
+              assertThat(slot.at("/setpoints/" + DEVICE).asInt()).isEqualTo(expectedWatts);
+              assertThat(slot.get("watts").asInt()).isEqualTo(BASE_WATTS + expectedWatts);
+            });
+    assertThat(getSource(TOMORROW)).isNotEqualTo("selection");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"26,36,29", "26,36,21", "26,24,21", "21,36,26", "23,36,24", "34,48,35"})
+  void aRevisionMovesANamedLoadWithAnyForecast(int oldHour, int endHour, int newHour)
+      throws IOException {
+    putPlans(TODAY, -1, oldHour);
+    putPlans(TOMORROW, oldHour - 24, 19, 14);
+    commitNextPlan(0);
+    setHour(16);
+
+    submitPlans(
+        200,
+        TODAY,
+        "",
+        planToday(16, endHour).addLoad(DEVICE, newHour, newHour + 1, CAR_WATTS).addPower(24, 36, 2000));
+
+    restartHost();
+    assertChargingHours(newHour, 43);
+    commitNextPlan(1);
+    assertChargingHours(newHour, 38);
+    assertThat(getSource(TOMORROW)).isEqualTo("selection");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {DEVICE, "unnamed"})
+  void aChangeOfCandidateIsCarriedAlsoIfTheSamePlansArriveAgain(String name) throws IOException {
+    submitPlans(200, TODAY, "", planCharges(TODAY, name, 18, 26, 29));
+    submitPlans(200, TOMORROW, "", planTomorrow());
+
+    for (int index : new int[] {1, 2, 0, 1}) {
+      commitPlan(index);
+      submitPlans(200, TOMORROW, "", planTomorrow());
+      assertPowerHours(List.of(18, 26, 29).get(index));
+    }
+    setOptOut(TODAY, true);
+    assertPowerHours(18);
+  }
+
+  @Test
+  void aRunThatBothDatesHaveCountsOnceAndMovesWithTheEarlierDate() throws IOException {
+    putPlans(TODAY, -1, 26, 29, 21);
+    submitPlans(200, TOMORROW, "", planCharge(TOMORROW, 0, DEVICE, 2, 19));
+    assertChargingHours(26, 43);
+
+    commitPlan(1);
+    assertChargingHours(29, 43);
+    commitPlan(2);
+    assertChargingHours(21, 43);
+  }
+
+  @Test
+  void aLoadThatMovesOntoAnEqualRunOfOneCandidateCountsOnce() throws IOException {
+    putPlans(TODAY, -1, 21, 26);
+    putPlans(TOMORROW, -1, 2, 18);
+
+    commitPlan(1);
+    assertChargingHours(26);
+    commitNextPlan(1);
+    assertChargingHours(26, 42);
+  }
+
+  @Test
+  void differentRunsOfTheNextDateNeedAnOverlap() throws IOException {
+    putPlans(TODAY, -1, 26);
+    PlanBuilder moved = planCharge(TOMORROW, 0, DEVICE, 5);
+
+    assertThat(submitRefused(TOMORROW, "", moved))
+        .contains("slot 8 (2027-02-03T02:00+01:00)", "slot 20", "overlap=replace", "overlap=add");
+    submitPlans(200, TOMORROW, REPLACE, moved);
+    assertChargingHours(29);
+    submitPlans(200, TOMORROW, "?overlap=add", moved.addPower(2, 3, CAR_WATTS));
+    assertChargingHours(26, 29);
+  }
+
+  @Test
+  void differentRunsOfARevisionNeedAnOverlap() throws IOException {
+    putPlans(TODAY, -1, 21);
+    putPlans(TOMORROW, -1, 5);
+    PlanBuilder revision = planCharge(TODAY, 0, DEVICE, 26);
+
+    assertThat(submitRefused(TODAY, "", revision)).contains("overlap=replace");
+    submitPlans(200, TODAY, "?overlap=add", revision);
+    assertChargingHours(26, 29);
+    submitPlans(200, TODAY, REPLACE, revision);
+    assertChargingHours(26);
+  }
+
+  @Test
+  void aDeviceCannotRunTwiceAtOnce() throws IOException {
+    putPlans(TODAY, -1, 26);
+    PlanBuilder simultaneous = planCharge(TOMORROW, 0, DEVICE, 2.5).addPower(2, 3, CAR_WATTS);
+
+    assertThat(submitRefused(TOMORROW, "?overlap=add", simultaneous)).contains("slot 10");
+    submitPlans(
+        200,
+        TOMORROW,
+        "?overlap=add",
+        simultaneous,
+        planCharge(TOMORROW, 0, DEVICE, 5).addPower(2, 3, CAR_WATTS));
+    assertChargingHours(26, 29);
+  }
+
+  @Test
+  void theNextDateCancelsOrShortensALoadOnlyByReplacingIt() throws IOException {
+    submitPlans(200, TODAY, "", planCharge(TODAY, 0, DEVICE, 26, 27));
+
+    submitPlans(200, TOMORROW, "", planTomorrow().addPower(2, 4, 800));
+    assertHours(slot -> slot.at("/setpoints/" + DEVICE).asInt(), 26, 27);
+    submitPlans(200, TOMORROW, REPLACE, planCharge(TOMORROW, 0, DEVICE, 3));
+    assertChargingHours(27);
+    submitPlans(200, TOMORROW, REPLACE, planCharge(TOMORROW, 0, DEVICE));
+    assertChargingHours();
+  }
+
+  @Test
+  void neitherARunNorAnOptOutRepeatsALoadThatTheNextDateHasMoved() throws IOException {
+    putPlans(TODAY, -1, 21, 26);
+    commitPlan(1);
+    submitPlans(200, TOMORROW, REPLACE, planCharge(TOMORROW, 0, DEVICE, 5));
+
+    assertThat(ledger.openRun().getCandidates().eligibleIndexes()).containsExactly(1);
+    setOptOut(TODAY, true);
+    assertChargingHours(29);
+  }
+
+  @Test
+  void theNextDateKeepsItsCandidateOnceARevisionHasReplacedItsRun() throws IOException {
+    putPlans(TODAY, -1, 21);
+    putPlans(TOMORROW, -1, 5, 14);
+
+    submitPlans(200, TODAY, REPLACE, planCharge(TODAY, 0, DEVICE, 26));
+
+    assertThat(nextLedger.openRun().getCandidates().eligibleIndexes()).containsExactly(0);
+  }
+
+  @Test
+  void plansThatPrecedeANightLoadGetItBesideTheirOwnPower() throws IOException {
+    submitPlans(200, TOMORROW, "", planTomorrow().addPower(3, 5, 2000));
+
+    submitPlans(200, TODAY, "", planCharge(TODAY, 0, DEVICE, 26, 27));
+
+    assertThat(List.of(8, 12, 16))
+        .map(slot -> fetchWatts(slot) - BASE_WATTS)
+        .containsExactly(CAR_WATTS, CAR_WATTS + 2000, 2000);
+  }
+
+  @Test
+  void unnamedPlansThatFollowTheNextDateCarryOnlyTheirMoves() throws IOException {
+    submitPlans(200, TOMORROW, "", planTomorrow().addPower(2, 3, CAR_WATTS));
+
+    submitPlans(200, TODAY, "", planCharges(TODAY, "unnamed", 26, 29));
+    assertPowerHours(26);
+    commitPlan(1);
+    assertPowerHours(29);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"36,29", "36,21", "24,26"})
+  void anUnnamedChangeAfterMidnightIsRefusedWithItsRemedies(int firstEndHour, int newHour)
+      throws IOException {
+    int oldHour = firstEndHour == 24 ? 21 : 26;
+    submitPlans(200, TODAY, "", planToday(0, firstEndHour).addPower(oldHour, oldHour + 1, CAR_WATTS));
+    submitPlans(200, TOMORROW, "", planTomorrow().addPower(oldHour - 24, oldHour - 23, CAR_WATTS));
+
+    assertThat(submitRefused(TODAY, "", planCharge(TODAY, 0, "unnamed", newHour)))
+        .contains("slot 104", "P_deferrable0", "overlap=replace");
+    assertPowerHours(oldHour);
+
+    submitPlans(200, TODAY, "", planCharges(TODAY, "unnamed", oldHour, newHour));
+    commitPlan(1);
+    assertPowerHours(newHour);
+  }
+
+  @Test
+  void anUnnamedChangeThatReplacesIsCarried() throws IOException {
+    submitPlans(200, TODAY, "", planCharges(TODAY, "unnamed", 26));
+    submitPlans(200, TOMORROW, "", planTomorrow().addPower(2, 3, CAR_WATTS));
+
+    submitPlans(200, TODAY, REPLACE, planCharges(TODAY, "unnamed", 29));
+
+    assertPowerHours(29);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0,200", "1,409"})
+  void anUnnamedRevisionMayEndAtMidnightUnlessARunHasMovedTheNight(int index, int expectedStatus)
+      throws IOException {
+    submitPlans(200, TODAY, "", planCharges(TODAY, "unnamed", 21, 26));
+    submitPlans(200, TOMORROW, "", planTomorrow());
+    commitPlan(index);
+
+    submitPlans(expectedStatus, TODAY, "", planToday(0, 24).addPower(20, 21, CAR_WATTS));
+
+    assertPowerHours(expectedStatus == 200 ? 20 : 26);
+  }
+
+  @Test
+  void namingALoadDoesNotAddItAgain() throws IOException {
+    submitPlans(200, TODAY, "", planCharges(TODAY, "unnamed", 26));
+    submitPlans(200, TOMORROW, "", planTomorrow().addPower(2, 3, CAR_WATTS));
+
+    putPlans(TODAY, -1, 26);
+
+    assertChargingHours(26);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBatteryFollowsTheEarlierDateUnlessTheNextPlansIt(boolean isPlannedAnew) throws IOException {
+    submitPlans(
+        200,
+        TODAY,
+        "",
+        planCharge(TODAY, 0, DEVICE, 26).addBattery(26, 27, 1000),
+        planCharge(TODAY, 0, DEVICE, 29).addBattery(29, 30, 1000));
+    PlanBuilder next = planTomorrow().addPower(2, 3, CAR_WATTS);
+    submitPlans(200, TOMORROW, "", isPlannedAnew ? next.addBattery(0, 0, 0) : next.addPower(2, 3, -1000));
+
+    commitPlan(1);
+
+    assertChargingHours(29);
+    assertThat(fetchSlots(TOMORROW).at("/20/setpoints/P_batt").asInt())
+        .isEqualTo(isPlannedAnew ? 0 : 1000);
+  }
+
+  @Test
+  void setpointsEndAtTheHorizonOnceTheNextDateHasPlans() throws IOException {
+    submitPlans(200, TODAY, "", planToday(0, 48).addLoad(DEVICE, 35, 37, CAR_WATTS));
+    assertChargingHours(35, 36);
+
+    submitPlans(200, TOMORROW, "", planTomorrow().addPower(11, 12, CAR_WATTS));
+
+    assertChargingHours(35);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void firstPlansAfterMidnightContinueThePreviousDate(int startHour) throws IOException {
+    putPlans(TODAY, -1, 26);
+    setHour(27);
+
+    submitPlans(200, TOMORROW, "", planCharge(TOMORROW, startHour, DEVICE, 19));
+
+    assertChargingHours(26, 43);
+  }
+
+  @Test
+  void aRunMovesOnlyAmongCandidatesThatShareAFrozenNightUntilThatIsLost() throws IOException {
+    putPlans(TODAY, -1, 18, 26, 20);
+    commitPlan(0);
+    putPlans(TOMORROW, -1, 19);
+    commitNextPlan(0);
+    assertThat(ledger.openRun().getCandidates().eligibleIndexes()).containsExactly(0, 2);
+
+    nextLedger.loseLatestRun();
+    commitPlan(1);
+
+    assertChargingHours(26, 43);
+  }
+
+  @Test
+  void theHostPicksANewNightByTheNextDatesPrices() throws IOException {
+    submitPlans(200, TODAY, "", planCharge(TODAY, 0, DEVICE));
+    commitPlan(0);
+    submitPlans(200, TOMORROW, "", planTomorrow());
+    nextLedger.setTotalWatts(IntStream.range(0, 144).mapToLong(slot -> slot / 4 == 4 ? 0 : 1_000_000).toArray());
+    commitNextPlan(0);
+    setHour(19);
+
+    putPlans(TODAY, -1, 24, 26, 28, 30);
+
+    assertChargingHours(28);
+    assertThat(ledger.openRun().getCandidates().eligibleIndexes()).containsExactly(2);
+  }
+
+  @Test
+  void aCarriedChangeStaysWithinThePowerLimit() throws IOException {
+    putPlans(TODAY, -1, 18, 26);
+    submitPlans(200, TOMORROW, "", planTomorrow().addPower(0, 24, 99_000));
+
+    commitPlan(1);
+
+    assertThat(fetchWatts(8)).isEqualTo(AGENT.powerLimitWatts());
+  }
+
+  private int fetchWatts(int slot) {
+    return api.getInstructions().listSlots(AGENT, TOMORROW.date()).get(slot).watts();
+  }
+}
