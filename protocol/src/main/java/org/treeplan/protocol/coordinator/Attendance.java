@@ -142,7 +142,7 @@ final class Attendance {
     agents.stream().filter(agent -> !isFaulty(agent)).forEach(settledAgents::clear);
   }
 
-  /** Makes the next roll call poll everyone, since other tokens may have changed any status. */
+  /** Makes the next roll call poll everyone, since another horizon may have changed any report. */
   void unsettleAll() {
     unsettleAgents(agent -> true);
   }

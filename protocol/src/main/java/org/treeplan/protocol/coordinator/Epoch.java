@@ -104,7 +104,7 @@ final class Epoch {
     committer.setBase(head);
     iteration = null;
     run.waitingMembers.recordReset(head.tokens());
-    run.attendance.unsettleAll();
+    
     askRoot(Optional.of(head.baseline()), countMembers(IterationKind.ROLL_CALL, 0), Optional.empty());
   }
 

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.optimize.SearchSettings;
@@ -22,8 +23,10 @@ import org.treeplan.protocol.authority.DropCounter;
 import org.treeplan.protocol.authority.Grant;
 import org.treeplan.protocol.authority.RunAuthority;
 import org.treeplan.protocol.authority.SignedGrant;
+import org.treeplan.protocol.member.AgentHistory;
 import org.treeplan.protocol.member.Member;
 import org.treeplan.protocol.member.MemberPoll;
+import org.treeplan.protocol.member.RoundTotal;
 import org.treeplan.protocol.member.RunHistory;
 import org.treeplan.protocol.member.RunSlots;
 import org.treeplan.protocol.message.CohortPoll;
@@ -41,6 +44,7 @@ import org.treeplan.protocol.privacy.RosterPolicy;
 import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.run.TreeSettings;
 import org.treeplan.protocol.runtime.Scheduler;
+import org.treeplan.protocol.token.Token;
 import org.treeplan.protocol.token.TokenTable;
 import org.treeplan.protocol.topology.Role;
 import org.treeplan.protocol.topology.RosterIndex;
@@ -152,7 +156,7 @@ final class CohortFixture {
                       getContext(agent),
                       population.getIdentity(agent),
                       population.getSubmittedPlans(),
-                      RunHistory.NONE);
+                      new EmptyHistory());
               assertThat(
                       pollMember(created, agent, IterationKind.ROLL_CALL, SCOPE.iteration() - 1, List.of()))
                   .isEmpty();
@@ -240,6 +244,33 @@ final class CohortFixture {
     assertThat(member.prepareAnswer(memberPoll, 0)).isCompleted();
     return member.answerPoll(memberPoll, 0)
         .flatMap(Message.MemberAnswer::reply);
+  }
+
+  private static final class EmptyHistory implements RunHistory {
+    @Override
+    public AgentHistory getHistory(int agentNumber) {
+      return AgentHistory.createEmpty(agentNumber);
+    }
+
+    @Override
+    public CompletableFuture<?> storeHistory(AgentHistory added) {
+      return CompletableFuture.completedFuture(null);
+    }
+
+    @Override
+    public Token getInheritedToken(int index) {
+      return Token.STANDARD_PROFILE;
+    }
+
+    @Override
+    public Optional<RoundTotal> findTotal() {
+      return Optional.empty();
+    }
+
+    @Override
+    public boolean hasLostRun() {
+      return false;
+    }
   }
 
   private static final class ImmediateScheduler implements Scheduler {

@@ -78,14 +78,14 @@ class LateUpdateTest {
     UpdateRecorder updates = UpdateRecorder.attachTo(simulation);
     int endAgent = LATE_COUNT + 40;
     startRun(agent -> agent < endAgent, this::submitExcessivePlans);
-    PlanSet withoutLoad = new PlanSet(new int[1][request.getSlotCount()], new long[1], 0);
+    PlanSet smallLoad = createConstantPlan(100);
     simulation
         .getEvents()
         .schedule(
             SEARCH_DELAY_NANOS + 45 * SECOND,
             () ->
                 IntStream.range(LATE_COUNT, endAgent)
-                    .forEach(agent -> simulation.submitPlans(agent, request.date(), withoutLoad)));
+                    .forEach(agent -> simulation.submitPlans(agent, request.date(), smallLoad)));
 
     cluster.awaitFinalRuns();
 
@@ -98,13 +98,13 @@ class LateUpdateTest {
   void admitsLateAgentsWhileAllJoinedAgentsAreOffline() {
     // Holders need three hosts, so the late agents are spread over all.
     IntPredicate isLate = agent -> agent % 5 < 2;
-    PlanSet withoutLoad = new PlanSet(new int[1][request.getSlotCount()], new long[1], 0);
+    PlanSet smallLoad = createConstantPlan(100);
     startRun(
         isLate,
         () ->
             IntStream.range(0, AGENT_COUNT)
                 .filter(isLate)
-                .forEach(agent -> simulation.submitPlans(agent, request.date(), withoutLoad)));
+                .forEach(agent -> simulation.submitPlans(agent, request.date(), smallLoad)));
     simulation
         .getEvents()
         .runUntil(
@@ -169,10 +169,14 @@ class LateUpdateTest {
         new PlanSet(Workload.listWatts(plans), localCosts, plans.getDefaultIndex()));
   }
 
+  private PlanSet createConstantPlan(int watts) {
+    int[] values = new int[request.getSlotCount()];
+    Arrays.fill(values, watts);
+    return SimulatedDate.createPlans(values);
+  }
+
   private void submitExcessivePlans() {
-    int[] watts = new int[request.getSlotCount()];
-    Arrays.fill(watts, 5000);
-    PlanSet plans = new PlanSet(new int[][] {watts}, new long[1], 0);
+    PlanSet plans = createConstantPlan(5000);
     IntStream.range(0, LATE_COUNT)
         .forEach(agent -> simulation.submitPlans(agent, request.date(), plans));
   }

@@ -51,7 +51,7 @@ class SecondRevisionTest {
   void anAmendmentCountsASecondRevisionWithTheSameEnergy(int firstAgent) {
     revertFirstRevision(60);
     date.cluster.awaitFinalRuns();
-    date.submitPlans(IntStream.range(firstAgent, REVISING_COUNT), agent -> createPlans(agent, 500, NOON));
+    date.submitPlans(IntStream.range(firstAgent, REVISING_COUNT), agent -> createPlans(agent, 1500, NOON));
 
     date.executeRun(PEAK);
 
@@ -61,7 +61,7 @@ class SecondRevisionTest {
   @Test
   void anAmendmentCountsASecondRevisionThatWasRevertedToo() {
     revertFirstRevision(120);
-    date.submitPlans(IntStream.range(0, REVISING_COUNT), agent -> createPlans(agent, 500, NOON));
+    date.submitPlans(IntStream.range(0, REVISING_COUNT), agent -> createPlans(agent, 1500, NOON));
     date.cluster.awaitFinalRuns();
     assertWaitingCount(REVISING_COUNT);
     assertThat(updates.listUpdates()).hasSize(2);
@@ -141,7 +141,7 @@ class SecondRevisionTest {
     createDate(agent -> createPlans(agent, 0, EVENING));
     date.startRun(PEAK, windowSeconds);
     date.waitUntilStopped();
-    date.submitPlans(IntStream.range(0, REVISING_COUNT), agent -> createPlans(agent, 500, EVENING));
+    date.submitPlans(IntStream.range(0, REVISING_COUNT), agent -> createPlans(agent, 1500, EVENING));
     date.waitUntil(() -> date.getStatus().health().revertedCount() == REVISING_COUNT);
   }
 
