@@ -11,7 +11,7 @@ record RetainedBound(Optional<Certificate> proven, int changeCount) {
   static final RetainedBound NONE = new RetainedBound(Optional.empty(), 0);
 
   RetainedBound addChanges(int count) {
-    return findCertificate().isEmpty() ? NONE : new RetainedBound(proven, changeCount + count);
+    return proven.isEmpty() ? NONE : new RetainedBound(proven, changeCount + count);
   }
 
   /** Each new coverage takes a round, so {@code changeCount} is rounded up to a power of two. */
@@ -20,7 +20,6 @@ record RetainedBound(Optional<Certificate> proven, int changeCount) {
     return proven
         .map(
             bound ->
-                new Certificate(bound.lowerBoundWatts(), bound.coveredAgentCount() - fixedCount, bound.waitingCount()))
-        .filter(bound -> bound.coveredAgentCount() > 0);
+                new Certificate(bound.lowerBoundWatts(), Math.max(0, bound.coveredAgentCount() - fixedCount), bound.waitingCount()));
   }
 }

@@ -26,8 +26,8 @@ import org.treeplan.protocol.tree.Collector;
  *
  * <pre>
  * before round 0: LOADING -> WAITING, WARMING_UP, JOINING, in any order;  JOINING -> LOADING
- * until the gate: LOADING -> AWAITING_GATE -> CLOSING_GATE
- * after the gate: UPDATING, SEARCHING, CERTIFYING, IDLE, in any order -> FINISHED
+ * until the gate: LOADING -> AWAITING_GATE -> PREPARING_UPDATE
+ * after the gate: PREPARING_UPDATE -> UPDATING; SEARCHING, CERTIFYING, IDLE, in any order -> FINISHED
  * </pre>
  */
 public final class Root {
@@ -46,8 +46,8 @@ public final class Root {
     /** A roll call before gate closure. */
     AWAITING_GATE,
 
-    /** A roll call that awaits every connected member, so that the gate's update has them all. */
-    CLOSING_GATE,
+    /** A roll call that awaits every connected member, so that an update has all that wait. */
+    PREPARING_UPDATE,
     UPDATING,
     SEARCHING,
 
@@ -60,14 +60,13 @@ public final class Root {
 
     boolean canPrecede(State next) {
       boolean isBeforeRounds = next == WAITING || next == WARMING_UP || next == JOINING;
-      boolean isAtGate = next == AWAITING_GATE || next == CLOSING_GATE;
       return switch (this) {
         case LOADING -> next != LOADING;
         case WAITING, WARMING_UP -> isBeforeRounds;
         case JOINING -> isBeforeRounds || next == LOADING;
-        case AWAITING_GATE -> isAtGate;
-        case CLOSING_GATE, UPDATING, SEARCHING, CERTIFYING, IDLE ->
-            !isBeforeRounds && !isAtGate && next != LOADING;
+        case AWAITING_GATE -> next == AWAITING_GATE || next == PREPARING_UPDATE;
+        case PREPARING_UPDATE, UPDATING, SEARCHING, CERTIFYING, IDLE ->
+            !isBeforeRounds && next != AWAITING_GATE && next != LOADING;
         case FINISHED -> false;
       };
     }
@@ -133,7 +132,7 @@ public final class Root {
     if (!hasRounds) {
       next = notice.isPresent() ? State.LOADING : start.selectState(task);
     } else if (!isGateClosed) {
-      next = isGateDue(task) ? State.CLOSING_GATE : State.AWAITING_GATE;
+      next = isGateDue(task) ? State.PREPARING_UPDATE : State.AWAITING_GATE;
     } else if (state == State.UPDATING && !approved.isEmpty()) {
       // The member counts precede the update, and the next move renews them.
       next = State.SEARCHING;
@@ -191,7 +190,7 @@ public final class Root {
           isGateClosed = isGateDue(task);
         }
       }
-      case CLOSING_GATE -> isGateClosed = true;
+      case PREPARING_UPDATE -> isGateClosed = true;
       case UPDATING -> {
         updates.recordAttempt(task, !approved.isEmpty(), search.getIterationCount());
         if (!approved.isEmpty()) {
@@ -212,7 +211,10 @@ public final class Root {
     SearchLoop loop = search.getLoop();
     MemberCounts memberCounts = task.memberCounts();
     if (isAwaitingUpdate(task)) {
-      return updates.isBackingOff(task) ? State.IDLE : State.UPDATING;
+      return updates.isBackingOff(task) ? State.IDLE : selectUpdateState();
+    }
+    if (state == State.PREPARING_UPDATE && search.hasSearchRound() && memberCounts.updateCount() > 0) {
+      return State.UPDATING;
     }
     if (resumption.shouldResume(task, loop)) {
       loop.resume();
@@ -225,12 +227,16 @@ public final class Root {
     boolean isStopped = isBlocked || loop.isStopped();
     boolean needsUpdate = updates.isRequired(task, search.getIterationCount(), isStopped);
     if (needsUpdate && !updates.isBackingOff(task)) {
-      return State.UPDATING;
+      return selectUpdateState();
     }
     if (!isStopped) {
       return loop.needsAllReplies() ? State.CERTIFYING : State.SEARCHING;
     }
     return spec.request().finalizeWhenConverged() && !needsUpdate ? State.FINISHED : State.IDLE;
+  }
+
+  private State selectUpdateState() {
+    return state == State.PREPARING_UPDATE ? State.UPDATING : State.PREPARING_UPDATE;
   }
 
   /** Returns whether nothing may be committed before the gate's update has been opened. */
@@ -290,7 +296,7 @@ public final class Root {
               SearchLoop.createJoinSignal(spec.request().search(), spec.request().getSlotCount()),
               Math.max(waitNanos, Math.min(fullWaitNanos, StartPolicy.getJoinWaitNanos(task))));
       case AWAITING_GATE -> createOrder(IterationKind.ROLL_CALL, 0);
-      case CLOSING_GATE -> createOrder(IterationKind.ROLL_CALL, fullWaitNanos);
+      case PREPARING_UPDATE -> createOrder(IterationKind.ROLL_CALL, fullWaitNanos);
       case UPDATING -> createOrder(IterationKind.UPDATE, fullWaitNanos);
       case SEARCHING -> createOrder(IterationKind.MOVE, waitNanos);
       case CERTIFYING -> createOrder(IterationKind.MOVE, fullWaitNanos);

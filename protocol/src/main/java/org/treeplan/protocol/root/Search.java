@@ -207,7 +207,7 @@ final class Search {
       restartAt(rounds.getWorking());
     } else {
       loop.revertTotals(rounds.getLast().copyUnfrozenSlots());
-      loop.recordPlanChange();
+      loop.returnToBest(rounds.getLast().copyUnfrozenSlots(), false);
       loop.resume();
       hasPolledOtherTotals = false;
     }

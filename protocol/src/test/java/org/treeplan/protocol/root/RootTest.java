@@ -118,7 +118,7 @@ class RootTest {
   @CsvSource({
     "LOADING, AWAITING_GATE, true",
     "JOINING, WAITING, true",
-    "CLOSING_GATE, UPDATING, true",
+    "PREPARING_UPDATE, UPDATING, true",
     "IDLE, SEARCHING, true",
     "AWAITING_GATE, SEARCHING, false",
     "SEARCHING, LOADING, false",

@@ -127,12 +127,7 @@ public final class SimulatedField {
   }
 
   private int[] getInstructedWatts(int agent) {
-    return simulation
-        .getHosts()
-        .get(agent)
-        .findInstruction(simulation.getPopulation().getIdentity(agent), request.date())
-        .map(instruction -> instruction.plan().watts())
-        .orElseThrow();
+    return simulation.getHost(agent).getFollowedWatts(agent, request.date());
   }
 
   private Map<String, Number> computeFigures(RunTruth run) {

@@ -33,9 +33,6 @@ class EarlierResultTest {
               .toArray(int[][]::new));
 
   @Test
-  @ExpectedToFail(
-      value = "a pool below 2.5 times min_movers is not split",
-      withExceptions = AssertionError.class)
   void someOfFewHomesReturnBesideAnOfflineOne() {
     var date = new SimulatedDate(Collections.nCopies(66, CAR_PLANS), 0);
     Objective rising = Objective.of("price", LongStream.range(0, SLOT_COUNT).toArray());

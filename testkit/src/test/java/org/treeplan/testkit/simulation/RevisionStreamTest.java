@@ -6,7 +6,8 @@ import static org.treeplan.testkit.simulation.EventQueue.SECOND;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.optimize.SearchSettings;
 import org.treeplan.core.plan.PlanSet;
@@ -31,8 +32,10 @@ class RevisionStreamTest {
           200 * SECOND,
           false);
 
-  @Test
-  void countsRevisionsThatRaiseTheOptimumUntilTheGate() {
+  /** A multiple of a seen plan is not novel, so the update leaves out min_movers homes per part. */
+  @ParameterizedTest
+  @CsvSource({"100, 0", "0, 8"})
+  void countsRevisionsThatRaiseTheOptimumUntilTheGate(int addedWatts, int maxWaitingCount) {
     cluster.submitPlans(request, IntStream.range(0, AGENT_COUNT), 0);
     cluster.openRun(request.withGateClosure(request.startAtMillis() + 80_000), 0);
     simulation.startMachines();
@@ -51,29 +54,25 @@ class RevisionStreamTest {
                     .schedule(
                         agent * SECOND / 3,
                         () ->
-                            simulation.submitPlans(agent, request.date(), createRevision(agent))));
+                            simulation.submitPlans(agent, request.date(), createRevision(agent, addedWatts))));
 
     cluster.awaitFinalRuns();
 
     cluster.checkFinalState();
-    List<RunTruth.CommittedRound> rounds = cluster.getLatestRun().getRounds();
-    RunTruth.CommittedRound last = rounds.get(rounds.size() - 1);
-    assertThat(IntStream.range(0, REVISION_COUNT))
-        .allMatch(
-            agent ->
-                Arrays.equals(
-                    last.watts()[agent],
-                    createRevision(agent).getWatts(last.planIndexes()[agent])));
+    RunTruth run = cluster.getLatestRun();
+    long waitingCount = IntStream.range(0, AGENT_COUNT).filter(run::isWaiting).count();
+    assertThat(waitingCount).isLessThanOrEqualTo(maxWaitingCount);
+    assertThat(run.getLatestRound().certificate().orElseThrow().waitingCount()).isEqualTo(waitingCount);
   }
 
-  /** Returns the agent's plans with 3% more load in every slot. */
-  private PlanSet createRevision(int agent) {
+  /** Returns the agent's plans with 3% and {@code addedWatts} more load in every slot. */
+  private PlanSet createRevision(int agent, int addedWatts) {
     PlanSet plans = simulation.getPopulation().generatePlans(agent, 0);
     return new PlanSet(
         IntStream.range(0, plans.getPlanCount())
             .mapToObj(
                 index ->
-                    Arrays.stream(plans.getWatts(index)).map(watts -> watts * 103 / 100).toArray())
+                    Arrays.stream(plans.getWatts(index)).map(watts -> watts * 103 / 100 + addedWatts).toArray())
             .toArray(int[][]::new),
         new long[plans.getPlanCount()],
         plans.getDefaultIndex());

@@ -30,7 +30,7 @@ class RevisionTest {
 
     assertThat(revisePlans(1)).isEqualTo(Admission.AT_START);
     run.waitUntil(() -> !run.getTruth().getRounds().isEmpty());
-    assertThat(run.getTruth().getWatts(0, AGENT)).containsOnly(1);
+    assertThat(run.getTruth().getWatts(0, AGENT)).isEqualTo(createWatts(1));
     assertThat(revisePlans(1)).isEqualTo(Admission.COUNTED);
   }
 
@@ -58,7 +58,7 @@ class RevisionTest {
     assertThat(revisePlans(1)).isEqualTo(Admission.IF_COST_ALLOWS);
     run.waitUntil(run.getTruth()::isFinal);
     assertThat(run.getTruth().getWatts(0, AGENT)).isNotEqualTo(run.getCountedWatts(AGENT));
-    assertThat(run.getCountedWatts(AGENT)).containsOnly(1);
+    assertThat(run.getCountedWatts(AGENT)).isEqualTo(createWatts(1));
   }
 
   @Test
@@ -69,11 +69,11 @@ class RevisionTest {
   private long countAdmittedAfterAllRevise() {
     run.waitUntil(() -> run.getTruth().getRounds().size() > 1);
     for (int agent = 0; agent < TestRun.AGENT_COUNT; agent++) {
-      run.submitConstantPlan(agent, 1);
+      submitPlan(agent, 1);
     }
     run.waitUntil(run.getTruth()::isFinal);
     return IntStream.range(0, TestRun.AGENT_COUNT)
-        .filter(agent -> Arrays.stream(run.getCountedWatts(agent)).allMatch(watts -> watts == 1))
+        .filter(agent -> Arrays.equals(run.getCountedWatts(agent), createWatts(1)))
         .count();
   }
 
@@ -83,19 +83,19 @@ class RevisionTest {
     run.waitUntil(() -> run.getTruth().getRounds().size() > 1);
     assertThat(revisePlans(-20_000)).isEqualTo(Admission.IF_COST_ALLOWS);
     run.waitUntil(run.getTruth()::isFinal);
-    assertThat(run.getCountedWatts(AGENT)).containsOnly(-20_000);
+    assertThat(run.getCountedWatts(AGENT)).isEqualTo(createWatts(-20_000));
   }
 
   @Test
   void neverOpensALoneRevisionButInstructsItsHomeFromIt() {
     run.waitUntil(() -> run.getTruth().getRounds().size() > 1);
     BitSet updatingAgents = recordUpdateReplies();
-    run.submitConstantPlan(AGENT, 1);
+    submitPlan(AGENT, 1);
     run.cluster.awaitFinalRuns();
 
     assertThat(updatingAgents.stream()).isEmpty();
     assertThat(run.getTruth().isWaiting(AGENT)).isTrue();
-    assertThat(run.getHost(AGENT).getFollowedWatts(AGENT, run.request.date())).containsOnly(1);
+    assertThat(run.getHost(AGENT).getFollowedWatts(AGENT, run.request.date())).isEqualTo(createWatts(1));
   }
 
   @Test
@@ -121,13 +121,14 @@ class RevisionTest {
       run.getHost(AGENT).crashFor(SECOND / 2);
     }
     run.waitUntil(() -> updatingAgents.get(AGENT));
-    assertThat(run.getCountedWatts(AGENT)).containsOnly(1);
+    run.runForSeconds(1);
+    assertThat(run.getCountedWatts(AGENT)).isEqualTo(createWatts(1));
 
     Admission admission = revisePlans(1);
     run.getHost(AGENT).crashFor(120 * SECOND);
     run.waitUntil(run.getTruth()::isFinal);
 
-    assertThat(run.getCountedWatts(AGENT)).containsOnly(-1000);
+    assertThat(run.getCountedWatts(AGENT)).isEqualTo(createWatts(-1000));
     assertThat(admission).isEqualTo(Admission.IF_COST_ALLOWS);
   }
 
@@ -148,9 +149,23 @@ class RevisionTest {
     return agents;
   }
 
+  private PlanSet submitPlan(int agent, int watts) {
+    PlanSet plans = SimulatedDate.createPlans(createWatts(watts));
+    run.simulation.submitPlans(agent, run.request.date(), plans);
+    return plans;
+  }
+
+  /** The first slot keeps these plans from being multiples of each other, which are not novel. */
+  private static int[] createWatts(int watts) {
+    int[] values = new int[SimulatedDate.SLOT_COUNT];
+    Arrays.fill(values, watts);
+    values[0] = 200;
+    return values;
+  }
+
   private Admission revisePlans(int watts) {
-    IntStream.range(1, GROUP_SIZE).forEach(offset -> run.submitConstantPlan(AGENT + offset, watts));
-    PlanSet plans = run.submitConstantPlan(AGENT, watts);
+    IntStream.range(1, GROUP_SIZE).forEach(offset -> submitPlan(AGENT + offset, watts));
+    PlanSet plans = submitPlan(AGENT, watts);
     var admission = run.getHost(AGENT).getNode().checkAdmission(AGENT, run.request.date(), plans);
     run.waitUntil(admission::isDone);
     return admission.join();
