@@ -16,6 +16,7 @@
   <modules>
     <module>core</module>
     <module>protocol</module>
+    <module>migration</module>
     <module>node</module>
     <module>cli</module>
     <module>testkit</module>

@@ -17,6 +17,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.core.plan.PlanSet;
+import org.treeplan.migration.ArchivedTokenReader;
 import org.treeplan.node.config.AgentConfig;
 import org.treeplan.node.config.HostConfig;
 import org.treeplan.node.plans.Eligibility;
@@ -27,8 +28,10 @@ import org.treeplan.node.plans.PlanVersion;
 import org.treeplan.node.plans.RoundFiles;
 import org.treeplan.protocol.host.HostQueries;
 import org.treeplan.protocol.host.KnownRound;
+import org.treeplan.protocol.member.ArchivedToken;
 import org.treeplan.protocol.member.Candidates;
 import org.treeplan.protocol.member.PlanSource;
+import org.treeplan.protocol.member.Selection;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.runtime.RefusedException;
 
@@ -137,6 +140,12 @@ public final class HomePlans implements PlanSource, HomeStates {
         ? eligibility.selectSharingNight(
             eligible, plan.getVersion().getCurve(plan.planIndex(), plan.getSlotSeconds()))
         : eligible;
+  }
+
+  @Override
+  public Selection resolveArchivedToken(ArchivedToken token, String date) {
+    return ArchivedTokenReader.resolveToken(
+        token, getAgent(token.agent()).secret(), getVersions(token.agent(), date));
   }
 
   @Override

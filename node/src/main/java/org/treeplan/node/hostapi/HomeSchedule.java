@@ -160,7 +160,7 @@ record HomeSchedule(ClusterConfig cluster, HostQueries host, PlanStore store, Ro
             eligibility.listEligible(exclusions),
             followedIndex,
             served.curve(),
-            nowSecond >= 0
+            (nowSecond >= 0 || round.flatMap(KnownRound::archive).isPresent())
                 && !isNewRound
                 && served.requestMillis() == version.getTerms().requestMillis());
 

@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import org.treeplan.core.grid.Grid;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.protocol.ledger.LedgerState;
+import org.treeplan.protocol.run.Conversion;
 import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunStatus;
@@ -117,13 +118,22 @@ record Baselines(LedgerState state) {
 
   /** {@code runs} are those of {@link #listAmendedRuns}. */
   private long[] computeCarriedWatts(List<RunStatus> runs, Optional<TreeNode> node) {
-    RunRequest request = runs.get(0).request();
+    RunStatus result = runs.get(0);
+    RunRequest request = result.request();
+    Optional<Conversion> conversion = state.findConversion(result.id());
+    boolean hasOnlyPrices =
+        runs.stream().allMatch(run -> run.request().search().objective().isPrice());
     boolean repeatsMorning =
-        !runs.get(runs.size() - 1).health().hasOnlyLongPlans()
-            && !runs.stream()
-                .allMatch(run -> run.request().search().objective().name().equals("price"));
+        conversion
+            .map(Conversion::repeatsMorning)
+            .orElse(!runs.get(runs.size() - 1).health().hasOnlyLongPlans() && !hasOnlyPrices);
+    long[] total = result.latestRound().orElseThrow().total();
     return CarriedLoad.computeWatts(
-        sumMovedWatts(runs, node),
+        conversion
+            .map(Conversion::movedTotals)
+            .filter(moved -> moved.words().length > 0)
+            .flatMap(moved -> findWatts(result, moved.splitTotal(total), node))
+            .orElseGet(() -> sumMovedWatts(runs, node)),
         request.getHorizon().mapToDaySlots(),
         request.getDaySlotCount(),
         repeatsMorning);

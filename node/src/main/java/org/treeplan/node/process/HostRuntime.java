@@ -2,6 +2,7 @@ package org.treeplan.node.process;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -24,6 +25,7 @@ import org.treeplan.node.transport.EventLoopScheduler;
 import org.treeplan.node.transport.HostDirectory;
 import org.treeplan.node.transport.Transport;
 import org.treeplan.node.transport.TransportSettings;
+import org.treeplan.node.upgrade.HostUpgrade;
 import org.treeplan.protocol.authority.DropCounter;
 import org.treeplan.protocol.host.HostEnvironment;
 import org.treeplan.protocol.host.HostNode;
@@ -67,6 +69,7 @@ public final class HostRuntime {
                 .collect(Collectors.toMap(AgentConfig::id, AgentConfig::number)),
             System::nanoTime);
     process.addService(DirectoryLock.acquire(dataDirectory));
+    HostUpgrade.convertIfNeeded(config, dataDirectory, Instant.now());
     PlanStore store = new PlanStore(dataDirectory.resolve("plans"));
     importer.importPlans(config.agents(), store);
     HostDirectory directory = new HostDirectory(config.cluster(), dataDirectory);

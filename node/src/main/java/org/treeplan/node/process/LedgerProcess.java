@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.time.InstantSource;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.treeplan.migration.MigratingStateMachine;
 import org.treeplan.node.config.ClusterConfig;
 import org.treeplan.node.config.InitialRegistry;
 import org.treeplan.node.config.LedgerConfig;
@@ -23,6 +24,7 @@ import org.treeplan.node.transport.PeerDirectory;
 import org.treeplan.node.transport.RegistryDirectory;
 import org.treeplan.node.transport.Transport;
 import org.treeplan.node.transport.TransportSettings;
+import org.treeplan.node.upgrade.LedgerUpgrade;
 import org.treeplan.protocol.authority.DropCounter;
 import org.treeplan.protocol.coordinator.ReplicaNode;
 import org.treeplan.protocol.ledger.Ledger;
@@ -52,9 +54,11 @@ public final class LedgerProcess {
         Credentials.readForPeer(directory, Certificates.getReplicaPeer(config.replicaIndex()));
     authority = CertificateAuthority.read(directory);
     Registry registry = InitialRegistry.read(directory).createRegistry();
-    state =
-        new LedgerState(
-            registry, registry.getHostCount(), () -> new FileBuffer(settings.dataDirectory()));
+    state = new LedgerState(registry, registry.getHostCount(), this::createBuffer);
+  }
+
+  private FileBuffer createBuffer() {
+    return new FileBuffer(settings.dataDirectory());
   }
 
   /** Returns once the HTTP API is served. It responds 503 until the log has recovered. */
@@ -63,12 +67,14 @@ public final class LedgerProcess {
   }
 
   private void startServices(NodeProcess process) throws IOException {
+    LedgerUpgrade.copyEarlierLog(settings.dataDirectory());
+    var migrating = new MigratingStateMachine(state, this::createBuffer);
     RatisLog log =
         process.addService(
             RatisLog.start(
-                RaftConfig.read(settings.configDirectory(), settings.dataDirectory()), state));
+                RaftConfig.read(settings.configDirectory(), settings.dataDirectory()), migrating));
     var unused = log.awaitFailure().thenAccept(process::reportFailure);
-    Ledger ledger = new Ledger(log, state);
+    Ledger ledger = new Ledger(new LedgerUpgrade(log, migrating, settings.dataDirectory()), state);
 
     EventLoopScheduler scheduler = new EventLoopScheduler();
     PeerDirectory directory = new RegistryDirectory(config.cluster(), ledger, scheduler);

@@ -3,6 +3,7 @@ package org.treeplan.node.raft;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.treeplan.migration.frozen.run.PositionalTranscoder;
 import org.treeplan.node.raft.ReplicaProtocol.EntryKind;
 import org.treeplan.protocol.schema.Codec;
 
@@ -25,10 +26,17 @@ public record Envelope(
 
   private static final ByteString VERSION = ByteString.copyFrom(new byte[] {2});
 
+  /** That of release 0.1.0. */
+  private static final byte POSITIONAL_VERSION = 1;
+
   private static final Codec<Envelope> CODEC = Codec.of(Envelope.class);
 
   static Envelope decode(LogEntryProto entry) {
     ByteString data = entry.getStateMachineLogEntry().getLogData();
+    if (data.byteAt(0) == POSITIONAL_VERSION) {
+      return CODEC.decode(
+          PositionalTranscoder.transcodeMessage("Envelope", data.toByteArray(), VERSION.size()));
+    }
     if (!data.startsWith(VERSION)) {
       throw new IllegalStateException(
           "log entry " + entry.getIndex() + " has unsupported format version " + data.byteAt(0));

@@ -186,7 +186,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
   }
 
   /** Makes every replica write a snapshot at the same index, so that recovery can reuse it. */
-  CompletableFuture<Receipt> requestSnapshot() {
+  public CompletableFuture<Receipt> requestSnapshot() {
     return submitSnapshotEntry(new Submission(EntryKind.SNAPSHOT, new byte[0]));
   }
 

@@ -119,4 +119,20 @@ public final class DurableFiles {
   private static Path getParent(Path path) {
     return Objects.requireNonNull(path.toAbsolutePath().getParent());
   }
+
+  /** Creates {@code target} atomically, as a copy of the directory {@code source}. */
+  public static void copyRecursively(Path source, Path target) throws IOException {
+    Path staging = target.resolveSibling(target.getFileName() + ".tmp");
+    deleteRecursively(staging);
+    try (var paths = Files.walk(source)) {
+      for (Path path : paths.toList()) {
+        Path copy = Files.copy(path, staging.resolve(source.relativize(path)));
+        if (Files.isRegularFile(copy)) {
+          syncFile(copy);
+        }
+        syncDirectory(copy.resolveSibling(""));
+      }
+    }
+    moveAtomically(staging, target);
+  }
 }

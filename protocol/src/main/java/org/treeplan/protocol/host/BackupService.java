@@ -69,12 +69,14 @@ final class BackupService {
    */
   CompletableFuture<List<Command.Backup>> fetchBackups(
       Reply.Tokens reply, IntPredicate isNeeded, boolean includesBase) {
-    Optional<Long> base = reply.request().findBase().filter(unused -> includesBase);
+    // The backup of a converted run names no token, so it holds only for its own last round.
+    boolean isConverted = reply.archive().isPresent();
+    Optional<Long> base = reply.request().findBase().filter(unused -> includesBase && !isConverted);
     IntStream.Builder backedUp = IntStream.builder();
     IntStream.Builder inheriting = IntStream.builder();
     for (int row = 0; row < reply.agents().length; row++) {
       int agent = reply.agents()[row];
-      boolean hasBackup = reply.backedUpRows().get(row);
+      boolean hasBackup = reply.backedUpRows().get(row) && (reply.isLast() || !isConverted);
       if ((hasBackup || base.isPresent())
           && identities.containsKey(agent)
           && isNeeded.test(agent)) {

@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.Optional;
 import org.treeplan.protocol.member.RoundTotal;
 import org.treeplan.protocol.message.Reply;
+import org.treeplan.protocol.run.RunArchive;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.token.Token;
 import org.treeplan.protocol.token.TokenTable;
@@ -16,6 +17,7 @@ import org.treeplan.protocol.token.TokenTable;
  * @param agents ascending agent numbers, one per token
  * @param initialTotalWatts the total of round 0; empty if it is unknown
  * @param dayOnlyRows the agents whose plans count as if they ended at midnight
+ * @param archive present for a converted run
  */
 public record KnownRound(
     long run,
@@ -27,7 +29,34 @@ public record KnownRound(
     int[] agents,
     TokenTable tokens,
     long[] initialTotalWatts,
-    BitSet dayOnlyRows) {
+    BitSet dayOnlyRows,
+    Optional<RunArchive> archive) {
+  /** Creates a round of a run that is not converted. */
+  public KnownRound(
+      long run,
+      String runId,
+      long openedAtMillis,
+      RunRequest request,
+      Confirmation confirmation,
+      long[] totalWatts,
+      int[] agents,
+      TokenTable tokens,
+      long[] initialTotalWatts,
+      BitSet dayOnlyRows) {
+    this(
+        run,
+        runId,
+        openedAtMillis,
+        request,
+        confirmation,
+        totalWatts,
+        agents,
+        tokens,
+        initialTotalWatts,
+        dayOnlyRows,
+        Optional.empty());
+  }
+
   /**
    * The ledger's statement, at {@code timeMillis} on its clock, that the tokens are committed.
    *
@@ -52,7 +81,8 @@ public record KnownRound(
         reply.agents(),
         reply.tokens().withoutTags(),
         reply.initialTotalWatts(),
-        reply.dayOnlyRows());
+        reply.dayOnlyRows(),
+        reply.archive());
   }
 
   public boolean isFinal() {
@@ -103,10 +133,11 @@ public record KnownRound(
         agents,
         tokens,
         initialTotalWatts,
-        dayOnlyRows);
+        dayOnlyRows,
+        archive);
   }
 
-  private int findRow(int agent) {
+  int findRow(int agent) {
     return Arrays.binarySearch(agents, agent);
   }
 }

@@ -4,6 +4,7 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.member.AgentIdentity;
+import org.treeplan.protocol.member.ArchivedToken;
 import org.treeplan.protocol.member.Candidates;
 import org.treeplan.protocol.member.CountedPlan;
 import org.treeplan.protocol.member.FollowRule;
@@ -18,6 +19,9 @@ import org.treeplan.protocol.token.Token;
  * data alone. Thread-safe if {@code source} is.
  */
 public final class RoundReader {
+  /** The plan that a token names. {@code selection} has no standard profile. */
+  private record Named(Selection selection, CountedPlan counted) {}
+
   private final KnownRound round;
   private final KnownRounds known;
   private final PlanSource source;
@@ -31,12 +35,12 @@ public final class RoundReader {
     slots = new RunSlots(round.request());
   }
 
-  /** Returns empty at the standard profile, and if the counted plan is lost. */
+  /** Returns empty at the standard profile, if the plan is lost, and in a converted run. */
   public Optional<TokenResolver.Match> findCountedPlan(AgentIdentity identity) {
     int agent = identity.getNumber();
     return round
         .findToken(agent)
-        .filter(Token::isJoined)
+        .filter(token -> token.isJoined() && round.archive().isEmpty())
         .flatMap(
             token ->
                 new TokenResolver(
@@ -49,12 +53,15 @@ public final class RoundReader {
 
   /** Returns whether the round counts the agent at a plan that the host does not have. */
   public boolean hasLostPlan(AgentIdentity identity) {
-    return isJoined(identity) && findCountedPlan(identity).isEmpty();
+    return isJoined(identity) && findNamedPlan(identity).isEmpty();
   }
 
   /** {@code computeProfile} returns what the round counts at the agent's standard profile. */
   public Selection resolveSelection(AgentIdentity identity, Supplier<int[]> computeProfile) {
     int agent = identity.getNumber();
+    if (round.archive().isPresent()) {
+      return resolveArchivedToken(agent, computeProfile);
+    }
     if (!isJoined(identity)) {
       return new Selection(
           agent, Selection.Kind.STANDARD_PROFILE, -1, computeProfile.get(), Optional.empty());
@@ -78,23 +85,22 @@ public final class RoundReader {
   public Optional<Instruction> findInstruction(
       AgentIdentity identity, Optional<Candidates> latest) {
     int agent = identity.getNumber();
-    Optional<TokenResolver.Match> match = findCountedPlan(identity);
+    Optional<Named> match = findNamedPlan(identity);
     if (latest.isEmpty()) {
       return match.map(
           found ->
               new Instruction(
-                  Instruction.Source.SELECTION,
-                  found.toSelection(agent, () -> new int[slots.getRequest().getSlotCount()]),
-                  Selection.Kind.PLAN));
+                  Instruction.Source.SELECTION, found.selection(), found.selection().kind()));
     }
     Candidates candidates = latest.get();
-    Selection.Kind kind = match.isPresent() ? Selection.Kind.PLAN : getKindWithoutPlan(identity);
+    Selection.Kind kind =
+        match.map(found -> found.selection().kind()).orElseGet(() -> getKindWithoutPlan(identity));
     if (!slots.canCount(candidates.plans())) {
       int index = FollowRule.findStartIndex(candidates);
       return createInstruction(Instruction.Source.DEFAULT, agent, candidates, index, kind);
     }
     var rule = new FollowRule(slots, candidates, round.isDayOnly(agent));
-    Optional<CountedPlan> counted = match.map(TokenResolver.Match::getCounted);
+    Optional<CountedPlan> counted = match.map(Named::counted);
     int countedIndex = counted.map(plan -> rule.findCountedIndex(plan).orElse(-1)).orElse(-1);
     int index =
         countedIndex >= 0
@@ -105,6 +111,33 @@ public final class RoundReader {
             ? Instruction.Source.SELECTION
             : classifyWaiting(candidates, counted.isPresent());
     return createInstruction(origin, agent, candidates, index, kind);
+  }
+
+  private Optional<Named> findNamedPlan(AgentIdentity identity) {
+    int agent = identity.getNumber();
+    Supplier<int[]> noProfile = () -> new int[slots.getRequest().getSlotCount()];
+    if (round.archive().isEmpty()) {
+      return findCountedPlan(identity)
+          .map(match -> new Named(match.toSelection(agent, noProfile), match.getCounted()));
+    }
+    return round
+        .findToken(agent)
+        .map(token -> resolveArchivedToken(agent, noProfile))
+        .filter(selection -> selection.planIndex() >= 0)
+        .map(selection -> new Named(selection, slots.countSelection(selection)));
+  }
+
+  private Selection resolveArchivedToken(int agent, Supplier<int[]> computeProfile) {
+    var token =
+        new ArchivedToken(
+            agent,
+            round.run(),
+            round.confirmation().round(),
+            round.findToken(agent).orElseThrow(),
+            round.archive().orElseThrow().selectRows(new int[] {round.findRow(agent)}),
+            known.getHistory(agent).backups(),
+            computeProfile);
+    return source.resolveArchivedToken(token, round.request().date());
   }
 
   private Instruction.Source classifyWaiting(Candidates candidates, boolean hasCountedPlan) {

@@ -284,6 +284,10 @@ final class RoundSynchronizer {
         agents.add(agent);
       }
     }
+    if (reply.archive().isPresent()) {
+      // Only the backup of the earlier release has the counted plan.
+      reply.backedUpRows().stream().forEach(row -> agents.remove(reply.agents()[row]));
+    }
     return backups
         .storeBackups(round, Arrays.stream(reply.agents()).filter(agents::contains).toArray())
         .whenComplete(

@@ -77,7 +77,10 @@ final class SelectionService {
   /** An agent that has lost its counted plan reads its backup. */
   private CompletableFuture<Selections> resolveTokens(Reply.Tokens reply) {
     KnownRound round = KnownRound.create(reply, 0);
-    KnownRounds known = environment.rounds().getRounds(reply.request().date());
+    KnownRounds known =
+        reply.archive().isPresent()
+            ? KnownRounds.NONE
+            : environment.rounds().getRounds(reply.request().date());
     Map<Integer, Selection> selections = new TreeMap<>();
     var reader = new RoundReader(round, known, environment.plans());
     Arrays.stream(reply.agents())

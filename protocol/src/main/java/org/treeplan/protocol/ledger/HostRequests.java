@@ -20,6 +20,7 @@ import org.treeplan.protocol.message.Reply;
 import org.treeplan.protocol.message.Request;
 import org.treeplan.protocol.registry.AgentRecord;
 import org.treeplan.protocol.registry.Registry;
+import org.treeplan.protocol.run.Conversion;
 import org.treeplan.protocol.run.Round;
 import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.run.RunSpec;
@@ -257,7 +258,8 @@ final class HostRequests {
         Aggregate.getWatts(run.getRoundLog().entries().get(0).round().total()),
         selectRows(indexes, index -> spec.isDayOnly(spec.getZone(index))),
         Arrays.stream(numbers).map(run.getProfiles()::getFirstCountedSlot).toArray(),
-        state.getDateOrder().isLookaheadFrozen(spec.request().date()));
+        state.getDateOrder().isLookaheadFrozen(spec.request().date()),
+        run.findConversion().flatMap(Conversion::archive).map(all -> all.selectRows(indexes)));
   }
 
   private static BitSet selectRows(int[] values, IntPredicate filter) {

@@ -26,6 +26,7 @@ import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.Reply;
 import org.treeplan.protocol.registry.Registry;
 import org.treeplan.protocol.registry.RegistryCommand;
+import org.treeplan.protocol.run.Conversion;
 import org.treeplan.protocol.run.Round;
 import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.run.RunRequest;
@@ -109,7 +110,14 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
 
   @Override
   public synchronized void readSnapshot(InputStream input) throws IOException {
-    LedgerFormat.Loaded snapshot = LedgerFormat.readSnapshot(input, bufferFactory);
+    replaceContent(LedgerFormat.readSnapshot(input, bufferFactory));
+  }
+
+  BackupTable createBackupTable() {
+    return new BackupTable(bufferFactory);
+  }
+
+  synchronized void replaceContent(LedgerFormat.Loaded snapshot) {
     registry = snapshot.registry();
     revocationHash = registry.getRevocationHash();
     settings.clear();
@@ -151,6 +159,10 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
   /** Returns the retained rounds in ascending order: all of them, or round 0 and the final one. */
   public synchronized List<Round> getRounds(String id) {
     return runs.getById(id).getRoundLog().listRounds();
+  }
+
+  public synchronized Optional<Conversion> findConversion(String id) {
+    return runs.getById(id).findConversion();
   }
 
   public synchronized String getRunId(long run) {

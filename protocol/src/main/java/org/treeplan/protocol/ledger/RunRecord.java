@@ -20,6 +20,7 @@ import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.RoleTask;
 import org.treeplan.protocol.message.RoundProposal;
 import org.treeplan.protocol.registry.Registry;
+import org.treeplan.protocol.run.Conversion;
 import org.treeplan.protocol.run.Round;
 import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.run.RunRequest;
@@ -60,7 +61,7 @@ final class RunRecord {
       Optional<Command.RecordTokens> recorded,
       boolean hasFrozenPreviousDate,
       boolean isCancelled,
-      boolean isConverted) {}
+      Optional<Conversion> conversion) {}
 
   private final BackupTable backups;
   private final StandardProfiles profiles;
@@ -91,10 +92,7 @@ final class RunRecord {
   private boolean hasFrozenPreviousDate;
   private boolean isCancelled;
 
-  /**
-   * Whether a release before ledger format 7 stored the run, whose tokens name no counted plans.
-   */
-  private boolean isConverted;
+  private Optional<Conversion> conversion = Optional.empty();
 
   /** The sum of the joined agents' power limits. */
   private long limitWatts;
@@ -137,7 +135,7 @@ final class RunRecord {
     recorded = snapshot.recorded();
     hasFrozenPreviousDate = snapshot.hasFrozenPreviousDate();
     isCancelled = snapshot.isCancelled();
-    isConverted = snapshot.isConverted();
+    conversion = snapshot.conversion();
   }
 
   Snapshot createSnapshot() {
@@ -159,7 +157,7 @@ final class RunRecord {
         recorded,
         hasFrozenPreviousDate,
         isCancelled,
-        isConverted);
+        conversion);
   }
 
   /** Makes this newly opened run start from a result. */
@@ -188,7 +186,11 @@ final class RunRecord {
   }
 
   boolean isConverted() {
-    return isConverted;
+    return conversion.isPresent();
+  }
+
+  Optional<Conversion> findConversion() {
+    return conversion;
   }
 
   RunState getState() {
@@ -497,7 +499,7 @@ final class RunRecord {
         startedAtMillis,
         finalizedAtMillis,
         spec.runGrid(),
-        isConverted);
+        isConverted());
   }
 
   RunHead getHead(SeenHistory seenHistory) {
@@ -602,6 +604,7 @@ final class RunRecord {
   void discardSelections() {
     tokens = TokenTable.create(0);
     attendance = attendance.withoutAgents();
+    conversion = conversion.map(Conversion::withoutArchive);
     spec = spec.withoutAgents();
   }
 

@@ -24,6 +24,11 @@ public interface PlanSource {
     return getVersions(agent, request.date()).stream().findFirst().map(Candidates::of);
   }
 
+  /** Resolves a token of the ISO {@code date} that an earlier release has written. */
+  default Selection resolveArchivedToken(ArchivedToken token, String date) {
+    return Selection.createUnresolved(token.agent());
+  }
+
   /**
    * Keeps {@code plans} stored after later submissions, because a token may name one of them from
    * now on. Returns false if they have already been replaced, or exceed the agent's storage budget.

@@ -38,6 +38,18 @@ public final class RunSlots {
         : plans.getSlotCount() == getSlotCount();
   }
 
+  /** Returns the whole plan of {@code selection} in these slots. */
+  public CountedPlan countSelection(Selection selection) {
+    int ownSlotCount = Math.min(selection.watts().length, getSlotCount());
+    int index = selection.planIndex();
+    return new CountedPlan(
+        extendWatts(selection.watts(), ownSlotCount),
+        selection.plans().map(plans -> plans.getLocalCost(index)).orElse(0L),
+        selection.plans().filter(plans -> plans.getDefaultIndex() != index).isPresent(),
+        ownSlotCount,
+        noFreeze);
+  }
+
   int getSlotCount() {
     return daySlots.length;
   }

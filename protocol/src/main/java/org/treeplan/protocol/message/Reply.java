@@ -6,6 +6,7 @@ import java.util.Optional;
 import org.treeplan.protocol.authority.Grant;
 import org.treeplan.protocol.registry.GatewayRecord;
 import org.treeplan.protocol.registry.HostRecord;
+import org.treeplan.protocol.run.RunArchive;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.runtime.RefusedException;
@@ -61,6 +62,7 @@ public sealed interface Reply {
    * @param firstCountedSlots by row, the first slot in which the total has the agent. It is 0
    *     unless an amendment with frozen slots has added the agent to the roster
    * @param isLookaheadFrozen see {@link Runs}
+   * @param archive present for a converted run, whose tokens only the migration module can read
    */
   record Tokens(
       long run,
@@ -79,7 +81,8 @@ public sealed interface Reply {
       long[] initialTotalWatts,
       BitSet dayOnlyRows,
       int[] firstCountedSlots,
-      boolean isLookaheadFrozen)
+      boolean isLookaheadFrozen,
+      Optional<RunArchive> archive)
       implements Reply {}
 
   /**

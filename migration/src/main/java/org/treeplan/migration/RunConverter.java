@@ -1,0 +1,192 @@
+package org.treeplan.migration;
+
+import static org.treeplan.migration.RecordMapper.mapRecord;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.treeplan.core.optimize.Certificate;
+import org.treeplan.core.search.LimitProof;
+import org.treeplan.core.search.StopReport;
+import org.treeplan.migration.frozen.ledger.StoredRun;
+import org.treeplan.migration.frozen.run.RunPhase;
+import org.treeplan.migration.frozen.run.RunStatus;
+import org.treeplan.protocol.attendance.AttendanceCounts;
+import org.treeplan.protocol.attendance.AttendanceTable;
+import org.treeplan.protocol.ledger.LedgerImport;
+import org.treeplan.protocol.message.Command;
+import org.treeplan.protocol.run.Amendment;
+import org.treeplan.protocol.run.Conversion;
+import org.treeplan.protocol.run.Round;
+import org.treeplan.protocol.run.RunGrid;
+import org.treeplan.protocol.run.RunRequest;
+import org.treeplan.protocol.run.RunSpec;
+import org.treeplan.protocol.run.RunState;
+import org.treeplan.protocol.run.TreeHealth;
+import org.treeplan.protocol.run.ZoneTotals;
+import org.treeplan.protocol.token.TokenTable;
+
+/** Converts a run that is final, abandoned or without a round. */
+final class RunConverter {
+  private final StoredRun stored;
+  private final RunStatus status;
+
+  private RunConverter(StoredRun stored) {
+    this.stored = stored;
+    status = stored.getStatus();
+  }
+
+  static LedgerImport.Run convertRun(StoredRun stored, long nowMillis) {
+    return new RunConverter(stored).createRun(nowMillis);
+  }
+
+  /** The gate of {@code request} is at its start. */
+  static RunRequest convertRequest(org.treeplan.migration.frozen.run.RunRequest request) {
+    return convertRequest(request, request.startAtMillis());
+  }
+
+  private static RunRequest convertRequest(
+      org.treeplan.migration.frozen.run.RunRequest request, long gateClosureMillis) {
+    Optional<Amendment> amendment =
+        request
+            .amendment()
+            .filter(unused -> !request.dropsShifts())
+            .map(
+                unused ->
+                    request
+                        .findBase()
+                        .map(base -> new Amendment(base.run(), request.getFirstRun(0)))
+                        .orElse(Amendment.REQUESTED));
+    return mapRecord(
+        request,
+        RunRequest.class,
+        Map.of(
+            "amendment", amendment,
+            "gateClosureMillis", gateClosureMillis,
+            "freezesLookahead",
+                request.amendment().filter(old -> old.freezesNextDay()).isPresent()));
+  }
+
+  private LedgerImport.Run createRun(long nowMillis) {
+    List<Round> rounds = stored.listRounds().stream().map(this::convertRound).toList();
+    List<org.treeplan.migration.frozen.run.TokenTable> tokens = stored.listTokens();
+    var archive = new TokenArchive(tokens.get(tokens.size() - 1).getSize());
+    var history = new LedgerImport.TokenHistory();
+    for (int index = 0; index < tokens.size(); index++) {
+      int number =
+          rounds.isEmpty() ? 0 : rounds.get(rounds.size() - tokens.size() + index).number();
+      TokenTable converted = archive.addRound(number, tokens.get(index));
+      history.addRound(converted);
+    }
+    return new LedgerImport.Run(
+        convertSpec(nowMillis),
+        RunState.valueOf(status.phase().name()),
+        rounds,
+        history,
+        status.epoch(),
+        stored.getHomeSeedShare(),
+        status.startedAtMillis(),
+        status.finalizedAtMillis(),
+        convertAttendance(),
+        stored.isCancelled(),
+        status.phase() == RunPhase.JOINING && stored.isDateUnopened(),
+        status.phase() == RunPhase.JOINING
+            ? Optional.empty()
+            : Optional.of(createConversion(archive)),
+        stored
+            .streamBackups()
+            .map(
+                block ->
+                    block.stream()
+                        .map(backup -> new Command.Backup(backup.agent(), backup.ciphertext()))
+                        .toList()));
+  }
+
+  private Conversion createConversion(TokenArchive archive) {
+    return new Conversion(
+        status.request().includesLookahead()
+            ? ZoneTotals.of(stored.sumLatestShifts())
+            : ZoneTotals.NONE,
+        !status.request().countsUnderPrices() && !stored.hasOnlyLongPlans(),
+        stored.hasSelections()
+            ? Optional.of(archive.createArchive(status.request(), stored.listEarlierTokens()))
+            : Optional.empty());
+  }
+
+  private RunSpec convertSpec(long nowMillis) {
+    var spec = stored.getSpec();
+    var request = spec.request();
+    long startMillis = Math.max(request.startAtMillis(), nowMillis);
+    // The homes that are upgraded after the ledger need the time until the gate.
+    long gateClosureMillis =
+        status.phase() == RunPhase.JOINING && !request.finalizeWhenConverged()
+            ? (startMillis + Math.max(startMillis, request.cutoffMillis())) / 2
+            : request.startAtMillis();
+    BitSet lookaheadZones = new BitSet();
+    lookaheadZones.set(0, spec.getGrid().getZoneCount(), request.includesLookahead());
+    return mapRecord(
+        spec,
+        RunSpec.class,
+        Map.of(
+            "request", convertRequest(request, gateClosureMillis),
+            "runGrid",
+                mapRecord(spec.runGrid(), RunGrid.class, Map.of("zoneMinMovers", new int[0])),
+            "windowStartMillis", spec.getWindowStartMillis(),
+            "lookaheadZones", lookaheadZones));
+  }
+
+  /** The earlier releases did not store how many homes a bound or a proof took as waiting. */
+  private Round convertRound(org.treeplan.migration.frozen.run.Round round) {
+    Optional<Certificate> certificate =
+        round
+            .certificate()
+            .map(bound -> mapRecord(bound, Certificate.class, Map.of("waitingCount", 0)));
+    int coveredCount =
+        certificate
+            .map(Certificate::coveredAgentCount)
+            .orElse(round.agentCount() - round.standardProfileCount());
+    Map<String, Integer> counts = Map.of("coveredAgentCount", coveredCount, "waitingCount", 0);
+    Optional<StopReport> stopReport =
+        (round.isFinal() ? status.findStopReport() : round.stopReport())
+            .map(
+                report ->
+                    mapRecord(
+                        report,
+                        StopReport.class,
+                        Map.of(
+                            "proofs",
+                            report.proofs().stream()
+                                .map(proof -> mapRecord(proof, LimitProof.class, counts))
+                                .toList())));
+    return mapRecord(
+        round, Round.class, Map.of("certificate", certificate, "stopReport", stopReport));
+  }
+
+  private AttendanceTable convertAttendance() {
+    var table = stored.getAttendance();
+    Optional<TreeHealth> health =
+        table
+            .health()
+            .map(
+                report ->
+                    mapRecord(
+                        report,
+                        TreeHealth.class,
+                        Map.of(
+                            "waitingCount",
+                            status.waitingCount(),
+                            "hasOnlyLongPlans",
+                            stored.hasOnlyLongPlans())));
+    Optional<AttendanceCounts> counts =
+        table
+            .counts()
+            .map(
+                old ->
+                    mapRecord(
+                        old,
+                        AttendanceCounts.class,
+                        Map.of("zoneWaitingCounts", old.zoneOffsetCounts())));
+    return mapRecord(table, AttendanceTable.class, Map.of("health", health, "counts", counts));
+  }
+}

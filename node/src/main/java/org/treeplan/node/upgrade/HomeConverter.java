@@ -1,0 +1,242 @@
+package org.treeplan.node.upgrade;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.treeplan.core.calendar.DeliveryDay;
+import org.treeplan.core.plan.PlanSet;
+import org.treeplan.migration.frozen.host.StoredHome;
+import org.treeplan.node.plans.CarryOver;
+import org.treeplan.node.plans.FollowedPlan;
+import org.treeplan.node.plans.Night;
+import org.treeplan.node.plans.Overlap;
+import org.treeplan.node.plans.Payloads;
+import org.treeplan.node.plans.PlanCurve;
+import org.treeplan.node.plans.PlanVersion;
+import org.treeplan.node.plans.ServedPlan;
+import org.treeplan.node.plans.Setpoint;
+import org.treeplan.node.plans.StepSeries;
+import org.treeplan.node.plans.Submission;
+import org.treeplan.node.plans.VersionTerms;
+
+/**
+ * Converts one agent's data of one date. Each candidate keeps the power that the earlier release
+ * derived for it, and the served record keeps the instruction with its setpoints.
+ */
+final class HomeConverter {
+  private final StoredHome home;
+  private final DeliveryDay day;
+  private final Optional<Night> previousNight;
+  private final int powerLimitWatts;
+  private final int slotSeconds;
+  private final PlanCurve instruction;
+  private final PlanVersion current;
+
+  HomeConverter(
+      StoredHome home, DeliveryDay day, Optional<Night> previousNight, int powerLimitWatts) {
+    this.home = home;
+    this.day = day;
+    this.previousNight = previousNight;
+    this.powerLimitWatts = powerLimitWatts;
+    StoredHome.Served served = home.served();
+    slotSeconds = served.slotSeconds();
+    instruction =
+        new PlanCurve(
+            StepSeries.ofSlots(served.watts(), slotSeconds), convertSetpoints(served.setpoints()));
+    current =
+        home.current()
+            .map(this::convertCurrent)
+            .orElseGet(
+                () -> PlanVersion.ofInstruction(instruction, slotSeconds, served.planIndex()));
+  }
+
+  /** Returns the versions that tokens may name, then the current one and any reserved one. */
+  List<PlanVersion> listVersions() {
+    List<PlanVersion> versions = new ArrayList<>();
+    home.versions().stream()
+        .filter(version -> !current.hasPlans(version.plans()))
+        .forEach(version -> versions.add(createVersion(version, version.plans(), Overlap.ADD)));
+    versions.add(current);
+    home.reserved()
+        .map(version -> convertVersion(version, version.plans().getDefaultIndex(), Overlap.ADD))
+        .map(version -> reserveVersion(version, home.reserved().get().reservedAfterMillis()))
+        .ifPresent(versions::add);
+    return versions;
+  }
+
+  /** Empty for imported plans whose day has not begun, of which a host may have thousands. */
+  Optional<ServedPlan> findServedPlan(int agent) {
+    StoredHome.Served served = home.served();
+    int planIndex = current.isRestored() ? 0 : served.planIndex();
+    return current.isImported() && served.elapsedSlotCount() == 0
+        ? Optional.empty()
+        : Optional.of(
+            new ServedPlan(
+                agent,
+                Optional.of(instruction).filter(unused -> !current.isImported()),
+                current.getTerms().source().submittedMillis(),
+                current.getTerms().requestMillis(),
+                planIndex,
+                current.getCurve(planIndex, slotSeconds).hashCode(),
+                served.run(),
+                served.round(),
+                served.elapsedSlotCount() == 0 ? -1 : served.elapsedSlotCount() * slotSeconds,
+                0));
+  }
+
+  /** Returns the part of the instruction that the next date's plans include. */
+  Optional<Night> findNight(int nightSeconds) {
+    int midnight = FollowedPlan.getDaySeconds(day);
+    VersionTerms.Source source = current.getTerms().source();
+    return Optional.of(
+            new Night(
+                instruction.extractPeriod(midnight, midnight + nightSeconds),
+                source.digest(),
+                false,
+                false,
+                source.overlap()))
+        .filter(unused -> !current.isImported());
+  }
+
+  /** The earlier release has inferred from the power whether a plan replaces a night's load. */
+  private PlanVersion convertCurrent(StoredHome.Version stored) {
+    int index = home.served().planIndex();
+    PlanVersion adding = convertVersion(stored, index, Overlap.ADD);
+    if (adding.isImported() || hasInstructedSetpoints(adding)) {
+      return adding;
+    }
+    PlanVersion replacing = convertVersion(stored, index, Overlap.REPLACE);
+    return hasInstructedSetpoints(replacing) ? replacing : adding;
+  }
+
+  private boolean hasInstructedSetpoints(PlanVersion version) {
+    PlanCurve curve = version.getCurve(home.served().planIndex(), slotSeconds);
+    int nowSecond = home.served().elapsedSlotCount() * slotSeconds;
+    return curve
+        .crop(nowSecond, Integer.MAX_VALUE)
+        .setpoints()
+        .equals(instruction.crop(nowSecond, Integer.MAX_VALUE).setpoints());
+  }
+
+  /**
+   * The change of the candidate {@code index} during the previous night becomes the carry-over.
+   * What else the earlier release has changed in a candidate becomes part of the submission.
+   */
+  private PlanVersion convertVersion(StoredHome.Version stored, int index, Overlap overlap) {
+    if (stored.annotations().isEmpty()) {
+      return createVersion(stored, stored.plans(), overlap);
+    }
+    PlanSet submitted =
+        stored
+            .submitted()
+            .withWatts(plan -> fitLength(stored.submitted().getWatts(plan), stored.plans(), plan));
+    PlanSet uncarried = addCarryOver(stored, submitted, overlap, new int[0]).getPlans();
+    int[] added = subtractWatts(stored.plans(), uncarried, index, stored.alignedSlotCount());
+    int nightSlotCount =
+        previousNight.map(night -> night.curve().getEndSecond()).orElse(0) / slotSeconds;
+    int[] addedAtNight = Arrays.copyOf(added, Math.min(added.length, nightSlotCount));
+    PlanSet carried = addCarryOver(stored, submitted, overlap, addedAtNight).getPlans();
+    PlanSet corrected =
+        submitted.withWatts(
+            plan -> {
+              int[] watts = subtractWatts(stored.plans(), carried, plan, stored.alignedSlotCount());
+              Arrays.setAll(watts, slot -> watts[slot] + submitted.getWatts(plan)[slot]);
+              return watts;
+            });
+    return addCarryOver(stored, corrected, overlap, addedAtNight);
+  }
+
+  private PlanVersion addCarryOver(
+      StoredHome.Version stored, PlanSet submitted, Overlap overlap, int[] addedWatts) {
+    CarryOver unchanged = CarryOver.create(previousNight, powerLimitWatts);
+    var carryOver =
+        new CarryOver(
+            stored
+                .includedLoads()
+                .filter(unused -> previousNight.isPresent())
+                .map(loads -> new PlanCurve(StepSeries.EMPTY, convertSetpoints(loads)))
+                .orElse(unchanged.included()),
+            unchanged.night(),
+            StepSeries.ofSlots(addedWatts, slotSeconds),
+            powerLimitWatts);
+    return createVersion(stored, submitted, overlap)
+        .withTerms(terms -> terms.withCarryOver(carryOver));
+  }
+
+  private PlanVersion createVersion(StoredHome.Version stored, PlanSet plans, Overlap overlap) {
+    VersionTerms.OptOut optOut = VersionTerms.OptOut.valueOf(stored.optOut().name());
+    var submission =
+        new Submission(
+            plans,
+            stored.annotations().stream()
+                .map(
+                    old ->
+                        Payloads.parseAnnotation(
+                            old.id(), old.payload(), day, plans.getSlotCount()))
+                .toList());
+    if (stored.annotations().isEmpty()) {
+      return new PlanVersion(
+          submission, VersionTerms.NONE.withRequest(stored.requestMillis(), optOut));
+    }
+    long requestMillis = Math.max(1, stored.requestMillis());
+    var source =
+        new VersionTerms.Source(
+            requestMillis,
+            submission.computeDigest(day.slotSeconds()),
+            day.slotSeconds(),
+            overlap,
+            false,
+            Optional.empty());
+    return new PlanVersion(
+        submission,
+        new VersionTerms(
+            source, createContinuation(stored), requestMillis, 0, optOut, Optional.empty()));
+  }
+
+  private VersionTerms.Continuation createContinuation(StoredHome.Version stored) {
+    return new VersionTerms.Continuation(
+        0,
+        stored.alignedSlotCount() * slotSeconds,
+        Optional.of(instruction).filter(unused -> stored.alignedSlotCount() > 0),
+        stored.excludedPlans().stream()
+            .mapToObj(
+                index -> new VersionTerms.Exclusion(index, "it does not continue the instruction"))
+            .toList());
+  }
+
+  private static PlanVersion reserveVersion(PlanVersion version, long afterMillis) {
+    return version.withTerms(terms -> terms.withReservation(afterMillis));
+  }
+
+  /** Returns {@code watts} with the length and any further values of candidate {@code index}. */
+  private static int[] fitLength(int[] watts, PlanSet plans, int index) {
+    int[] fitted = plans.getWatts(index).clone();
+    System.arraycopy(watts, 0, fitted, 0, Math.min(watts.length, fitted.length));
+    return fitted;
+  }
+
+  /** Returns the difference of the candidates at {@code index}, from {@code firstSlot} on. */
+  private static int[] subtractWatts(PlanSet plans, PlanSet other, int index, int firstSlot) {
+    int[] difference = new int[plans.getSlotCount()];
+    for (int slot = firstSlot; slot < difference.length; slot++) {
+      difference[slot] = plans.getWatts(index)[slot] - other.getWatts(index)[slot];
+    }
+    return difference;
+  }
+
+  private List<Setpoint> convertSetpoints(Map<String, List<Number>> seriesByName) {
+    return seriesByName.entrySet().stream()
+        .map(
+            series ->
+                new Setpoint(
+                    series.getKey(),
+                    StepSeries.ofSteps(
+                        0,
+                        slotSeconds,
+                        series.getValue().size(),
+                        slot -> series.getValue().get(slot).doubleValue())))
+        .toList();
+  }
+}
