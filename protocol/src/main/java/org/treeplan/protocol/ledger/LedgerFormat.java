@@ -36,7 +36,8 @@ public final class LedgerFormat {
       GridDefinition grid,
       WriteOutcomes.Snapshot writeOutcomes,
       ClockReadings clocks,
-      List<RunCatalog.StoredHistory> histories) {}
+      List<RunCatalog.StoredHistory> histories,
+      long restoredAtMillis) {}
 
   /** A snapshot as it was read, with the registry that its runs refer to. */
   record Loaded(Head head, Registry registry, List<RunRecord> runs) {}

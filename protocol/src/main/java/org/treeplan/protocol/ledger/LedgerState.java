@@ -75,7 +75,7 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
     this.firstEnrolledHost = firstEnrolledHost;
     this.bufferFactory = bufferFactory;
     registry = initialRegistry;
-    runs = new RunCatalog(bufferFactory, false);
+    runs = new RunCatalog(bufferFactory, false, 0);
   }
 
   @Override
@@ -104,7 +104,8 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
             grid,
             writeOutcomes.createSnapshot(),
             clocks,
-            runs.listHistories()),
+            runs.listHistories(),
+            runs.getRestoredAtMillis()),
         runs.getAll());
   }
 
@@ -123,7 +124,9 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
     settings.clear();
     snapshot.head().settings().forEach(setting -> settings.put(setting.key(), setting.value()));
     runs.getAll().forEach(run -> run.getBackupTable().clear());
-    runs = new RunCatalog(bufferFactory, snapshot.head().isRestored());
+    runs =
+        new RunCatalog(
+            bufferFactory, snapshot.head().isRestored(), snapshot.head().restoredAtMillis());
     clocks = snapshot.head().clocks();
 
     writeOutcomes = new WriteOutcomes(snapshot.head().writeOutcomes());
@@ -398,7 +401,7 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
               registry.eraseRemovedHomes(runs.findListedAgents(), getConfirmedMillis(nowMillis)));
     } else if (command instanceof Command.MarkRestored) {
       writeOutcomes = new WriteOutcomes();
-      runs.markRestored();
+      runs.markRestored(nowMillis);
     } else if (command instanceof Command.StoreBackups store) {
       RunRecord run = runs.getByKey(store.run());
       if (runs.acceptsBackups(run, nowMillis)) {

@@ -21,6 +21,7 @@ import java.util.stream.Stream;
 import org.treeplan.protocol.attendance.AttendanceTable;
 import org.treeplan.protocol.message.Poll;
 import org.treeplan.protocol.run.RunPhase;
+import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.runtime.RefusedException;
 
@@ -33,6 +34,7 @@ final class RunCatalog {
   private static final long BACKUP_RETENTION_MILLIS = Duration.ofHours(1).toMillis();
   private static final long ROUND_RETENTION_MILLIS = Duration.ofDays(7).toMillis();
   private static final long SELECTION_RETENTION_MILLIS = Duration.ofDays(35).toMillis();
+  private static final long DAILY_LEAD_MILLIS = Duration.ofHours(25).toMillis();
   private static final long MAX_RETAINED_BYTES = 256L << 20;
 
   private final Map<Long, RunRecord> runsByKey = new LinkedHashMap<>();
@@ -45,7 +47,11 @@ final class RunCatalog {
   /** Whether no run has opened since a restore, which may have lost a run for the same date. */
   private boolean isRestored;
 
-  RunCatalog(Supplier<AppendBuffer> bufferFactory, boolean isRestored) {
+  /** The time of the latest restore, or 0. */
+  private long restoredAtMillis;
+
+  RunCatalog(Supplier<AppendBuffer> bufferFactory, boolean isRestored, long restoredAtMillis) {
+    this.restoredAtMillis = restoredAtMillis;
     this.bufferFactory = bufferFactory;
     this.isRestored = isRestored;
   }
@@ -54,7 +60,23 @@ final class RunCatalog {
     return isRestored;
   }
 
-  void markRestored() {
+  long getRestoredAtMillis() {
+    return restoredAtMillis;
+  }
+
+  /**
+   * Returns whether a restore may have lost a run of a date that has none. Daily runs open at most
+   * a day ahead. For a later date, the ledger relies on the homes that have answered in the lost
+   * run.
+   */
+  boolean mayHaveLostRun(RunRequest request) {
+    return isRestored
+        || (restoredAtMillis > 0
+            && request.dayStartMillis() <= restoredAtMillis + DAILY_LEAD_MILLIS);
+  }
+
+  void markRestored(long nowMillis) {
+    restoredAtMillis = Math.max(restoredAtMillis, nowMillis);
     isRestored = true;
     historiesByKey.replaceAll((key, history) -> history.toIncomplete());
     listUnfinished().forEach(RunRecord::abandonRun);

@@ -168,8 +168,8 @@ final class RunLifecycle {
             .or(() -> runs.findNewest(date, phase -> !isSeparate));
     long key = earlier.map(RunRecord::getHistoryKey).orElse(spec.key());
     if (earlier.isEmpty()) {
-      // A restore may have lost a run of this date.
-      boolean isComplete = isSeparate || !runs.isRestored();
+
+      boolean isComplete = isSeparate || !runs.mayHaveLostRun(spec.request());
       runs.putHistory(key, SeenHistory.createEmpty(isComplete ? key : Poll.INCOMPLETE_HISTORY));
     }
     return key;

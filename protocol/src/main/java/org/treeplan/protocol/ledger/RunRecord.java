@@ -603,6 +603,8 @@ final class RunRecord {
 
   void discardSelections() {
     tokens = TokenTable.create(0);
+    claim = new Claim(claim.epoch(), -1, 0);
+    homeSeedShare = 0;
     attendance = attendance.withoutAgents();
     conversion = conversion.map(Conversion::withoutArchive);
     spec = spec.withoutAgents();

@@ -139,6 +139,19 @@ class SeenHistoryTest {
     assertThat(listNonces(amendment, 0)).isEmpty();
   }
 
+  @Test
+  void isIncompleteForEachDateThatADailyRunCouldHaveHadBeforeARestore() {
+    ledger.execute(new Command.MarkRestored(1));
+    ledger.openRun(ledger.createRequest("2027-01-20"));
+
+    assertThat(Stream.of("2027-01-11", DATE, "2027-01-13"))
+        .map(
+            date ->
+                ledger.getHistory(ledger.openRun(ledger.createRequest(date))).getId()
+                    == Poll.INCOMPLETE_HISTORY)
+        .containsExactly(true, true, false);
+  }
+
   @ParameterizedTest
   @CsvSource({"3,true", "9,false"})
   void isIncompleteOnceRetentionHasDroppedIt(int dayCount, boolean isComplete) {

@@ -27,6 +27,9 @@ class LostRunTest {
   private static final int HOME_COUNT = EnrolledCluster.HOME_COUNT;
   private static final int MIN_MOVERS = EnrolledCluster.MIN_MOVERS;
 
+  /** A generated revision lowers each slot by its number of watts, and 1 W would not be novel. */
+  private static final int REVISION_WATTS = 100;
+
   private final EnrolledCluster cluster = new EnrolledCluster();
   private final Simulation simulation = cluster.simulation;
   private SimulatedLog.Backup backup = simulation.getLog().createBackup();
@@ -63,16 +66,14 @@ class LostRunTest {
     assertThat(planDay(today + 2)).isZero();
   }
 
-  /**
-   * The lost amendment has counted revision 1 of the first three times {@code min_movers} homes.
-   */
+  /** The lost amendment has counted revision 1 of the first 18 homes. */
   @ParameterizedTest
-  @CsvSource({"1,9,1", "0,24,1", "0,24,2", "12,24,2"})
+  @CsvSource({"1,18,1", "0,24,1", "0,24,2", "6,24,2"})
   void countsOnlyARandomPartOfTheRevisionsOnADateWithALostAmendment(
       int fromHome, int toHome, int revision) {
-    loseRevisions(3 * MIN_MOVERS);
+    loseRevisions(18);
     // Home 0 returns to its counted plans, so a repeated sum would give its lost revision.
-    cluster.submitPlans(1, 0, 3 * MIN_MOVERS, 0);
+    cluster.submitPlans(1, 0, 18, 0);
 
     assertRandomSplit(revisePlans(fromHome, toHome, revision));
   }
@@ -92,23 +93,25 @@ class LostRunTest {
     assertRandomSplit(revisePlans(0, HOME_COUNT, 1));
   }
 
-  @Test
-  void newDisksHideNoHome() {
-    planDay(1);
-    eraseHosts(MIN_MOVERS);
-    restoreLedger();
-
-    assertRandomSplit(planDay(1));
+  @ParameterizedTest
+  @ValueSource(ints = {MIN_MOVERS, HOME_COUNT})
+  void newDisksHideNoHome(int erasedCount) {
+    assertRandomSplit(repeatWithNewDisks(1, erasedCount));
   }
 
   @Test
-  @ExpectedToFail(value = "only the homes know a lost run", withExceptions = AssertionError.class)
-  void protectsALaterRunIfAllHomesHaveLostTheirDisks() {
-    planDay(1);
-    eraseHosts(HOME_COUNT);
-    restoreLedger();
+  @ExpectedToFail(
+      value = "only the homes know a lost run that opened over a day ahead",
+      withExceptions = AssertionError.class)
+  void newDisksHideNoHomeOnADateFarAhead() {
+    assertRandomSplit(repeatWithNewDisks(7, MIN_MOVERS));
+  }
 
-    assertRandomSplit(planDay(1));
+  private int repeatWithNewDisks(int day, int erasedCount) {
+    planDay(day);
+    eraseHosts(erasedCount);
+    restoreLedger();
+    return planDay(day);
   }
 
   @ParameterizedTest
@@ -126,6 +129,10 @@ class LostRunTest {
     }
     cluster.completeRun(createPricedRequest(26));
     planDay(2);
+    for (int home = 0; home < HOME_COUNT; home++) {
+      SimulatedHost host = simulation.getHost(home);
+      host.getDisk().setServedWatts(home, date, host.getFollowedWatts(home, date));
+    }
     cluster.execute(new Command.OpenRun(createPricedRequest(26).withFixedStart()));
     cluster.execute(new Command.MarkRestored(1));
 
@@ -172,9 +179,9 @@ class LostRunTest {
     return cluster.createRequest(1).withLookahead(12, Objective.of("price", prices));
   }
 
-  /** Each of the three parts of a plan leaves out homes at most once. */
+  /** A split leaves out at least {@code min_movers} homes, and at most half of these few. */
   private static void assertRandomSplit(int waitingCount) {
-    assertThat(waitingCount).isBetween(MIN_MOVERS, 3 * MIN_MOVERS);
+    assertThat(waitingCount).isBetween(MIN_MOVERS, HOME_COUNT / 2);
   }
 
   private void eraseHosts(int hostCount) {
@@ -206,7 +213,7 @@ class LostRunTest {
 
   /** Returns the number of homes that wait after a further run of day 1. */
   private int revisePlans(int fromHome, int toHome, int revision) {
-    cluster.submitPlans(1, fromHome, toHome, revision);
+    cluster.submitPlans(1, fromHome, toHome, REVISION_WATTS * revision);
     return cluster.completeRun(cluster.createRequest(1)).waitingCount();
   }
 }

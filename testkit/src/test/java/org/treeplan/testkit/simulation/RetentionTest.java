@@ -18,6 +18,7 @@ import org.treeplan.protocol.message.Reply;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.TreeSettings;
 import org.treeplan.testkit.simulation.check.CheckedCluster;
+import org.treeplan.testkit.simulation.check.RunTruth;
 
 class RetentionTest {
   private static final int AGENT_COUNT = 48;
@@ -52,7 +53,7 @@ class RetentionTest {
   }
 
   @Test
-  void hostFetchesBackupsOnceAndUsesThemOnlyForTheFinalRound() {
+  void hostFetchesTheBackupsOfTheFinalRoundOnce() {
     SimulatedHost host = eraseHostAfterARun();
     fetchFinalSelections(host);
     simulation
@@ -67,14 +68,23 @@ class RetentionTest {
     assertThat(fetchFinalSelections(host))
         .extracting(Selection::kind)
         .containsOnly(Selection.Kind.PLAN);
+  }
 
-    var firstRound =
-        host.getNode().getSelections(cluster.getLatestRun().getId(), OptionalInt.of(0));
+  @Test
+  void aBackupResolvesOnlyThoseTokensOfAnEarlierRoundThatNameItsPlan() {
+    SimulatedHost host = eraseHostAfterARun();
+    RunTruth run = cluster.getLatestRun();
+
+    var firstRound = host.getNode().getSelections(run.getId(), OptionalInt.of(0));
     simulation.getEvents().runFor(2 * SECOND);
+
     assertThat(firstRound).isCompleted();
     assertThat(firstRound.join().selections())
-        .extracting(Selection::kind)
-        .containsOnly(Selection.Kind.UNRESOLVED);
+        .anyMatch(selection -> selection.kind() == Selection.Kind.UNRESOLVED)
+        .filteredOn(selection -> selection.kind() != Selection.Kind.UNRESOLVED)
+        .allSatisfy(
+            selection ->
+                assertThat(selection.countedWatts()).isEqualTo(run.getWatts(0, selection.agent())));
   }
 
   private SimulatedHost eraseHostAfterARun() {

@@ -48,6 +48,10 @@ class RosterChangeTest {
   private static final int MAX_CHANGE_COUNT = 4;
   private static final int SUBSTATION_COUNT = 2;
   private static final int FEEDER_COUNT = 3;
+
+  /** A generated revision lowers each slot by its number of watts, and 1 W would not be novel. */
+  private static final int NOVEL_REVISION_WATTS = 100;
+
   private static final DeliveryDay DAY =
       new DeliveryDay(LocalDate.of(2030, 1, 2), ZoneOffset.UTC, 3600);
 
@@ -100,7 +104,7 @@ class RosterChangeTest {
     if (isRestored) {
       execute(new Command.MarkRestored(1));
     }
-    revision++;
+    revision += NOVEL_REVISION_WATTS;
     IntStream.range(0, 3).forEach(this::submitPlans);
     return state.getRun(completeRun(0)).waitingCount();
   }
@@ -142,7 +146,7 @@ class RosterChangeTest {
     var checker = new HouseholdChecker(simulation);
     devicesByHousehold.values().forEach(this::submitPlans);
     checker.checkResult(completeRun(0), devicesByHousehold);
-    revision++;
+    revision += NOVEL_REVISION_WATTS;
     devicesByHousehold.values().forEach(this::submitPlans);
     String id = completeRun(frozenSlotCount);
     assertThat(state.getRun(id).waitingCount()).isZero();
@@ -180,7 +184,7 @@ class RosterChangeTest {
       case 5 -> feederParents[random.nextInt(FEEDER_COUNT)] = random.nextInt(SUBSTATION_COUNT);
       case 6 -> hasGrid = !hasGrid;
       default -> {
-        revision++;
+        revision += revision % 2 == 0 ? NOVEL_REVISION_WATTS + 1 : 1;
         devicesByHousehold.values().stream()
             .filter(unused -> random.nextBoolean())
             .forEach(this::submitPlans);

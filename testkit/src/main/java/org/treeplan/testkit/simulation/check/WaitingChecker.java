@@ -137,7 +137,7 @@ final class WaitingChecker implements Observer {
 
   private boolean knowsResult(RunTruth run, int agent) {
     return simulation.getHost(agent).findRoundInForce(run.getRequest().date())
-        .filter(round -> round.isFinal() && round.run() == run.getSpec().key()).isPresent();
+        .filter(round -> round.isFinal() && round.runId().equals(run.getId()) && run.findSpec().filter(spec -> spec.key() != round.run()).isEmpty()).isPresent();
   }
 
   /** Returns the update of this run that had one of the agent's present candidates. */
