@@ -5,6 +5,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
@@ -59,8 +60,11 @@ final class CoordinatedRun {
   final RootLease lease = new RootLease();
   final ReplyValidity replyValidity = new ReplyValidity();
 
-  /** The roots that have opened an update. A second term could show one the same change again. */
-  final BitSet updatingRoots = new BitSet();
+  /** The agents that have opened an update. Another role could show one the same change again. */
+  final BitSet updateOpeners = new BitSet();
+
+  /** The sums of round 0, from its notice until it is committed or cannot be opened again. */
+  Optional<Iteration.Released> unfinishedJoins = Optional.empty();
 
   /** Has the horizon of the current epoch. */
   RunSpec spec;

@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -102,6 +103,7 @@ final class Epoch {
     run.seenTotals.setHistory(head.seenHistory());
     run.lookaheadPolicy.setZones(head.lookaheadZones());
     committer.setBase(head);
+    run.unfinishedJoins = run.unfinishedJoins.filter(unused -> !hasRounds);
     iteration = null;
     run.waitingMembers.recordReset(head.tokens());
     
@@ -171,6 +173,7 @@ final class Epoch {
       return;
     }
     if (iteration != null && approved.size() < iteration.countMandatoryPools()) {
+      run.unfinishedJoins = Optional.empty();
       end("it has rejected an update, which it must not open a second time");
       return;
     }
@@ -192,7 +195,12 @@ final class Epoch {
     }
     uncommittedNanos = 0;
     lastIterationNanos = 0;
-    run.waitingMembers.recordNotice(round.updatedAgents());
+    if (notice.source() != RoundNotice.Source.LAST_ROUND) {
+      run.waitingMembers.recordNotice(round.updatedAgents());
+    }
+    if (!hasRounds && !run.spec.request().search().isClassic()) {
+      run.unfinishedJoins = Optional.ofNullable(iteration).map(Iteration::getReleased);
+    }
     committer.commitRound(
         ++lastId, notice, round, () -> scheduler.execute(() -> takeAction(decision)));
   }
@@ -276,11 +284,29 @@ final class Epoch {
   private void executeOrder(Order order) {
     lastSignal = order.signal();
     Runnable start = () -> startIteration(order, this::finishIteration);
-    if (hasRounds) {
+    if (run.unfinishedJoins.isPresent() && order.kind() == IterationKind.UPDATE) {
+      repeatJoins(order, run.unfinishedJoins.get());
+    } else if (hasRounds || run.unfinishedJoins.isPresent()) {
       start.run();
     } else {
       preparation.prepareIteration(order.kind(), start);
     }
+  }
+
+  /** New replies would be no novel plans, so they could not count every home. */
+  private void repeatJoins(Order order, Iteration.Released joins) {
+    createIteration(
+            order,
+            joins.poll(),
+            joins.layout(),
+            agent -> false,
+            durationNanos -> {
+              if (Objects.requireNonNull(iteration).findRootTask().isEmpty()) {
+                run.unfinishedJoins = Optional.empty();
+              }
+              finishIteration(durationNanos);
+            })
+        .repeatReports(joins.pools());
   }
 
   /** Passes the iteration's duration to {@code onFinished}. */
@@ -302,12 +328,16 @@ final class Epoch {
             order.signal(),
             run.seenTotals.getHistoryId(),
  run.seenTotals.getCount());
-    IterationContext context =
-        new IterationContext(
-            run,
-            scheduler,
-            calls,
-            layout,
+    IntPredicate isPolled =
+        order.kind() == IterationKind.UPDATE
+            ? updates.planUpdate(poll.iteration(), hasRounds)
+            : agent -> true;
+    createIteration(order, poll, layout, isPolled, onFinished).start();
+  }
+
+  private Iteration createIteration(
+      Order order, Poll poll, Layout cohorts, IntPredicate isPolled, LongConsumer onFinished) {
+    IterationContext context = new IterationContext(run, scheduler, calls, cohorts,
             tokens.getTable(),
  poll,
  order.zoneSignals(),
@@ -315,15 +345,14 @@ final class Epoch {
  order.skippedCohorts(),
             run.replyValidity.createRules(run.spec.request(), poll, order.waitNanos()),
             scheduler.getNanoTime(),
-            order.kind() == IterationKind.UPDATE ? updates.planUpdate(poll.iteration(), hasRounds)
-                : agent -> true);
+ isPolled);
     iteration =
         new Iteration(
             context,
             new ReportTree(context, order.signal(), root),
             updates,
  () -> onFinished.accept(scheduler.getNanoTime() - context.startNanos()));
-    iteration.start();
+    return iteration;
   }
 
   private MemberCounts countMembers(IterationKind kind, int lateReplyCount) {
@@ -336,7 +365,7 @@ final class Epoch {
     if (finished.hasOpenedDelta()) {
       layout.recordOpening();
       if (finished.getKind() == IterationKind.UPDATE) {
-        run.updatingRoots.set(root.agent());
+        run.updateOpeners.set(root.agent());
       }
     }
     MemberCounts memberCounts = countMembers(finished.getKind(), finished.getLateReplyCount());

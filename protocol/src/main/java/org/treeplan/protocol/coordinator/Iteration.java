@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.message.LookaheadMode;
 import org.treeplan.protocol.message.Message;
+import org.treeplan.protocol.message.Poll;
 import org.treeplan.protocol.message.RoleTask;
 import org.treeplan.protocol.topology.CohortTree;
 
@@ -25,6 +26,15 @@ import org.treeplan.protocol.topology.CohortTree;
  * In a classic run, each level of the tree takes these steps after the level below it.
  */
 final class Iteration {
+  /** The pools of an iteration, whose masks are sealed to their collectors. */
+  record Released(Poll poll, Layout layout, List<Pool> pools) {}
+
+  /**
+   * The child of the root that opens round 0. If a root fails after its total has been recorded,
+   * this collector reports the same sums to the next (journal/1401-lost-round-zero.md).
+   */
+  private static final int JOIN_NODE = 1;
+
   private final IterationContext context;
   private final CoordinatedRun run;
   private final CohortTree tree;
@@ -54,6 +64,15 @@ final class Iteration {
     startWave(0);
   }
 
+  /** Has the collectors of {@code pools} report them again, in place of {@link #start}. */
+  void repeatReports(List<Pool> pools) {
+    addPools(0, pools);
+  }
+
+  Released getReleased() {
+    return new Released(context.poll(), context.layout(), List.copyOf(releasedPools.values()));
+  }
+
   void receiveReply(int gateway, Message.RelayReply reply) {
     if (pollStep != null) {
       pollStep.receiveReply(gateway, reply);
@@ -73,9 +92,9 @@ final class Iteration {
     return Optional.ofNullable(releasedPools.get(number)).filter(Pool::opensDelta);
   }
 
-  /** Returns the pools that the root has had to approve: those of an update that it opens itself. */
+  /** Returns the pools that the root has had to approve: those of an update that have reached it. */
   int countMandatoryPools() {
-    return isWholeUpdate() ? releasedPools.size() : 0;
+    return isWholeUpdate() ? findRootTask().map(task -> task.checksums().size()).orElse(0) : 0;
   }
 
   /** Records the zones in which the root has approved no opened change of the lookahead. */
@@ -158,7 +177,7 @@ final class Iteration {
                         ? Stream.of(zone.getValue())
                         : formPools(zone.getKey(), zone.getValue()).stream())
             .flatMap(
-                pool -> planPool(pool, isWhole ? 0 : findNode(pool.get(0).sum().cohort())).stream())
+                pool -> planPool(pool, findNode(pool.get(0).sum().cohort())).stream())
             .toList();
     ReleaseStep step = new ReleaseStep(context);
     step.forwardMasks(
@@ -183,6 +202,9 @@ final class Iteration {
   }
 
   private int findNode(int cohort) {
+    if (isWholeUpdate()) {
+      return context.poll().hasRounds() ? 0 : JOIN_NODE;
+    }
     return awaitsSubtrees ? cohort : tree.getOpeningNode(cohort);
   }
 
@@ -210,6 +232,9 @@ final class Iteration {
 
   private void addPool(Pool pool) {
     releasedPools.put(pool.getNumber(), pool);
+    if (isWholeUpdate()) {
+      run.updateOpeners.set(pool.collector().agent());
+    }
     for (CheckedSum checked : pool.cohorts()) {
       for (int row = 0; row < checked.sum().agents().length; row++) {
         lateReplyCount += context.getReplyAge(checked.sum(), row) > 0 ? 1 : 0;

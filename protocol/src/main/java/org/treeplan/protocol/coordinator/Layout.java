@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -160,7 +161,11 @@ final class Layout {
 
   /** Returns the best candidate as of the latest poll. A collector is chosen anew each time. */
   Optional<Party> chooseCollector(int cohort) {
-    int agent = findFittest(topology.streamCandidates(Role.COLLECTOR, cohort), UNFIT);
+    return chooseCollector(cohort, agent -> true);
+  }
+
+  Optional<Party> chooseCollector(int cohort, IntPredicate filter) {
+    int agent = findFittest(topology.streamCandidates(Role.COLLECTOR, cohort).filter(filter), UNFIT);
     return agent == VACANT ? Optional.empty() : Optional.of(run.attendance.getParty(agent));
   }
 
@@ -172,7 +177,7 @@ final class Layout {
     if (!run.attendance.canTakeRole(agent)) {
       return UNFIT;
     }
-    return (run.hasVerdict(agent, FailureDetector::isSuspected) ? 4 : 0)
+    return  (run.hasVerdict(agent, FailureDetector::isSuspected) ? 4 : 0)
         + (run.attendance.isPrompt(agent) ? 0 : 2)
         + (seatCountsByAgent[agent] > 0 || agent == run.root ? 1 : 0);
   }

@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.treeplan.core.optimize.Signal;
 import org.treeplan.core.plan.Aggregate;
+import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.message.Party;
 import org.treeplan.protocol.message.ReplyLayout;
 import org.treeplan.protocol.message.RoleResult;
@@ -44,7 +45,15 @@ final class ReportTree {
   }
 
   Optional<Party> findCollector(int cohort) {
-    return collectors.computeIfAbsent(cohort, context.layout()::chooseCollector);
+    return collectors.computeIfAbsent(cohort, this::chooseCollector);
+  }
+
+  private Optional<Party> chooseCollector(int cohort) {
+    boolean isUpdate = context.poll().kind() == IterationKind.UPDATE;
+    return context
+        .layout()
+        .chooseCollector(cohort, agent -> !isUpdate || !context.run().updateOpeners.get(agent))
+        .or(() -> context.layout().chooseCollector(cohort));
   }
 
   
@@ -53,6 +62,7 @@ final class ReportTree {
   void addPool(Pool pool, long[] replacedProfiles) {
     long[] words =
         Aggregate.sum(pool.cohorts().stream().map(checked -> checked.sum().words()).toList());
+    collectors.put(pool.node(), Optional.of(pool.collector()));
     Node node = getNode(pool.node());
     if (pool.opensDelta()) {
       long checksum = -LinearChecksum.compute(replacedProfiles);

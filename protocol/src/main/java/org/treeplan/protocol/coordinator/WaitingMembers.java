@@ -25,8 +25,8 @@ final class WaitingMembers {
   private final long[] committedNonces;
   private final BitSet waitingInCommittedRound = new BitSet();
 
-  /** The members whose status may differ between the tokens since the last committed round. */
-  private BitSet revisedAgents = new BitSet();
+  /** The members whose plans have changed since the last round, and so may lack a kept plan. */
+  private final BitSet revisedAgents = new BitSet();
 
   /** The members whose present change this root has opened, and that no round has. */
   private final BitSet openedAgents = new BitSet();
@@ -51,7 +51,6 @@ final class WaitingMembers {
     TokenTable base = committed.getSize() == 0 ? working : committed;
     for (int agent : group.agents()) {
       reportedAgents.set(agent);
-      revisedAgents.set(agent);
       changes[agent] = canUpdate ? report.update() : changes[agent];
       committedNonces[agent] = base.nonces()[agent];
       waitingInCommittedRound.set(
@@ -92,9 +91,7 @@ final class WaitingMembers {
    */
   Change getChange(int agent) {
     Change change = changes[agent];
-    if (!run.rosterPolicy.countsTowardMinMovers(agent)) {
-      return Change.NONE;
-    }
+    
     return run.seenTotals.isLagging(agent)
         ? new Change(change.changedParts(), ALL_PARTS, change.isExposed())
         : change;
@@ -113,9 +110,10 @@ final class WaitingMembers {
     run.attendance.assumeStatus(agent, MemberStatus.ACTIVE);
   }
 
-  /** Records that the next round has the updates of {@code agents}. */
+  /** Records that the working tokens, with the updates of {@code agents}, are the next round's. */
   void recordNotice(BitSet agents) {
     openedAgents.andNot(agents);
+    revisedAgents.clear();
   }
 
   void recordNewRoot() {
@@ -128,12 +126,12 @@ final class WaitingMembers {
         .filter(agent -> hasReportOn(working, agent) && waitingInCommittedRound.get(agent))
         .filter(agent -> run.attendance.getStatus(agent) == MemberStatus.ACTIVE)
         .forEach(agent -> run.attendance.assumeStatus(agent, MemberStatus.WAITING));
+    run.attendance.unsettleAgents(reportedAgents);
     run.attendance.unsettleAgents(revisedAgents);
   }
 
   void recordCommit() {
-    run.attendance.unsettleAgents(revisedAgents);
-    revisedAgents = (BitSet) reportedAgents.clone();
+    run.attendance.unsettleAgents(reportedAgents);
   }
 
   private boolean hasReportOn(TokenTable tokens, int agent) {

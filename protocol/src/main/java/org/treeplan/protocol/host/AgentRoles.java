@@ -14,6 +14,7 @@ import org.treeplan.protocol.authority.DropCounter;
 import org.treeplan.protocol.authority.DropReason;
 import org.treeplan.protocol.authority.RunAuthority;
 import org.treeplan.protocol.message.Call;
+import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.message.Party;
 import org.treeplan.protocol.message.RoleResult;
 import org.treeplan.protocol.message.RoleTask;
@@ -110,7 +111,13 @@ final class AgentRoles {
     } else if (task instanceof RoleTask.ReleaseMasks release) {
       return enterScope(release.scope(), Role.HOLDER);
     } else if (task instanceof RoleTask.Collect collect) {
-      return enterScope(collect.scope(), Role.COLLECTOR);
+      Scope scope = collect.scope();
+      // The sums of round 0 are reported again to the root of a later epoch.
+      return collect.kind() == IterationKind.UPDATE
+          ? drops.check(
+              context.getAuthority().permitsRole(Role.COLLECTOR, scope.layout(), scope.cohort(), context.getIndex()),
+              DropReason.OUT_OF_ROLE)
+          : enterScope(scope, Role.COLLECTOR);
     }
     return drops.check(
         context.getAuthority().permitsRole(Role.ROOT, 0, 0, context.getIndex()),

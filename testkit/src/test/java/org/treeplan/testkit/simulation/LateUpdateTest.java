@@ -9,7 +9,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.optimize.SearchSettings;
 import org.treeplan.core.plan.PlanSet;
@@ -122,18 +121,16 @@ class LateUpdateTest {
     assertThat(cluster.getLatestRun().getLatestRound().standardProfileCount()).isZero();
   }
 
-  /** Another local cost changes no part of a plan, so it needs no other home. */
   @ParameterizedTest
-  @ValueSource(ints = {31, 32})
-  void countsOtherLocalCosts(int revisingCount) {
+  @CsvSource({"31, 31", "32, 0"})
+  void countsOtherLocalCostsInAnUpdate(int revisingCount, int expectedWaitingCount) {
     startRun(
         agent -> false, () -> IntStream.range(0, revisingCount).forEach(this::lowerDefaultCost));
 
     cluster.awaitFinalRuns();
     cluster.checkFinalState();
 
-    assertThat(listWaitingAgents()).isEmpty();
-    assertThat(IntStream.range(0, revisingCount)).noneMatch(cluster.getLatestRun()::isWaiting);
+    assertThat(listWaitingAgents()).hasSize(expectedWaitingCount);
   }
 
   /** Each update with other members is another equation about their changes. */

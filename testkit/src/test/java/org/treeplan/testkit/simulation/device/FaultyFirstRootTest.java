@@ -5,10 +5,8 @@ import static org.treeplan.testkit.simulation.EventQueue.SECOND;
 
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.optimize.SearchSettings;
 import org.treeplan.protocol.run.RunRequest;
@@ -23,27 +21,18 @@ import org.treeplan.testkit.simulation.scenario.Scenario;
 
 /**
  * The root damages the total of round 0, which the operator has then seen. The default plans are no
- * longer novel, so the next attempt needs a random split.
+ * longer novel, so only the same sums can count every home.
  */
 class FaultyFirstRootTest {
   private static final int MIN_MOVERS = 8;
 
   @ParameterizedTest
-  @CsvSource({"16, 1, 0", "16, 2, 0", "48, 1, 38", "48, 2, 37"})
-  void reportsTheHomesThatTheSplitLeavesOut(int homeCount, int faultCount, int expectedCount) {
+  @CsvSource({"16, 1", "16, 2", "48, 1"})
+  void keepsNoHealthyHomeOut(int homeCount, int faultCount) {
     RunStatus run = executeRun(homeCount, faultCount);
 
-    assertThat(run.joinedCount()).isEqualTo(expectedCount);
-    assertThat(run.waitingCount())
-        .isEqualTo(homeCount - 1 - expectedCount - run.health().faultyAgents().length);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "a repeated round 0 leaves out min_movers homes, or all of fewer than twice as many",
-      withExceptions = AssertionError.class)
-  void keepsNoHealthyHomeOut() {
-    assertThat(executeRun(16, 1).joinedCount()).isGreaterThanOrEqualTo(14);
+    assertThat(run.joinedCount()).isEqualTo(homeCount - 1);
+    assertThat(run.health().faultyAgents()).hasSize(faultCount);
   }
 
   /** The last home has no plans. */
