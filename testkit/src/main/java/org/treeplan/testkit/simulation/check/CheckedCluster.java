@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
+import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.treeplan.core.calendar.DeliveryDay;
@@ -218,16 +219,19 @@ lastRefusal = refused.message();
   /** Runs until every requested run is final, and checks liveness. */
   public void awaitFinalRuns() {
     List<RunTruth> runs = rounds.getRuns();
-    int finalCount = (int) runs.stream().takeWhile(RunTruth::isFinal).count();
+    int abandonedCount = rounds.getAbandonedRuns().size();
+ IntSupplier openedCount = () -> runs.size() + rounds.getAbandonedRuns().size();
+ int finalCount = (int) runs.stream().takeWhile(RunTruth::isFinal).count();
     simulation
         .getEvents()
         .runUntil(
-            () -> runs.size() >= requestCount && !rounds.hasUnfinishedRuns(), lastCutoffNanos);
+            () -> openedCount.getAsInt() >= requestCount && !rounds.hasUnfinishedRuns(), lastCutoffNanos);
     Violation.require(
-        runs.size() == requestCount,
+        openedCount.getAsInt() == requestCount,
         Violation.Invariant.LIVE,
-        () -> requestCount + " requests opened " + runs.size() + " runs; the last refusal is: " + lastRefusal);
-    for (RunTruth run : runs.subList(finalCount, runs.size())) {
+        () -> requestCount + " requests opened " + openedCount.getAsInt() + " runs; the last refusal is: " + lastRefusal);
+    rounds.getAbandonedRuns().stream().skip(abandonedCount).forEach(liveness::checkAbandoned);
+ for (RunTruth run : runs.subList(finalCount, runs.size())) {
       liveness.checkFinal(run);
       // A run that ends at convergence does not wait for agents that a fault has disconnected.
       boolean awaitsAgents =

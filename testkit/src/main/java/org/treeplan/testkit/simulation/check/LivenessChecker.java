@@ -6,11 +6,14 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.core.search.StopReason;
@@ -39,10 +42,11 @@ public final class LivenessChecker implements Observer {
   private final Simulation simulation;
   private final RoundChecker rounds;
 
-  /** Per run id, the agents whose reply to a move iteration was in time for their holders' list. */
-  private final Map<String, BitSet> listedAgents = new HashMap<>();
+  /** Per run, the agents whose reply to a move iteration was in time for their holders' list. */
+  private final Map<RunTruth, BitSet> listedAgents = new HashMap<>();
 
-  private final Map<Long, Poll> pollsByRun = new HashMap<>();
+  private final Set<RunTruth> polledRuns = new HashSet<>();
+ private final Map<Long, Poll> pollsByRun = new HashMap<>();
 
   public LivenessChecker(Simulation simulation, RoundChecker rounds) {
     this.simulation = simulation;
@@ -52,7 +56,8 @@ public final class LivenessChecker implements Observer {
   @Override
   public void onSend(int from, int to, Message message, byte[] bytes) {
     if (message instanceof Message.RelayPoll relay) {
-      // Relays ignore the polls of a deposed leader.
+      polledRuns.add(rounds.getRun(relay.poll().getRun()));
+// Relays ignore the polls of a deposed leader.
       Poll newest =
           pollsByRun.merge(
               relay.poll().getRun(),
@@ -82,6 +87,25 @@ public final class LivenessChecker implements Observer {
                 <= run.getRequest().cutoffMillis(),
         Invariant.LIVE,
         () -> "run " + run.getId() + " is not final at its cutoff");
+  }
+
+  /**
+   * A fresh run has no round 0 if its repeated plans are too few for a random split. Those of a
+   * lookahead need a split of their own.
+   */
+  void checkAbandoned(RunTruth run) {
+    int splitSize = Math.max(run.getRequest().tree().minMovers(), WaitingChecker.MIN_SPLIT_SIZE);
+    int firstAgent = simulation.getShape().getStandInCount();
+    long maxZoneSize =
+        IntStream.range(firstAgent, run.getAgentCount())
+            .filter(agent -> isAvailable(run, agent))
+            .boxed()
+            .collect(Collectors.groupingBy(run.getGrid()::getZone, Collectors.counting()))
+            .values().stream().max(Long::compare).orElse(0L);
+    require(
+        maxZoneSize < 2L * splitSize || run.getRequest().includesLookahead() || !polledRuns.contains(run),
+        Invariant.LIVE,
+        () -> "run %s has no round, although a zone has %s available homes".formatted(run.getId(), maxZoneSize));
   }
 
   /** Requires a turn for each agent that {@code isAvailable} and does not wait, if those are enough for a sum. */
@@ -129,7 +153,7 @@ public final class LivenessChecker implements Observer {
   }
 
   private BitSet getListedAgents(RunTruth run) {
-    return listedAgents.computeIfAbsent(run.getId(), unused -> new BitSet());
+    return listedAgents.computeIfAbsent(run, unused -> new BitSet());
   }
 
   private static String describeAgents(BitSet agents) {

@@ -41,7 +41,8 @@ public final class RoundChecker implements Observer {
   private final TokenMap tokens;
   private final ReplyDecoder replies;
   private final List<RunTruth> runs = new ArrayList<>();
-  private final List<RunTruth> unfinishedRuns = new ArrayList<>();
+  private final List<RunTruth> abandonedRuns = new ArrayList<>();
+ private final List<RunTruth> unfinishedRuns = new ArrayList<>();
   private final Map<Long, RunTruth> runsByKey = new HashMap<>();
   private final List<TotalTruth> recordedTotals = new ArrayList<>();
 
@@ -52,9 +53,14 @@ public final class RoundChecker implements Observer {
     replies = new ReplyDecoder(simulation, this, tokens);
   }
 
-  /** Returns the runs that no restore has lost, in the order of opening. */
+  /** Returns the runs that are neither lost nor abandoned, in the order of opening. */
   public List<RunTruth> getRuns() {
     return runs;
+  }
+
+  /** Returns the runs since the last restore that have ended without a round, and left an earlier result in force. */
+  public List<RunTruth> getAbandonedRuns() {
+    return abandonedRuns;
   }
 
   public RunTruth getRun(long key) {
@@ -117,6 +123,7 @@ public final class RoundChecker implements Observer {
     runs.stream().filter(run -> !finalNumbers.contains(run.getNumber())).forEach(RunTruth::markLost);
     runs.removeIf(RunTruth::isLost);
     unfinishedRuns.clear();
+ abandonedRuns.clear();
   }
 
   @Override
@@ -131,8 +138,13 @@ public final class RoundChecker implements Observer {
       RunStatus status = state.getRun(run.getId());
       run.setRequest(status.request());
       status.latestRound().ifPresent(round -> checkLatestRound(run, round, command));
+      if (status.phase() == RunPhase.ABANDONED) {
+        run.markLost();
+        runs.remove(run);
+        abandonedRuns.add(run);
+      }
     }
-    unfinishedRuns.removeIf(RunTruth::isFinal);
+    unfinishedRuns.removeIf(run -> run.isFinal() || run.isLost());
     if (command instanceof Command.RecordTokens record && reply instanceof Reply.Done) {
       RunTruth run = getRun(record.run());
       run.recordTokens(record)

@@ -110,7 +110,7 @@ public final class RunTruth {
     return finalized;
   }
 
-  /** Returns whether a restore has removed or abandoned this run. */
+  /** Returns whether the ledger has lost or abandoned this run. */
   public boolean isLost() {
     return lost;
   }

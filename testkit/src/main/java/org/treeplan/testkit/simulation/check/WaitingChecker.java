@@ -37,7 +37,8 @@ final class WaitingChecker implements Observer {
   /** A residual that is novel beyond doubt, in watts per slot. */
   private static final double NOVEL_WATTS = 100;
 
- private static final int MIN_SPLIT_SIZE = 8;
+ /** A random split leaves out at least this many homes, whatever k is. */
+ static final int MIN_SPLIT_SIZE = 8;
 
   private static final long RESULT_TIMEOUT_NANOS = 60 * SECOND;
 
