@@ -27,7 +27,8 @@ public final class PlanDisk implements PlanSource, RoundStore {
   private final Map<Key, List<PlanSet>> versions = new HashMap<>();
   private final Map<String, KnownRounds> roundsByDate = new HashMap<>();
   private final Map<Key, int[]> servedWatts = new HashMap<>();
-  private final Set<Key> optOuts = new HashSet<>();
+  private final Map<Key, int[]> frozenNights = new HashMap<>();
+private final Set<Key> optOuts = new HashSet<>();
   private EnrolledKeys enrolledKeys = EnrolledKeys.NONE;
   private CompletableFuture<?> pendingUpdate = CompletableFuture.completedFuture(true);
   private boolean damaged;
@@ -50,6 +51,7 @@ public final class PlanDisk implements PlanSource, RoundStore {
               int[] indexes =
                   IntStream.range(0, plans.getPlanCount())
                       .filter(index -> Arrays.equals(plans.getWatts(index), 0, served.length, served, 0, served.length))
+.filter(index -> sharesNight(new Key(agent, date), plans.getWatts(index)))
                       .toArray();
               Candidates eligible = indexes.length == 0 ? Candidates.of(plans) : new Candidates(plans, indexes, false);
               return optOuts.contains(new Key(agent, date))
@@ -61,6 +63,16 @@ public final class PlanDisk implements PlanSource, RoundStore {
   /** Returns what the home was told in the elapsed slots. */
   public int[] getServedWatts(int agent, String date) {
     return servedWatts.getOrDefault(new Key(agent, date), new int[0]);
+  }
+
+  /** Leaves only the candidates eligible that end with {@code watts}, the load after midnight. */
+  public void setFrozenNight(int agent, String date, int[] watts) {
+    frozenNights.put(new Key(agent, date), watts);
+  }
+
+  private boolean sharesNight(Key key, int[] watts) {
+    int[] night = frozenNights.getOrDefault(key, new int[0]);
+    return Arrays.equals(watts, watts.length - night.length, watts.length, night, 0, night.length);
   }
 
   public void setServedWatts(int agent, String date, int[] watts) {
@@ -115,6 +127,7 @@ public final class PlanDisk implements PlanSource, RoundStore {
     damaged = true;
     roundsByDate.clear();
     servedWatts.clear();
+frozenNights.clear();
     optOuts.clear();
     enrolledKeys = EnrolledKeys.NONE;
     versions.replaceAll((key, stored) -> stored.stream().skip(versionCount).toList());

@@ -256,7 +256,16 @@ class AmendmentTest {
   @Test
   void changesNoLoadOfANextDayThatIsFinal() {
     executeDayWithNightPlans();
+    String date = cluster.getLatestRun().getRequest().date();
     executeNextDay();
+    for (int agent = 0; agent < AGENT_COUNT; agent++) {
+      SimulatedHost host = simulation.getHost(agent);
+      host.getDisk()
+          .setFrozenNight(
+              agent,
+              date,
+              Arrays.copyOfRange(host.getFollowedWatts(agent, date), SLOT_COUNT, SLOT_COUNT + 8));
+    }
 
     RunTruth second = executeRun(createNightAmendment());
 
@@ -293,7 +302,7 @@ class AmendmentTest {
   }
 
   @Test
-  void admitsALongPlanAfterTheNextDayIsFinal() {
+  void admitsLongPlansAfterTheNextDayIsFinal() {
     int[][] watts = new int[8][SLOT_COUNT + FROZEN_SLOT_COUNT];
     for (int index = 0; index < watts.length; index++) {
       watts[index][36 + index] = 3000;
@@ -301,14 +310,13 @@ class AmendmentTest {
     }
     RunRequest request = createRequest(PEAK).withLookahead(FROZEN_SLOT_COUNT, PEAK);
     PlanSet plans = new PlanSet(watts, new long[watts.length], 0);
-    IntStream.range(1, AGENT_COUNT)
+    IntStream.range(MIN_MOVERS, AGENT_COUNT)
         .forEach(agent -> simulation.submitPlans(agent, request.date(), plans));
     simulation.startMachines();
     RunTruth first = executeRun(request);
     executeNextDay();
-    simulation.submitPlans(0, request.date(), plans);
-
-    // The cap needs moves in every cohort, so the late home's reply is committed.
+    IntStream.range(0, MIN_MOVERS)
+        .forEach(agent -> simulation.submitPlans(agent, request.date(), plans));
     long[] upperWatts = new long[SLOT_COUNT + FROZEN_SLOT_COUNT];
     Arrays.fill(upperWatts, Objective.MAX_CURVE_VALUE);
     Arrays.fill(upperWatts, 36, 40, 75_000);
