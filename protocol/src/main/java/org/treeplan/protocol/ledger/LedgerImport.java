@@ -111,7 +111,8 @@ public final class LedgerImport {
                 head.grid(),
                 head.writeOutcomes(),
                 head.clocks(),
-                histories),
+                histories,
+                0),
             registry,
             records));
   }
