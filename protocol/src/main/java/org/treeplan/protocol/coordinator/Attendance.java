@@ -108,7 +108,10 @@ final class Attendance {
       int agent = announcement.agent();
       int keyId = Party.computeKeyId(announcement.publicKey());
       if (announcements[agent] != null) {
-        changedAgents.set(agent);
+        // No bound covers the plans of a member that still waits.
+        if (statuses[agent] != MemberStatus.WAITING) {
+          changedAgents.set(agent);
+        }
         run.waitingMembers.recordRevision(agent, /* isRestart= */ keyId != keyIds[agent]);
       }
       announcements[agent] = announcement;
@@ -322,7 +325,9 @@ final class Attendance {
     if (status == MemberStatus.FAULTY) {
       excludeFaulty(agent, "its secret is not the enrolled one, or its answer is damaged");
     } else if (status != MemberStatus.UNKNOWN && !isFaulty(agent)) {
-      if (statuses[agent].canMove() && !status.canMove()) {
+      if (statuses[agent].canMove()
+          ? !status.canMove()
+          : statuses[agent] == MemberStatus.WAITING && status.canMove()) {
         changedAgents.set(agent);
       }
       statuses[agent] = status;

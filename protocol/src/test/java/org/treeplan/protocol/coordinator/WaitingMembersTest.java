@@ -3,6 +3,9 @@ package org.treeplan.protocol.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.message.MemberStatus;
 import org.treeplan.protocol.token.Token;
 import org.treeplan.protocol.token.TokenTable;
@@ -62,6 +65,18 @@ class WaitingMembersTest {
     coordinator.deliverAnnouncement(0, 2, 1);
 
     assertThat(members.streamCandidates()).containsExactly(0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"WAITING, 0", "ACTIVE, 1"})
+  void aRevisionVoidsABoundOnlyIfItEndsTheWaiting(MemberStatus status, int expectedCount) {
+    members.recordReset(committed);
+
+    coordinator.deliverAnnouncement(0, 1, 1);
+    coordinator.deliverReport(0, status, status == MemberStatus.WAITING, committed);
+
+    assertThat(coordinator.run.attendance.countMembers(IterationKind.MOVE, committed, 0, 0).changedCount())
+        .isEqualTo(expectedCount);
   }
 
   @Test
