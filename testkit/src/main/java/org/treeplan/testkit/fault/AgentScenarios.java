@@ -33,7 +33,7 @@ record AgentScenarios(FaultCluster cluster, FaultRun run, Random random) {
     Set<String> lateIds = Set.copyOf(ids.subList(0, offlineCount / 2));
     cluster.setOfflineAgents(lateIds);
     LocalRun opened = run.openRun(OpenRunBody.Finalization.CUTOFF, JOIN_SECONDS, 60);
-    run.waitForRound(1);
+    run.waitForSearch();
     cluster.setOfflineAgents(Set.copyOf(ids.subList(0, offlineCount)));
     Thread.sleep(random.nextInt(1000, 10_000));
     cluster.setOfflineAgents(Set.of());

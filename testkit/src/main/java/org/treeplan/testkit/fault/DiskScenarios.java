@@ -31,7 +31,7 @@ record DiskScenarios(FaultCluster cluster, FaultRun run, Random random) {
     Path oldCopy = copyData(damaged);
     processes.resumeProcess(damaged);
     processes.killProcesses(List.of(lagging));
-    run.waitForProgress();
+    run.waitForCommits();
     processes.killProcesses(List.of(damaged));
     processes.pauseProcess(leader);
     damage.damageDirectory(Path.of(damaged.dataDirectory()), oldCopy, random);
@@ -58,7 +58,7 @@ record DiskScenarios(FaultCluster cluster, FaultRun run, Random random) {
         oldCopy.resolve("plans").resolve(run.fetchStatus().date().toString()));
     damage.damageDirectory(Path.of(host.dataDirectory()), oldCopy, random);
     processes.restartWithoutPlans(host);
-    run.waitForProgress();
+    run.waitForCommits();
     processes.restartProcess(host, host.command());
   }
 

@@ -4,6 +4,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.LocalDate;
+import java.time.OffsetDateTime;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -59,6 +61,7 @@ final class FaultRun {
     body.date = date;
     body.finalize = finalization;
     body.fanout = FANOUT;
+ body.gateClosure = OffsetDateTime.now(ZoneOffset.UTC);
     body.seed = (long) random.nextInt(Integer.MAX_VALUE);
     LocalRun run =
         LocalRun.open(
@@ -81,7 +84,7 @@ final class FaultRun {
       throws IOException, InterruptedException {
     cluster.network().resetLinks(LINK_DELAY_MILLIS);
     openRun(finalization, cutoffSeconds / 3, cutoffSeconds);
-    waitForRound(1);
+    waitForSearch();
     Thread.sleep(random.nextInt(20 * LINK_DELAY_MILLIS));
     if (fetchStatus().isFinal()) {
       throw new IllegalStateException("run " + id + " was final before the fault");
@@ -154,8 +157,27 @@ final class FaultRun {
         "commits round " + round, status -> status.isFinal() || getRoundNumber(status) >= round);
   }
 
+  /** Waits until the search has completed an iteration. Its first round can come much later. */
+  void waitForSearch() throws InterruptedException {
+    waitForStatus("completes an iteration", status -> status.isFinal() || status.tree().iterationCount() > 0);
+  }
+
+  /**
+   * Waits for two iterations, because the first may have been in flight before a fault. A new root
+   * counts from the last round.
+   */
+  void waitForProgress() throws InterruptedException {
+    int[] minCount = {Integer.MAX_VALUE};
+    waitForStatus(
+        "completes two iterations",
+        status -> {
+          minCount[0] = Math.min(minCount[0], status.tree().iterationCount());
+          return status.isFinal() || status.tree().iterationCount() >= minCount[0] + 2;
+        });
+  }
+
   /** Waits for two commits, because the first may have been in flight before a fault. */
-  void waitForProgress() throws IOException, InterruptedException {
+  void waitForCommits() throws IOException, InterruptedException {
     waitForStatus("is readable", status -> true);
     waitForRound(getRoundNumber(fetchStatus()) + 2);
   }
