@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.cli.local.ClusterManifest.ProcessEntry;
 import org.treeplan.cli.local.ClusterManifest.Role;
@@ -29,6 +31,8 @@ final class ProcessKill implements FaultSchedule {
   private final Target kind;
   private @Nullable ProcessEntry target;
   private Instant killTime = Instant.MAX;
+ private int minIterationCount = Integer.MAX_VALUE;
+ private Optional<Instant> iterationTime = Optional.empty();
 
   ProcessKill(LocalCluster cluster, Target kind) {
     this.cluster = cluster;
@@ -42,6 +46,10 @@ final class ProcessKill implements FaultSchedule {
       target = findTarget(rootId);
       killTime = Instant.now();
       cluster.killProcess(target);
+    } else if (iterationTime.isEmpty() && Instant.now().minus(IN_FLIGHT_WINDOW).isAfter(killTime)) {
+      // A new root counts from the last round.
+      minIterationCount = Math.min(minIterationCount, status.tree().iterationCount());
+      iterationTime = Optional.of(Instant.now()).filter(now -> status.tree().iterationCount() > minIterationCount);
     }
   }
 
@@ -71,14 +79,13 @@ final class ProcessKill implements FaultSchedule {
     };
   }
 
-  /** Returns the time from the kill to the next commit. */
+  /** Returns the time from the kill to the next reported iteration or commit. */
   double computeResumptionMillis(SolveResult result) {
     Instant startTime = Objects.requireNonNull(result.run().startedAt()).toInstant();
-    return result.rounds().stream()
-        .map(round -> Duration.between(killTime, startTime.plusMillis(round.elapsedMs())))
+    return Stream.concat(iterationTime.stream(), result.rounds().stream().map(round -> startTime.plusMillis(round.elapsedMs())))
+.map(time -> Duration.between(killTime, time))
         .filter(delay -> delay.compareTo(IN_FLIGHT_WINDOW) > 0)
         .mapToDouble(Duration::toMillis)
-        .findFirst()
-        .orElse(Double.POSITIVE_INFINITY);
+        .min().orElse(Double.POSITIVE_INFINITY);
   }
 }
