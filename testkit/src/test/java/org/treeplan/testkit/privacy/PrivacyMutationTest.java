@@ -14,9 +14,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.core.plan.PlanSet;
-import org.treeplan.protocol.admission.Offer;
 import org.treeplan.protocol.crypto.Keys;
-import org.treeplan.protocol.member.Selection;
 import org.treeplan.protocol.message.Call;
 import org.treeplan.protocol.message.CohortPoll;
 import org.treeplan.protocol.message.MaskedReply;
@@ -25,6 +23,9 @@ import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.Party;
 import org.treeplan.protocol.message.ReplyLayout;
 import org.treeplan.protocol.message.RoleTask;
+import org.treeplan.protocol.privacy.Change;
+import org.treeplan.protocol.privacy.Part;
+import org.treeplan.protocol.token.LinearChecksum;
 import org.treeplan.protocol.token.Token;
 import org.treeplan.testkit.simulation.Mutation;
 import org.treeplan.testkit.simulation.Simulation;
@@ -52,7 +53,7 @@ class PrivacyMutationTest {
                     reply.words(),
                     firstTokens.computeIfAbsent(answer.member().agent(), unused -> reply.token()),
                     reply.maskResiduals(),
-                    reply.lookaheadCounts())));
+                    reply.hiddenCounts())));
   }
 
   @Test
@@ -67,7 +68,7 @@ class PrivacyMutationTest {
                     firstWords.computeIfAbsent(answer.member().agent(), unused -> reply.words()),
                     reply.token(),
                     reply.maskResiduals(),
-                    reply.lookaheadCounts())));
+                    reply.hiddenCounts())));
   }
 
   @Test
@@ -81,22 +82,20 @@ class PrivacyMutationTest {
         "blinding value",
         rewriteReplies(
             (answer, reply) -> {
-              if (answer.offer().filter(Offer::isReplied).isEmpty()) {
+              if (!answer.status().canUpdate() || reply.token().ciphertext() == 0) {
                 return reply;
               }
-              Selection selection =
-                  audited
-                      .cluster
-                      .getLatestRun()
-                      .resolveToken(answer.member().agent(), reply.token());
+              PlanSet plans = audited.simulation.getPopulation().generatePlans(answer.member().agent(), 0);
+              long[] aggregate = new long[Aggregate.getWidth(plans.getSlotCount())];
+              plans.addTo(aggregate, plans.getDefaultIndex(), 1);
               return new MaskedReply(
                   reply.basis(),
                   reply.words(),
                   reply
                       .token()
-                      .withBlindedChecksum(CiphertextChecker.computePlanChecksum(selection)),
+                      .withBlindedChecksum(LinearChecksum.compute(aggregate)),
                   reply.maskResiduals(),
-                  reply.lookaheadCounts());
+                  reply.hiddenCounts());
             }));
   }
 
@@ -134,7 +133,7 @@ class PrivacyMutationTest {
                                     cohort.agents(),
                                     cohort.tokens(),
                                     cohort.zoneSignal(),
-                                    cohort.committed()))
+                                    cohort.committed(), cohort.lookaheadMode(), cohort.seen()))
                         .toList())));
   }
 
@@ -150,7 +149,7 @@ class PrivacyMutationTest {
                     task.release(),
                     task.maskedCount(),
                     task.countMasks(),
-                    task.maskedLookaheadCount(),
+                    task.maskedHiddenCounts(),
                     task.parts(),
                     task.recipientCohort(),
                     substituteKey(task.recipient()),
@@ -206,11 +205,14 @@ class PrivacyMutationTest {
     return rewriteWords(
         (answer, words) -> {
           if (answer.status() == MemberStatus.ACTIVE
-              && answer.offer().isEmpty()
+              
               && isAffected.test(answer.member().agent())) {
             long[] extraMover = new long[words.length];
-            ReplyLayout.complete(extraMover, 0, new long[0], true, false);
-            Aggregate.add(words, extraMover);
+            ReplyLayout.complete(extraMover, 0, new long[0], new Change(Change.getBit(Part.LOAD), Change.getBit(Part.LOAD), false));
+            // The reply is already counted as a move.
+long[] nonMover = new long[words.length];
+ ReplyLayout.complete(nonMover, 0, new long[0], Change.NONE);
+ Arrays.setAll(words, word -> words[word] + extraMover[word] - nonMover[word]);
           }
         });
   }
@@ -257,7 +259,7 @@ class PrivacyMutationTest {
                 answer.status(),
                 answer.reply().map(reply -> rewrite.apply(answer, reply)),
                 answer.hasLongPlans(),
-                answer.offer())
+                answer.update(), answer.seenCount(), answer.waitsInCommittedRound())
             : message;
   }
 

@@ -197,7 +197,7 @@ class MutationTest {
         commit.iterationCount(),
         commit.certificate(),
         commit.checkpoint(),
-        commit.stopReport());
+        commit.stopReport(), commit.updatedAgents());
   }
 
   private static Mutation rewriteCalls(Function<Call, Call> rewrite) {

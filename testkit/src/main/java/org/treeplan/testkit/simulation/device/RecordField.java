@@ -27,7 +27,7 @@ public record RecordField(String path, Object value, UnaryOperator<Object> repla
   /**
    * Returns a copy of {@code message} with {@code value} in the outermost field at {@code path}.
    */
-  static Object replaceField(Object message, String path, Object value) {
+  public static Object replaceField(Object message, String path, Object value) {
     return listFields(message).stream()
         .filter(field -> field.path().equals(path))
         .findFirst()
