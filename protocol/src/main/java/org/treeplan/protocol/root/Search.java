@@ -56,6 +56,9 @@ final class Search {
   /** Whether a proof may have fixed an absent home at another plan than the best total has. */
   private boolean hasPolledOtherTotals;
 
+  /** Whether the last iteration has awaited every home at the last round's plans. */
+  private boolean hasCertifiedLastRound;
+
   Search(RunSpec spec, RoleTask.Baseline baseline) {
     this.spec = spec;
     RoundProposal committed = baseline.round();
@@ -130,6 +133,7 @@ final class Search {
   void applyMoves(Collector.Outcome outcome) {
     SealedContent.Report report = outcome.report();
     hasPolledOtherTotals |= !rounds.isAtBest();
+    hasCertifiedLastRound = rounds.isAtLastRound() && loop.needsAllReplies();
     WorkingTotals next = rounds.getWorking().addSums(report.proposals(), cohorts::getZone);
     iterationCount++;
     loop.recordOutcome(
@@ -231,7 +235,10 @@ final class Search {
     long peakWatts = rounds.getLast().computeUnfrozenPeakWatts();
     Optional<Certificate> proven =
         loop.getCertificate().filter(bound -> bound.lowerBoundWatts() <= peakWatts);
-    if (source.isPresent() || (proven.isPresent() && rounds.isAtLastRound() && loop.isStopped())) {
+    boolean isProofOfLastRound =
+ hasCertifiedLastRound || (rounds.isAtLastRound() && loop.isStopped());
+    hasCertifiedLastRound = false;
+    if (source.isPresent() || (proven.isPresent() && isProofOfLastRound)) {
       retainedBound = new RetainedBound(proven, 0);
     }
     Optional<Certificate> certificate = retainedBound.findCertificate();
