@@ -49,3 +49,8 @@ The day's own baseline is as before. Only the load carried over from the previou
 ## The bound
 
 The ledger refuses a bound above the round's peak, unless the round violates a limit. A bound holds only for totals that meet the limits, and a lower limit can put all of those above the present peak.
+
+## The default gate of a manual run
+
+It was first resolved to an instant, 2 minutes after `start_at`. But `run --cutoff PT1H` starts as soon as all homes have plans, 30 minutes before its `start_at`, and
+then did nothing for 32 minutes. A default gate now moves forward with an early round 0. One that the operator has named stays.

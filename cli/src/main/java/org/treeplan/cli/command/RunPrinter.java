@@ -42,7 +42,7 @@ record RunPrinter(StatusPrinter printer) {
     printTime(
         run.startedAt() == null ? "Starts by" : "Started",
         Objects.requireNonNullElse(run.startedAt(), run.startAt()));
-    if (run.gateClosure() != null && run.gateClosure().isAfter(run.startAt())) {
+    if (run.gateClosure() != null && !run.gateClosure().isEqual(run.startAt())) {
       printTime("Gate closure", run.gateClosure());
     }
     printTime("Cutoff", run.cutoff());

@@ -49,18 +49,13 @@ final class RunRequests {
   static RunRequest createRequest(
       LedgerState state, OpenRunBody body, long nonce, ClusterConfig cluster, Instant now) {
     RunRequest request = refuseInvalid(() -> convertBody(body, nonce, cluster, now));
-    return request.withGateClosure(selectGateClosureMillis(state, body, request));
-  }
-
-  private static long selectGateClosureMillis(
-      LedgerState state, OpenRunBody body, RunRequest request) {
     if (body.gateClosure != null) {
-      return body.gateClosure.toInstant().toEpochMilli();
+      return request.withGateClosure(body.gateClosure.toInstant().toEpochMilli());
     }
     long windowMillis = request.cutoffMillis() - request.startAtMillis();
     return request.finalizeWhenConverged() || state.isAmendment(request)
-        ? request.startAtMillis()
-        : request.startAtMillis() + Math.min(windowMillis / 2, MAX_DEFAULT_GATE_DELAY_MILLIS);
+        ? request.withGateClosure(request.startAtMillis())
+        : request.withGateDelay(Math.min(windowMillis / 2, MAX_DEFAULT_GATE_DELAY_MILLIS));
   }
 
   /** Returns {@code request} with other inputs, or empty if {@code change} changes nothing. */

@@ -84,7 +84,7 @@ function createLiveDisplay(run, references) {
     `Run ${run.id}`,
     run.amends && `amendment of ${run.amends}`,
     run.frozen_slot_count > 0 && `frozen until ${formatSlot(run.frozen_slot_count)}`,
-    Date.parse(run.gate_closure) > Date.parse(run.start_at) && `gate closure ${formatClockTime(Date.parse(run.gate_closure), run.time_zone)}`,
+    run.gate_closure && run.gate_closure !== run.start_at && `gate closure ${formatClockTime(Date.parse(run.gate_closure), run.time_zone)}`,
     `minimizes ${run.cost}`,
     run.time_zone,
   ];

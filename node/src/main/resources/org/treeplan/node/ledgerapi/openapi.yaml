@@ -702,7 +702,7 @@ components:
           format: date-time
           description: >-
             Plans that arrive until then are counted before the search begins. From `start_at` and before `cutoff`.
-            By default halfway between the two, but at most 2 minutes after `start_at`; for an amendment, or with
+            By default halfway between the two, but at most 2 minutes after the actual start; for an amendment, or with
             `finalize` `converged`, right after the start. It always leaves the search a minute, or half of a shorter window.
         finalize: {enum: [cutoff, converged], default: cutoff}
         fresh:

@@ -82,6 +82,19 @@ class GateClosureTest {
     assertProblem(storeSchedule(", 'gate_closure': '14:29'"), 400, "gate_closure is 14:29");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {"\"\" | 09:02:00", "'gate_closure': '14:32' | 14:32:00"})
+  void movesOnlyTheDefaultGateForwardWithAnEarlyStart(String fields, String expectedGate) {
+    readSuccess(openRun(fields));
+
+    replica.joinFirstAgent();
+
+    assertTimes(1, "14:30:00", expectedGate);
+  }
+
   @Test
   void keepsTheGateWhenNewInputsReopenTheRun() {
     readSuccess(openRun("'gate_closure': '14:50'"));

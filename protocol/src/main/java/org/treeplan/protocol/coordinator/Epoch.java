@@ -147,7 +147,7 @@ final class Epoch {
             memberCounts,
             sums,
             run.spec.getStartAtMillis() - nowMillis,
-            run.spec.getGateClosureMillis() - nowMillis,
+            run.getState().getGateClosureMillis(run.spec.key()) - nowMillis,
  run.getMillisUntilClose());
     new DecisionCall(run, scheduler, calls, root, this::end)
         .start(task, hasRounds, uncommittedNanos, result -> handleResult(task, result));

@@ -277,6 +277,10 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
     return runs.getByKey(run).getHead(getSeenHistory(run));
   }
 
+  public synchronized long getGateClosureMillis(long run) {
+    return runs.getByKey(run).getGateClosureMillis();
+  }
+
   public synchronized SeenHistory getSeenHistory(long run) {
     return runs.getHistory(runs.getByKey(run));
   }

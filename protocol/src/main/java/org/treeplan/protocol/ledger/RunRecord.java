@@ -266,7 +266,14 @@ final class RunRecord {
   boolean hasGateClosed(long nowMillis) {
     return hasStarted(nowMillis)
         && (getRequest().gateClosureMillis() <= getRequest().startAtMillis()
-            || nowMillis >= spec.getGateClosureMillis());
+            || nowMillis >= getGateClosureMillis());
+  }
+
+  /** Returns {@link RunSpec#getGateClosureMillis}, or an earlier time after an early round 0. */
+  long getGateClosureMillis() {
+    boolean followsStart = getRequest().gateFollowsStart() && !rounds.entries().isEmpty();
+    return spec.getGateClosureMillis()
+        - (followsStart ? Math.max(0, spec.getStartAtMillis() - startedAtMillis) : 0);
   }
 
   boolean hasFrozenPreviousDate() {
@@ -495,7 +502,7 @@ final class RunRecord {
         claim.epoch(),
         health,
         latest,
-        spec.getGateClosureMillis(),
+        getGateClosureMillis(),
         startedAtMillis,
         finalizedAtMillis,
         spec.runGrid(),

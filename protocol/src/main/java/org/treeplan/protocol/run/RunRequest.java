@@ -27,6 +27,7 @@ import org.treeplan.core.plan.Freeze;
  * @param amendment empty in the request for a fresh run
  * @param gateClosureMillis when the search begins. Up to {@code startAtMillis}, it stands for right
  *     after round 0, also if the run starts early
+ * @param gateFollowsStart whether an early round 0 moves the gate forward by as much
  * @param freezesLookahead whether the next date counts on the load after midnight. The ledger sets
  *     it
  */
@@ -46,6 +47,7 @@ public record RunRequest(
     Optional<Lookahead> lookahead,
     Optional<Amendment> amendment,
     long gateClosureMillis,
+    boolean gateFollowsStart,
     boolean freezesLookahead) {
   public RunRequest {
     tree.requireSupport(search);
@@ -80,6 +82,7 @@ public record RunRequest(
         Optional.empty(),
         Optional.empty(),
         0,
+        false,
         false);
   }
 
@@ -100,15 +103,21 @@ public record RunRequest(
         lookahead,
         amendment,
         gateClosureMillis,
+        gateFollowsStart,
         freezesLookahead);
   }
 
   public RunRequest withGateClosure(long millis) {
-    return copyWith(millis, freezesLookahead);
+    return copyWith(millis, false, freezesLookahead);
+  }
+
+  /** Closes the gate {@code delayMillis} after the start, also if the run starts early. */
+  public RunRequest withGateDelay(long delayMillis) {
+    return copyWith(startAtMillis + delayMillis, true, freezesLookahead);
   }
 
   public RunRequest withFrozenLookahead(boolean isFrozen) {
-    return copyWith(gateClosureMillis, isFrozen);
+    return copyWith(gateClosureMillis, gateFollowsStart, isFrozen);
   }
 
   public RunRequest withFixedStart() {
@@ -269,10 +278,11 @@ public record RunRequest(
         offered,
         newAmendment,
         gateClosureMillis,
+        gateFollowsStart,
         freezesLookahead);
   }
 
-  private RunRequest copyWith(long gateMillis, boolean isLookaheadFrozen) {
+  private RunRequest copyWith(long gateMillis, boolean followsStart, boolean isLookaheadFrozen) {
     return new RunRequest(
         nonce,
         date,
@@ -289,6 +299,7 @@ public record RunRequest(
         lookahead,
         amendment,
         gateMillis,
+        followsStart,
         isLookaheadFrozen);
   }
 

@@ -11,7 +11,7 @@ import org.treeplan.core.search.StopReport;
  * @param joinedCount agents that are counted at one of their plans; before round 0, those that are
  *     ready to be
  * @param waitingCount agents whose latest plans lack their counted plan
- * @param gateClosureMillis see {@link RunSpec#getGateClosureMillis}
+ * @param gateClosureMillis when the search begins, unless the root postpones that
  * @param startedAtMillis the time of round 0, or 0
  * @param finalizedAtMillis the time of the final entry, or 0
  * @param isConverted whether a release before ledger format 7 stored the run
