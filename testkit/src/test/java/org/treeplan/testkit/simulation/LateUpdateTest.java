@@ -159,6 +159,7 @@ class LateUpdateTest {
   private void lowerDefaultCost(int agent) {
     PlanSet plans = simulation.getPopulation().generatePlans(agent, 0);
     long[] localCosts = new long[plans.getPlanCount()];
+    Arrays.fill(localCosts, -1000);
     localCosts[plans.getDefaultIndex()] = -600_000;
     simulation.submitPlans(
         agent,
