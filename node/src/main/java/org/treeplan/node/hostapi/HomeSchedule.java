@@ -47,6 +47,8 @@ import org.treeplan.protocol.runtime.RefusedException;
 record HomeSchedule(ClusterConfig cluster, HostQueries host, PlanStore store, RoundFiles rounds) {
   private static final Logger LOG = LoggerFactory.getLogger(HomeSchedule.class);
 
+  private static final int DEFAULT_NIGHT_SECONDS = Horizon.DEFAULT_LOOKAHEAD_HOURS * 3600;
+
   /** No plan is longer, so that seconds fit an {@code int}. */
   private static final int MAX_SECOND = 4 * 24 * 3600;
 
@@ -135,7 +137,7 @@ record HomeSchedule(ClusterConfig cluster, HostQueries host, PlanStore store, Ro
     }
     PlanVersion version = found.get();
     int slotSeconds = getSlotSeconds(version, day, round);
-    var eligibility = new Eligibility(version, slotSeconds, findAdjacentDates(agent, day));
+    var eligibility = new Eligibility(version, slotSeconds, findReadableDates(agent, day));
     var chooser =
         new CandidateChooser(
             eligibility,
@@ -304,10 +306,19 @@ record HomeSchedule(ClusterConfig cluster, HostQueries host, PlanStore store, Ro
                 }));
   }
 
+  /** An unreadable file of the next date must not withhold this date's instruction. */
+  private AdjacentDates findReadableDates(AgentConfig agent, DeliveryDay day) {
+    try {
+      return findAdjacentDates(agent, day);
+    } catch (RefusedException unreadable) {
+      return new AdjacentDates(day, DEFAULT_NIGHT_SECONDS, getNightSeconds(day), Optional.empty());
+    }
+  }
+
   /** A run with a short lookahead must not cancel the loads that a date has planned after it. */
   private int getNightSeconds(DeliveryDay day) {
     return Math.max(
-        Horizon.DEFAULT_LOOKAHEAD_HOURS * 3600,
+        DEFAULT_NIGHT_SECONDS,
         findRound(day)
             .flatMap(round -> round.request().lookahead())
             .map(lookahead -> lookahead.slotCount() * day.slotSeconds())

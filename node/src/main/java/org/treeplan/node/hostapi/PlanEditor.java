@@ -215,7 +215,7 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
     List<PlanVersion> stored;
     synchronized (store.getLock(agent.number())) {
       schedule.recordPlans(List.of(agent), day.date());
-      pinCountedVersion(agent, day);
+      schedule.findPlan(agent, day).ifPresent(plan -> pinCountedVersion(agent, plan));
       stored = store.updateVersions(agent.number(), date, update);
       schedule.recordPlans(List.of(agent), day.date());
     }
@@ -382,15 +382,15 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
    * No member has pinned plans that were submitted again after a loss. A disconnected host cannot
    * tell whether a date's first plans are such plans.
    */
-  private void pinCountedVersion(AgentConfig agent, DeliveryDay day) {
-    String date = day.date().toString();
+  private void pinCountedVersion(AgentConfig agent, DayPlan plan) {
+    String date = plan.getDay().date().toString();
     boolean mayBeCounted =
         !host.isConnected() && store.getVersions(agent.number(), date).size() == 1;
-    Optional<PlanVersion> current = schedule.findVersion(agent, day);
-    if (current.isPresent()
-        && (mayBeCounted || schedule.isCounted(agent, day, current.get().getPlans()))) {
-      store.pinVersion(agent.number(), date, current.get().getPlans());
-    }
+    schedule
+        .findVersion(agent, plan.getDay())
+        .map(PlanVersion::getPlans)
+        .filter(plans -> mayBeCounted || schedule.isCounted(agent, plan.getDay(), plans))
+        .ifPresent(plans -> store.pinVersion(agent.number(), date, plans));
   }
 
   private static boolean isReservedFor(PlanVersion version, long openedAtMillis) {

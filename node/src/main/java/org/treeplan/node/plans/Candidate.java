@@ -37,7 +37,7 @@ record Candidate(
     int byteCount =
         Payloads.formatPayload(
                 annotation.payload(),
-                PlanCurve.EMPTY.splice(series.getStartSecond(), curve).fillGaps(curve),
+                PlanCurve.EMPTY.splice(series.startSecond(), curve).fillGaps(curve),
                 slotSeconds)
             .orElse("")
             .getBytes(StandardCharsets.UTF_8)
@@ -104,7 +104,7 @@ record Candidate(
 
   /** The extension of a shorter plan repeats these slots. */
   private int[] fillSlots(int[] followedWatts) {
-    int omittedCount = series.getStartSecond() / series.day().slotSeconds();
+    int omittedCount = series.startSecond() / series.day().slotSeconds();
     System.arraycopy(
         followedWatts,
         0,
@@ -124,7 +124,7 @@ record Candidate(
             annotation.payload(),
             List.of(),
             Optional.empty(),
-            series.getStartSecond(),
+            series.startSecond(),
             stepSeconds,
             exclusion)
         .withCurve(new PlanCurve(power, annotation.setpoints()), slotSeconds);

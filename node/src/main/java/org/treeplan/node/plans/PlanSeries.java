@@ -17,9 +17,10 @@ import org.treeplan.node.series.Timeline;
  *
  * @param timeline has steps with row index -1 where the plan omits the start of {@code day}
  * @param rows the submitted steps, including those that {@code timeline} omits
+ * @param startSecond the plan omits the time before it
  */
 record PlanSeries(
-    DeliveryDay day, Timeline timeline, Timeline.ValueReader wattsReader, Timeline rows) {
+    DeliveryDay day, Timeline timeline, Timeline.ValueReader wattsReader, Timeline rows, int startSecond) {
   /**
    * Refuses rows that do not cover the day, except at a start that {@code followed} can fill.
    * Outside it, a gap or a row without a value ends the plan.
@@ -30,14 +31,25 @@ record PlanSeries(
       IntPredicate hasValue,
       Timeline.ValueReader wattsReader) {
     DeliveryDay day = followed.day();
-    long startSecond = Duration.between(day.getStart(), rows.getStart()).toSeconds();
+    long rowsSecond = Duration.between(day.getStart(), rows.getStart()).toSeconds();
     Timeline padded =
-        startSecond > 0 && followed.canStartAt(startSecond) ? rows.padSteps(day.getStart()) : rows;
+        rowsSecond > 0 && followed.canStartAt(rowsSecond) ? rows.padSteps(day.getStart()) : rows;
     Timeline.ValueReader reader =
         (row, stepSeconds) -> row < 0 ? 0 : wattsReader.readValue(row, stepSeconds);
     padded.resampleValues(day, Resampling.MEAN, reader);
     return new PlanSeries(
-        day, padded.selectContiguousSteps(day, row -> row < 0 || hasValue.test(row)), reader, rows);
+        day, padded.selectContiguousSteps(day, row -> row < 0 || hasValue.test(row)), reader, rows, findStartSecond(followed, rows));
+  }
+
+  /** A plan cannot omit the elapsed slots of a first step that is still in progress. */
+  private static int findStartSecond(FollowedPlan followed, Timeline rows) {
+    DeliveryDay day = followed.day();
+    int slotStart = followed.nowSecond() / day.slotSeconds() * day.slotSeconds();
+    Instant now = day.getStart().plusSeconds(followed.nowSecond());
+    boolean isInProgress =
+        rows.listSteps().get(0).end().isAfter(now) && slotStart <= followed.curve().getEndSecond();
+    long second = Duration.between(day.getStart(), rows.getStart()).toSeconds();
+    return (int) Math.max(second, isInProgress ? slotStart : 0);
   }
 
   /** Returns a plan of 0 W in {@code slotCount} slots from the start of {@code day}. */
@@ -45,7 +57,7 @@ record PlanSeries(
     Timeline slots =
         Timeline.divideEvenly(
             day.getStart(), Duration.ofSeconds((long) slotCount * day.slotSeconds()), slotCount);
-    return new PlanSeries(day, slots, (row, stepSeconds) -> 0, slots);
+    return new PlanSeries(day, slots, (row, stepSeconds) -> 0, slots, 0);
   }
 
   /**
@@ -58,9 +70,7 @@ record PlanSeries(
         .toArray();
   }
 
-  int getStartSecond() {
-    return toSecond(rows.getStart());
-  }
+  
 
   /** Returns the longest step that divides a slot and each step of the plan. */
   int computeStepSeconds() {
@@ -97,14 +107,14 @@ record PlanSeries(
     Instant dayEnd = new Horizon(day, 0).getEnd();
     Instant end = rows.getStart().plusSeconds((long) length * day.slotSeconds());
     long planSeconds = Duration.between(rows.getStart(), rows.getEnd()).toSeconds();
-    long startSecond = Duration.between(day.getStart(), rows.getStart()).toSeconds();
+    long rowsSecond = Duration.between(day.getStart(), rows.getStart()).toSeconds();
     if (end.isBefore(dayEnd)
         || end.isAfter(rows.getEnd())
         || (!isPower && planSeconds < FollowedPlan.getDaySeconds(day))) {
       return Optional.empty();
     }
     return Optional.of(
-        StepSeries.ofSteps(Math.toIntExact(startSecond), day.slotSeconds(), length, getValue)
+        StepSeries.ofSteps(Math.toIntExact(rowsSecond), day.slotSeconds(), length, getValue)
             .crop(0, getEndSecond()));
   }
 

@@ -35,7 +35,7 @@ final class SegmentFile {
   private static final Codec<VersionDetails> DETAILS = Codec.of(VersionDetails.class);
   private static final int HEADER_BYTES = 12;
 
-  record VersionDetails(List<Submission.Annotation> annotations, VersionTerms terms) {}
+  
 
   private SegmentFile() {}
 

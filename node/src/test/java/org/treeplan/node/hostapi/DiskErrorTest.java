@@ -70,13 +70,14 @@ class DiskErrorTest extends HomeRoutesFixture {
     Path plans = directory.resolve("plans/2027-02-02");
     putPlans(TODAY, -1, 18, 2);
     commitPlan(1);
+    byte[] takesPart = Files.readAllBytes(plans.resolve("000000000001-0.segment"));
     sendRequest("PUT", "opt-out/" + TODAY.date(), "");
     Path refused = plans.resolve("000000000003-0.segment");
     Files.createDirectories(refused.resolve("occupied"));
     assertThat(fetchStatus("DELETE", "opt-out/" + TODAY.date(), "")).isEqualTo(507);
     // This is the state after a failed sync of the directory.
     DurableFiles.deleteRecursively(refused);
-    Files.copy(plans.resolve("000000000001-0.segment"), refused);
+    Files.write(refused, takesPart);
 
     sendRequest("PUT", "opt-out/" + TODAY.date(), "");
     restartHost();

@@ -11,7 +11,8 @@ import org.treeplan.core.calendar.DeliveryDay;
 final class PlanBuilder {
   static final int BASE_WATTS = 300;
   static final String DEVICE = "P_deferrable0";
-  private static final int MAX_MINUTE_COUNT = 60 * 72;
+  private static final int FIRST_MINUTE = -60 * 24;
+  private static final int MAX_MINUTE_COUNT = 60 * 24 * 6;
 
   private final DeliveryDay day;
   private final int startMinute;
@@ -56,12 +57,12 @@ final class PlanBuilder {
 
   Map<String, Object> toSchedule() {
     var payload = new HashMap<>(setpoints);
-    payload.replaceAll((name, values) -> streamSteps().map(minute -> values[minute]).toArray());
+    payload.replaceAll((name, values) -> streamSteps().map(minute -> values[minute - FIRST_MINUTE]).toArray());
     return Map.of(
         "start", day.getStart().plusSeconds(60L * startMinute),
         "duration", "PT" + Duration.ofMinutes(endMinute - startMinute).toMinutes() + "M",
         "unit", "W",
-        "values", streamSteps().map(minute -> watts[minute]).toArray(),
+        "values", streamSteps().map(minute -> watts[minute - FIRST_MINUTE]).toArray(),
         "payload", payload);
   }
 
@@ -72,8 +73,8 @@ final class PlanBuilder {
   private Map<String, Object> createRow(int minute) {
     var row = new HashMap<String, Object>();
     row.put("timestamp", day.getStart().plusSeconds(60L * minute));
-    row.put("P_grid", watts[minute]);
-    setpoints.forEach((name, values) -> row.put(name, values[minute]));
+    row.put("P_grid", watts[minute - FIRST_MINUTE]);
+    setpoints.forEach((name, values) -> row.put(name, values[minute - FIRST_MINUTE]));
     return row;
   }
 
@@ -83,8 +84,8 @@ final class PlanBuilder {
   }
 
   private static void addValues(int[] series, double fromHour, double toHour, int value) {
-    IntStream.range(Math.max(0, toMinute(fromHour)), Math.min(series.length, toMinute(toHour)))
-        .forEach(minute -> series[minute] += value);
+    IntStream.range(Math.max(FIRST_MINUTE, toMinute(fromHour)), toMinute(toHour))
+        .forEach(minute -> series[minute - FIRST_MINUTE] += value);
   }
 
   private static int toMinute(double hour) {

@@ -1,0 +1,314 @@
+package org.treeplan.node.hostapi;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.treeplan.core.calendar.DeliveryDay;
+import org.treeplan.core.plan.Freeze;
+import org.treeplan.node.config.ClusterConfig;
+import org.treeplan.node.config.Endpoint;
+
+/**
+ * Seeded histories of three days, some with a clock change. They mix revisions in steps of 5 to 60
+ * minutes, opt-outs, reserved plans, amendments, restores of the ledger, and lost and old disks.
+ * After each event, every named load runs once with its energy, the power is a forecast plus the
+ * setpoints, no elapsed value has changed, and a selection equals its counted plan. Minutes count
+ * from the start of the first day.
+ */
+class HomeHistoryTest extends HomeRoutesFixture {
+  private static final int DAY_COUNT = 3;
+  private static final int MINUTE_COUNT = 60 * 24 * (DAY_COUNT + 2);
+  private static final int MAX_FORECAST_RISE_WATTS = 40;
+  private static final List<String> FIRST_DATES =
+      List.of("2027-02-02", "2027-03-27", "2027-10-30", "2027-03-28", "2027-10-31");
+  private static final List<Load> LOADS =
+      List.of(
+          new Load("P_deferrable0", 7400, 180, 17 * 60, 32 * 60),
+          new Load("P_deferrable1", 2000, 60, 9 * 60, 17 * 60));
+
+  /** Each date runs it once, within a window of minutes since its own start. */
+  private record Load(String name, int watts, int minutes, int firstMinute, int endMinute) {}
+
+  /** What the devices are told for each minute. */
+  private record Schedule(int[] watts, int[][] setpoints) {}
+
+  private final List<String> history = new ArrayList<>();
+  private final List<DeliveryDay> days = new ArrayList<>();
+  private final int[] runCounts = new int[DAY_COUNT];
+  private SplittableRandom random;
+  private Schedule schedule;
+  private Optional<Path> oldDisk = Optional.empty();
+  private int minute;
+  private int plannedDayCount;
+  private int selectionCount;
+
+  static IntStream listSeeds() {
+    int firstSeed = Integer.getInteger("treeplan.firstHistory", 0);
+    return IntStream.range(firstSeed, firstSeed + Integer.getInteger("treeplan.historyCount", 15));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void eachLoadRunsOnceAndNoElapsedSlotChanges(int seed) throws IOException {
+    random = new SplittableRandom(seed);
+    LocalDate first = LocalDate.parse(FIRST_DATES.get(seed % FIRST_DATES.size()));
+    first
+        .datesUntil(first.plusDays(DAY_COUNT + 1))
+        .forEach(date -> days.add(new DeliveryDay(date, ZONE, 900)));
+    setMinute(-12 * 60);
+    schedule = readSchedule();
+
+    while (minute < getStart(DAY_COUNT) + 8 * 60) {
+      if (plannedDayCount < DAY_COUNT && minute >= getStart(plannedDayCount) - 12 * 60) {
+        submitPlans(plannedDayCount++, "");
+      } else {
+        applyEvent();
+      }
+      storeBackups();
+      checkInvariants();
+    }
+
+    assertThat(selectionCount).isPositive();
+  }
+
+  private void applyEvent() throws IOException {
+    int[] open =
+        IntStream.range(0, plannedDayCount).filter(day -> minute < getStart(day) + 32 * 60).toArray();
+    int day = open[random.nextInt(open.length)];
+    TestRounds runs = getLedger(days.get(day).date());
+    switch (random.nextInt(20)) {
+      case 0, 1, 2, 3 -> submitPlans(day, "");
+      case 4 -> submitPlans(day, "?next_run=true");
+      case 5, 6 -> {
+        boolean isOptedOut = random.nextBoolean();
+        recordEvent("opt-out of day " + day + ": " + isOptedOut);
+        setOptOut(days.get(day), isOptedOut);
+      }
+      case 7, 8, 9 -> completeRun(day, runs);
+      case 10 -> {
+        if (runCounts[day] > 0) {
+          recordEvent("restore before the last run of day " + day);
+          runCounts[day]--;
+          runs.loseLatestRun();
+        }
+      }
+      case 11 -> {
+        recordEvent("restart, and a copy of the disk");
+        restartHost();
+        readBackups();
+        oldDisk = Optional.of(copyDisk());
+      }
+      case 12 -> replaceDisk();
+      default -> setMinute(minute + 5 * random.nextInt(1, 30));
+    }
+  }
+
+  /** Only a result has a backup. */
+  private void replaceDisk() throws IOException {
+    if (Arrays.stream(runCounts, 0, plannedDayCount).allMatch(count -> count > 0)) {
+      Optional<Path> disk = oldDisk.filter(unused -> random.nextBoolean());
+      recordEvent(disk.isPresent() ? "old disk" : "lost disk");
+      if (disk.isPresent()) {
+        replaceDisk(disk.get());
+      } else {
+        loseDisk();
+      }
+      readBackups();
+    }
+  }
+
+  private void completeRun(int day, TestRounds runs) {
+    int leadMinutes = 5 * random.nextInt(1, 12);
+    if (minute + leadMinutes < getStart(day + 1) - 30) {
+      int[] eligible = runs.openRun(Duration.ofMinutes(leadMinutes)).getCandidates().eligibleIndexes();
+      int index = eligible[random.nextInt(eligible.length)];
+      recordEvent("run of day %s with a lead of %s counts plan %s".formatted(day, leadMinutes, index));
+      runCounts[day]++;
+      runs.setTotalWatts(random.longs(runs.getRequest().getSlotCount(), 0, 1_000_000).toArray());
+      runs.countPlan(index).finishRun();
+      assertThat(findInstruction(day).source()).as("%s", history).isEqualTo("selection");
+    }
+  }
+
+  /** The planner keeps each load that has begun, and includes the previous date's night. */
+  private void submitPlans(int day, String query) throws IOException {
+    int start = getStart(day);
+    int stepMinutes = drawStepMinutes(start);
+    int firstMinute =
+        minute <= start || random.nextInt(3) == 0 ? 0 : (minute - start) / stepMinutes * stepMinutes;
+    int endMinute = 60 * random.nextInt(33, 44);
+    endMinute += endMinute - firstMinute == 24 * 60 ? 60 : 0;
+    boolean repeatsNightSetpoints = random.nextBoolean();
+    int forecastRiseWatts = random.nextInt(MAX_FORECAST_RISE_WATTS);
+    var plans = new PlanBuilder[random.nextInt(1, 4)];
+    var starts = new ArrayList<Integer>();
+    for (int index = 0; index < plans.length; index++) {
+      PlanBuilder plan =
+          new PlanBuilder(days.get(day), firstMinute / 60.0, endMinute / 60.0)
+              .setStepMinutes(stepMinutes)
+              .addPower(0, 48, forecastRiseWatts);
+      for (Load load : LOADS) {
+        int loadStart = drawLoadStart(start, load, stepMinutes);
+        starts.add(loadStart);
+        plan.addLoad(load.name, loadStart / 60.0, (loadStart + load.minutes) / 60.0, load.watts);
+      }
+      for (int night = 0; night < 9 * 60; night++) {
+        plan.addLoad(
+            repeatsNightSetpoints ? LOADS.get(0).name : "unnamed",
+            night / 60.0,
+            (night + 1) / 60.0,
+            schedule.setpoints[0][start + night]);
+      }
+      plans[index] = plan;
+    }
+    recordEvent(
+        "plans%s for day %s from %s to %s in steps of %s, with loads at %s"
+            .formatted(query, day, firstMinute, endMinute, stepMinutes, starts));
+    String route = "/v1/agents/a/plans/" + days.get(day).date() + query;
+    var response = server.sendRequest("PUT", route, "a-token", formatPlans(plans));
+    assertThat(response.statusCode()).as("%s after %s", response.body(), history).isEqualTo(200);
+  }
+
+  /** Returns a step in which the plan can repeat the loads that it must keep. */
+  private int drawStepMinutes(int start) {
+    int[] fitting =
+        IntStream.of(5, 10, 15, 20, 30, 60)
+            .filter(
+                step ->
+                    IntStream.range(start + 1, Math.max(start + 9 * 60, minute + 3 * 60 + 1))
+                        .filter(time -> time % step != 0)
+                        .noneMatch(
+                            time ->
+                                Arrays.stream(schedule.setpoints)
+                                    .anyMatch(values -> values[time] != values[time - 1])))
+            .toArray();
+    return fitting[random.nextInt(fitting.length)];
+  }
+
+  private int drawLoadStart(int start, Load load, int stepMinutes) {
+    int[] values = schedule.setpoints[LOADS.indexOf(load)];
+    int planned =
+        IntStream.range(load.firstMinute, load.endMinute)
+            .filter(time -> values[start + time] != 0)
+            .findFirst()
+            .orElse(Integer.MAX_VALUE);
+    int[] possible =
+        IntStream.rangeClosed(load.firstMinute, load.endMinute - load.minutes)
+            .filter(time -> time % stepMinutes == 0 && start + time > minute)
+            .toArray();
+    return planned <= minute - start || possible.length == 0
+        ? planned
+        : possible[random.nextInt(possible.length)];
+  }
+
+  private void checkInvariants() {
+    Schedule next = readSchedule();
+    int elapsedCount = Math.max(0, minute);
+    for (int index = 0; index < LOADS.size(); index++) {
+      assertThat(Arrays.mismatch(next.setpoints[index], 0, elapsedCount, schedule.setpoints[index], 0, elapsedCount))
+          .as("the first changed minute of device %s after %s", index, history)
+          .isNegative();
+      checkLoads(LOADS.get(index), next.setpoints[index]);
+    }
+    int endedCount = elapsedCount / 15 * 15;
+    assertThat(Arrays.mismatch(next.watts, 0, endedCount, schedule.watts, 0, endedCount))
+        .as("the first minute with a changed power after %s", history)
+        .isNegative();
+    for (int start = 0; start < getStart(plannedDayCount); start += 15) {
+      int first = start;
+      double loadWatts =
+          Arrays.stream(next.setpoints).mapToInt(values -> Arrays.stream(values, first, first + 15).sum()).sum() / 15.0;
+      assertThat(next.watts[start] - loadWatts - PlanBuilder.BASE_WATTS)
+          .as("the forecast at minute %s after %s", start, history)
+          .isBetween(-1.0, (double) MAX_FORECAST_RISE_WATTS);
+    }
+    IntStream.range(0, plannedDayCount).forEach(this::checkSelection);
+    Endpoint unused = Endpoint.createLoopback(1);
+    var cluster =
+        new ClusterConfig(List.of(new ClusterConfig.Replica(unused, unused, unused)), ZONE, 900);
+    new ViewChecker(AGENT, api.getInstructions(), new HomeSchedule(cluster, host, store, rounds))
+        .checkViews(history);
+    schedule = next;
+  }
+
+  private void checkLoads(Load load, int[] values) {
+    int[] running = IntStream.range(0, values.length).filter(time -> values[time] != 0).toArray();
+    assertThat(running.length)
+        .as("the minutes of %s after %s", load.name, history)
+        .isEqualTo(plannedDayCount * load.minutes);
+    for (int day = 0; day < plannedDayCount; day++) {
+      int first = running[day * load.minutes];
+      assertThat(first - getStart(day))
+          .as("the start of %s after %s", load.name, history)
+          .isBetween(load.firstMinute, load.endMinute - load.minutes);
+      assertThat(Arrays.copyOfRange(values, first, first + load.minutes))
+          .as("the run of %s after %s", load.name, history)
+          .containsOnly(load.watts);
+    }
+  }
+
+  private void checkSelection(int day) {
+    InstructionReader.InstructionView instruction = findInstruction(day);
+    if (instruction.source().equals("selection")) {
+      TestRounds runs = getLedger(days.get(day).date());
+      Freeze freeze = runs.getRequest().getFreeze();
+      int[] values = instruction.plan().values();
+      int end = Math.min(freeze.endSlot(), values.length);
+      assertThat(Arrays.copyOfRange(values, freeze.firstSlot(), end))
+          .as("the selection of day %s after %s", day, history)
+          .isEqualTo(
+              Arrays.copyOfRange(
+                  runs.findCountedPlan().orElseThrow().watts(), freeze.firstSlot(), end));
+      selectionCount++;
+    }
+  }
+
+  private InstructionReader.InstructionView findInstruction(int day) {
+    return api.getInstructions().findInstruction(AGENT, days.get(day).date()).orElseThrow();
+  }
+
+  private Schedule readSchedule() {
+    var read = new Schedule(new int[MINUTE_COUNT], new int[LOADS.size()][MINUTE_COUNT]);
+    for (DeliveryDay day : days) {
+      for (Slot slot : api.getInstructions().listSlots(AGENT, day.date())) {
+        int from = toMinute(slot.start());
+        int to = toMinute(slot.end());
+        Arrays.fill(read.watts, from, to, slot.watts());
+        for (int index = 0; index < LOADS.size(); index++) {
+          int value = slot.setpoints().getOrDefault(LOADS.get(index).name, 0).intValue();
+          Arrays.fill(read.setpoints[index], from, to, value);
+        }
+      }
+    }
+    return read;
+  }
+
+  private void setMinute(int next) {
+    minute = next;
+    setTime(days.get(0).getStart().plusSeconds(60L * minute + 1));
+  }
+
+  private void recordEvent(String event) {
+    history.add("%n%s: %s".formatted(minute, event));
+  }
+
+  private int getStart(int day) {
+    return toMinute(days.get(day).getStart());
+  }
+
+  private int toMinute(Instant time) {
+    return (int) Duration.between(days.get(0).getStart(), time).toMinutes();
+  }
+}
