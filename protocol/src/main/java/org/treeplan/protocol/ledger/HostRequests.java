@@ -3,6 +3,8 @@ package org.treeplan.protocol.ledger;
 import static org.treeplan.protocol.runtime.RefusedException.Reason.FORBIDDEN;
 import static org.treeplan.protocol.runtime.RefusedException.Reason.INVALID;
 
+import java.time.LocalDate;
+import java.time.format.DateTimeParseException;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Optional;
@@ -202,6 +204,12 @@ final class HostRequests {
   }
 
   private Reply listRuns(RunCatalog runs, String date) {
+    try {
+      LocalDate.parse(date);
+    } catch (DateTimeParseException e) {
+      throw new RefusedException(
+          RefusedException.Reason.INVALID, "date is " + date + ", expected YYYY-MM-DD");
+    }
     return new Reply.Runs(
         runs.streamByDate(date)
             .filter(run -> run.getPhase() != RunPhase.ABANDONED)

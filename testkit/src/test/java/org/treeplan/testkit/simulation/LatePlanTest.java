@@ -137,9 +137,12 @@ class LatePlanTest {
     simulation.startMachines();
   }
 
+  /** The gate closes when it would in a manual run. */
   private RunTruth executeRun(
       Objective objective, int windowSeconds, boolean finalizeWhenConverged) {
-    cluster.openRun(createRequest(objective, windowSeconds, finalizeWhenConverged), 0);
+    RunRequest request = createRequest(objective, windowSeconds, finalizeWhenConverged);
+    long gateMillis = finalizeWhenConverged ? 0 : Math.min(120_000, 500L * windowSeconds);
+    cluster.openRun(request.withGateClosure(request.startAtMillis() + gateMillis), 0);
     cluster.awaitFinalRuns();
     return cluster.getLatestRun();
   }
