@@ -40,6 +40,9 @@ class LatePlanTest {
   private Simulation simulation;
   private String date;
 
+  /** The time from the start until gate closure. */
+  private long gateMillis;
+
   @Test
   void amendmentMeetsItsCapAndCountsWaitingPlansDuringAStreamOfRevisions() {
     createCluster(WorkloadRun.generateHomes(1000), 0);
@@ -64,6 +67,7 @@ class LatePlanTest {
       StepObserver.scheduleAfterMove(simulation, 34 * SECOND / 10, revisions);
     } else {
       simulation.getEvents().schedule(START_NANOS, revisions);
+      gateMillis = 120_000;
     }
     int windowSeconds = followsFirstMove ? 267 : 240;
 
@@ -77,6 +81,7 @@ class LatePlanTest {
     assertThat(IntStream.range(0, 2 * (240 - 55))).allMatch(this::isCountedExactly);
   }
 
+  /** A rise after the gate may not fit, and is then reported and counted by an amendment. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void countsLateHomesAndRevisionsIfFewHomesHaveAChoice(boolean followsFirstMove) {
@@ -100,9 +105,16 @@ class LatePlanTest {
       StepObserver.scheduleAfterMove(simulation, 106 * SECOND / 10, submissions);
     } else {
       simulation.getEvents().schedule(START_NANOS + 15 * SECOND, submissions);
+      gateMillis = 120_000;
     }
 
-    executeRun(PEAK, 300, false);
+    RunTruth run = executeRun(PEAK, 300, false);
+    if (followsFirstMove) {
+      assertThat(IntStream.range(0, 177)).allMatch(this::isCountedExactly);
+      assertThat(simulation.getLog().getCommittedState().getRun(run.getId()).health().revertedCount())
+          .isEqualTo(IntStream.range(0, homes.size()).filter(run::isWaiting).count());
+      executeRun(PEAK, 300, true);
+    }
 
     assertThat(IntStream.range(0, homes.size())).allMatch(this::isCountedExactly);
     assertThat(computeGap()).isLessThan(0.05);
@@ -118,8 +130,12 @@ class LatePlanTest {
 
     RunTruth amendment = executeRun(capped, 120, true);
 
-    assertThat(amendment.streamChangedAgents()).isEmpty();
-    assertThat(amendment.getLatestRound().total()).isEqualTo(before);
+    long[] after = amendment.getLatestRound().total();
+    double peakGain = 1 - (double) Aggregate.getPeakWatts(after) / Aggregate.getPeakWatts(before);
+    assertThat(amendment.isWaiting(0)).isTrue();
+    assertThat(capped.limits().findViolations(after)).isEmpty();
+    // Each 1% of the homes that move must lower the peak by 0.1%.
+    assertThat(amendment.streamChangedAgents().count() / 3000.0).isLessThanOrEqualTo(10 * peakGain);
   }
 
   /** Submits the plans of all homes but the first {@code lateCount}. */
@@ -137,11 +153,11 @@ class LatePlanTest {
     simulation.startMachines();
   }
 
-  /** The gate closes when it would in a manual run. */
+  
   private RunTruth executeRun(
       Objective objective, int windowSeconds, boolean finalizeWhenConverged) {
     RunRequest request = createRequest(objective, windowSeconds, finalizeWhenConverged);
-    long gateMillis = finalizeWhenConverged ? 0 : Math.min(120_000, 500L * windowSeconds);
+    
     cluster.openRun(request.withGateClosure(request.startAtMillis() + gateMillis), 0);
     cluster.awaitFinalRuns();
     return cluster.getLatestRun();
