@@ -1,5 +1,6 @@
 package org.treeplan.testkit.simulation;
 
+import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -13,6 +14,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.host.EnrolledKeys;
+import org.treeplan.protocol.host.KnownRound;
 import org.treeplan.protocol.host.KnownRounds;
 import org.treeplan.protocol.host.RoundStore;
 import org.treeplan.protocol.member.Candidates;
@@ -28,14 +30,20 @@ public final class PlanDisk implements PlanSource, RoundStore {
   private final Map<String, KnownRounds> roundsByDate = new HashMap<>();
   private final Map<Key, int[]> servedWatts = new HashMap<>();
   private final Map<Key, int[]> frozenNights = new HashMap<>();
-private final Set<Key> optOuts = new HashSet<>();
+  private final Set<Key> optOuts = new HashSet<>();
   private EnrolledKeys enrolledKeys = EnrolledKeys.NONE;
   private CompletableFuture<?> pendingUpdate = CompletableFuture.completedFuture(true);
   private boolean damaged;
 
+  /** The number of each agent's latest request; 0 for imported plans, which have no home state. */
+  private long requestNumber;
+
+  /** The greater numbers that backups have shown. The stored plans of those keys are outdated. */
+  private final Map<Key, Long> restoredNumbers = new HashMap<>();
+
   /**
-   * The candidates that repeat the served slots are eligible. If none does, all are, as after {@code
-   * ?elapsed=ignore}.
+   * The candidates that repeat the served slots are eligible. If none does, all are, as after
+   * {@code ?elapsed=ignore}.
    */
   @Override
   public Optional<Candidates> findCandidates(int agent, RunRequest request) {
@@ -46,14 +54,26 @@ private final Set<Key> optOuts = new HashSet<>();
     int[] served = getServedWatts(agent, date);
     return getVersions(agent, date).stream()
         .findFirst()
+        .filter(plans -> !restoredNumbers.containsKey(new Key(agent, date)))
         .map(
             plans -> {
               int[] indexes =
                   IntStream.range(0, plans.getPlanCount())
-                      .filter(index -> Arrays.equals(plans.getWatts(index), 0, served.length, served, 0, served.length))
-.filter(index -> sharesNight(new Key(agent, date), plans.getWatts(index)))
+                      .filter(
+                          index ->
+                              Arrays.equals(
+                                  plans.getWatts(index),
+                                  0,
+                                  served.length,
+                                  served,
+                                  0,
+                                  served.length))
+                      .filter(index -> sharesNight(new Key(agent, date), plans.getWatts(index)))
                       .toArray();
-              Candidates eligible = indexes.length == 0 ? Candidates.of(plans) : new Candidates(plans, indexes, false);
+              Candidates eligible =
+                  indexes.length == 0
+                      ? Candidates.of(plans)
+                      : new Candidates(plans, indexes, false);
               return optOuts.contains(new Key(agent, date))
                   ? new Candidates(plans, new int[] {FollowRule.findStartIndex(eligible)}, true)
                   : eligible;
@@ -77,6 +97,31 @@ private final Set<Key> optOuts = new HashSet<>();
 
   public void setServedWatts(int agent, String date, int[] watts) {
     servedWatts.put(new Key(agent, date), watts);
+  }
+
+  public void setRequestNumber(long number) {
+    requestNumber = number;
+  }
+
+  @Override
+  public boolean hasHomeState(int agent, String date) {
+    return requestNumber > 0;
+  }
+
+  @Override
+  public byte[] exportHomeState(int agent, KnownRound round) {
+    long number =
+        restoredNumbers.getOrDefault(new Key(agent, round.request().date()), requestNumber);
+    return number == 0 ? new byte[0] : BigInteger.valueOf(number).toByteArray();
+  }
+
+  @Override
+  public CompletableFuture<?> restoreHomeState(int agent, String date, byte[] state) {
+    long number = new BigInteger(state).longValue();
+    if (number > requestNumber) {
+      restoredNumbers.merge(new Key(agent, date), number, Math::max);
+    }
+    return CompletableFuture.completedFuture(date);
   }
 
   @Override
@@ -120,15 +165,16 @@ private final Set<Key> optOuts = new HashSet<>();
   }
 
   /**
-   * Drops the newest {@code versionCount} plan sets of each agent and date and all other data, as an
-   * old or empty disk does.
+   * Drops the newest {@code versionCount} plan sets of each agent and date and all other data, as
+   * an old or empty disk does.
    */
   public void dropVersions(int versionCount) {
     damaged = true;
     roundsByDate.clear();
     servedWatts.clear();
-frozenNights.clear();
+    frozenNights.clear();
     optOuts.clear();
+    restoredNumbers.clear();
     enrolledKeys = EnrolledKeys.NONE;
     versions.replaceAll((key, stored) -> stored.stream().skip(versionCount).toList());
   }

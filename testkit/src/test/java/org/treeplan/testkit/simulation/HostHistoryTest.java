@@ -6,6 +6,7 @@ import static org.treeplan.testkit.simulation.EventQueue.SECOND;
 
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -13,19 +14,18 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.host.Admission;
+import org.treeplan.protocol.host.Instruction;
 import org.treeplan.protocol.host.KnownRound;
 import org.treeplan.protocol.host.KnownRounds;
+import org.treeplan.protocol.host.RoundReader;
 import org.treeplan.protocol.member.Selection;
-import org.treeplan.protocol.member.SelectionReader;
 import org.treeplan.protocol.message.Call;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.Query;
 import org.treeplan.protocol.run.Amendment;
 import org.treeplan.protocol.run.RunPhase;
-import org.treeplan.protocol.token.Token;
 
 /** What a host concludes from the runs that its disk has or lacks. */
 class HostHistoryTest {
@@ -111,8 +111,8 @@ class HostHistoryTest {
             result.totalWatts(),
             result.agents(),
             result.tokens(),
-            List.of(),
-            new long[0]);
+            new long[0],
+            new BitSet());
     run.getHost(AGENT)
         .getDisk()
         .updateRounds(run.request.date(), known -> new KnownRounds(List.of(lost, result)));
@@ -153,27 +153,31 @@ class HostHistoryTest {
   }
 
   @Test
-  void theBackupYieldsToPlansThatWereSubmittedAfterTheStart() {
+  void theBackupYieldsToALaterRequest() {
+    run.getHost(AGENT).getDisk().setRequestNumber(2);
     run.openRun().cluster.awaitFinalRuns();
     run.getHost(AGENT).crashFor(SECOND);
     run.getHost(AGENT).getDisk().dropVersions(1);
 
     run.submitConstantPlan(AGENT, 1);
-    run.getHost(AGENT).getDisk().setRequestMillis(run.simulation.getWallClockMillis());
+    run.getHost(AGENT).getDisk().setRequestNumber(3);
     run.runForSeconds(10);
 
-    assertThat(getRoundInForce().restoredPlans()).isNotEmpty();
+    assertThat(
+            run.getHost(AGENT).getDisk().getRounds(run.request.date()).getHistory(AGENT).backups())
+        .isNotEmpty();
     assertThat(getInstructedWatts(AGENT)).containsOnly(1);
   }
 
   @Test
   void anAmendmentIgnoresThePlansOfAnOldDisk() {
+    run.getHost(AGENT).getDisk().setRequestNumber(2);
     run.openRun().cluster.awaitFinalRuns();
     int[] countedWatts = run.getCountedWatts(AGENT);
     run.getHost(AGENT).crashFor(SECOND);
     run.getHost(AGENT).getDisk().dropVersions(0);
     run.submitConstantPlan(AGENT, 1);
-    run.getHost(AGENT).getDisk().setRequestMillis(1);
+    run.getHost(AGENT).getDisk().setRequestNumber(1);
     run.runForSeconds(10);
     assertThat(getInstructedWatts(AGENT)).isEqualTo(countedWatts);
     int[] otherAgents =
@@ -197,10 +201,11 @@ class HostHistoryTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
   void aCountedDefaultPlanReplacesAnEarlierRevisionOnAnOldDisk(int amendmentCount) {
+    run.getHost(AGENT).getDisk().setRequestNumber(2);
     run.openRun();
     IntStream.range(0, TestRun.AGENT_COUNT).forEach(agent -> run.submitConstantPlan(agent, 900));
     run.cluster.awaitFinalRuns();
-    long copyMillis = run.simulation.getWallClockMillis();
+
     IntStream.range(0, TestRun.AGENT_COUNT)
         .forEach(agent -> run.submitConstantPlan(agent, agent + 2));
     for (int count = 0; count < amendmentCount; count++) {
@@ -212,29 +217,51 @@ class HostHistoryTest {
     run.getHost(AGENT).crashFor(SECOND);
     run.getHost(AGENT).getDisk().dropVersions(1);
     run.submitConstantPlan(AGENT, 1);
-    run.getHost(AGENT).getDisk().setRequestMillis(copyMillis);
+    run.getHost(AGENT).getDisk().setRequestNumber(1);
     run.runForSeconds(10);
 
     assertThat(getInstructedWatts(AGENT)).containsOnly(AGENT + 2);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a receipt cannot foresee that too few homes take part to hide a plan",
-      withExceptions = AssertionError.class)
-  void aConnectedHomeIsCountedAsItsReceiptSaysIfTheOthersFail() {
+  void aPunctualHomeIsReportedAsWaitingIfTheOthersFail() {
     TestRun homes = TestRun.createForHomes(1).openRun();
     PlanSet plans = homes.submitConstantPlan(AGENT, 500);
     homes.runForSeconds(5);
-    Admission receipt = checkAdmission(homes, AGENT, plans);
+    assertThat(checkAdmission(homes, AGENT, plans)).isEqualTo(Admission.AT_START);
 
     IntStream.range(0, TestRun.AGENT_COUNT)
         .filter(agent -> agent != AGENT)
         .forEach(agent -> homes.getHost(agent).crashFor(PERMANENT_NANOS));
     homes.runForSeconds(130);
 
-    assertThat(List.of(receipt, checkAdmission(homes, AGENT, plans)))
-        .isNotEqualTo(List.of(Admission.AT_START, Admission.NEXT_RUN));
+    assertThat(checkAdmission(homes, AGENT, plans)).isEqualTo(Admission.NEXT_RUN);
+    Instruction instruction = getInstruction(homes, AGENT);
+    assertThat(instruction.isWaiting()).isTrue();
+    assertThat(instruction.countedAs()).isEqualTo(Selection.Kind.STANDARD_PROFILE);
+  }
+
+  @Test
+  void theReceiptTellsWhetherPlansCameBeforeTheGate() {
+    run.cluster.openRunWithPlans(run.request.withGateClosure(run.request.startAtMillis() + 30_000));
+    run.simulation.startMachines();
+    run.runForSeconds(10);
+    assertThat(checkAdmission(run, AGENT, run.submitConstantPlan(AGENT, 1)))
+        .isEqualTo(Admission.AT_START);
+    run.runForSeconds(25);
+
+    List<PlanSet> early =
+        IntStream.range(0, 20)
+            .mapToObj(agent -> run.submitConstantPlan(agent, 200 + agent))
+            .toList();
+    assertThat(checkAdmission(run, AGENT, early.get(AGENT))).isEqualTo(Admission.BEFORE_GATE);
+    run.runForSeconds(25);
+    PlanSet late = run.submitConstantPlan(100, 1);
+    assertThat(checkAdmission(run, 100, late)).isEqualTo(Admission.IF_COST_ALLOWS);
+    run.cluster.awaitFinalRuns();
+
+    assertThat(checkAdmission(run, AGENT, early.get(AGENT))).isEqualTo(Admission.COUNTED);
+    assertThat(checkAdmission(run, 100, late)).isEqualTo(Admission.NEXT_RUN);
   }
 
   @Test
@@ -283,26 +310,15 @@ class HostHistoryTest {
             .filter(number -> run.getCountedWatts(number)[72] == 0)
             .findFirst()
             .orElseThrow();
-    Token token = round.findToken(agent).orElseThrow();
-    assertThat(token.getAnchorDigest()).isNotEqualTo(token.digest());
-
     for (List<PlanSet> versions : List.of(List.of(revised, first), List.of(first, revised))) {
-      var reader =
-          new SelectionReader(
-              run.simulation.getPopulation().getIdentity(agent),
-              (number, date) -> versions,
-              round.run(),
-              round.request());
-      assertThat(reader.resolve(token, 0).kind()).isEqualTo(Selection.Kind.PLAN);
+      var reader = new RoundReader(round, KnownRounds.NONE, (number, date) -> versions);
+      assertThat(reader.hasLostPlan(run.simulation.getPopulation().getIdentity(agent))).isFalse();
     }
     assertThat(checkAdmission(run, agent, revised)).isEqualTo(Admission.COUNTED);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a home cannot learn a round that commits just before all replicas fail",
-      withExceptions = AssertionError.class)
-  void homesFollowTheLastCommittedRoundIfAllReplicasFail() {
+  void homesNameTheEarlierRoundThatTheyFollowIfAllReplicasFail() {
     run.cluster.openRunWithPlans(run.request);
     run.simulation.startMachines();
     run.simulation
@@ -319,16 +335,22 @@ class HostHistoryTest {
     run.simulation.getReplicas().forEach(replica -> replica.crashFor(PERMANENT_NANOS));
     run.runForSeconds(120);
 
-    assertThat(run.getHost(AGENT).streamAgents())
-        .allMatch(agent -> Arrays.equals(run.getCountedWatts(agent), getInstructedWatts(agent)));
+    KnownRound known = getRoundInForce();
+    assertThat(known.isFinal()).isFalse();
+    for (int agent : run.getHost(AGENT).streamAgents().toArray()) {
+      assertThat(getInstructedWatts(agent))
+          .isEqualTo(run.getTruth().getWatts(known.findRoundNumber(agent).orElseThrow(), agent));
+    }
   }
 
   private int[] getInstructedWatts(int agent) {
+    return getInstruction(run, agent).plan().watts();
+  }
+
+  private static Instruction getInstruction(TestRun run, int agent) {
     return run.getHost(agent)
         .findInstruction(run.simulation.getPopulation().getIdentity(agent), run.request.date())
-        .orElseThrow()
-        .plan()
-        .watts();
+        .orElseThrow();
   }
 
   private PlanSet submitCarPlans(int... slots) {

@@ -33,7 +33,7 @@ class InstructionTest {
   @Test
   void everyHomeKeepsItsFinalSelectionWithoutTheLedger() {
     run.openRun();
-    assertThat(getInstruction(AGENT).source()).isEqualTo(Source.DEFAULT);
+    assertThat(findRound(AGENT)).isEmpty();
     run.waitUntil(run.getTruth()::isFinal);
 
     run.simulation.getReplicas().forEach(replica -> replica.crashFor(PERMANENT_NANOS));
@@ -116,12 +116,11 @@ class InstructionTest {
     run.cluster.submitPlans(run.request, IntStream.of(2), 1);
 
     assertThat(IntStream.range(0, 3).mapToObj(agent -> getInstruction(agent).source()))
-        .containsExactly(Source.RECOMMENDATION, Source.SELECTION, Source.NEAREST);
-    assertThat(getInstruction(1).countedAs()).isEqualTo(Selection.Kind.ESTIMATE);
+        .containsExactly(Source.RECOMMENDATION, Source.RECOMMENDATION, Source.NEAREST);
+    assertThat(getInstruction(1).countedAs()).isEqualTo(Selection.Kind.STANDARD_PROFILE);
     assertThat(getInstruction(0).countedAs()).isEqualTo(Selection.Kind.STANDARD_PROFILE);
     assertThat(getInstruction(1).plan().plans())
-        .isEqualTo(
-            run.getHost(1).getDisk().findLatestVersion(1, run.request.date(), Long.MAX_VALUE));
+        .contains(run.getHost(1).getDisk().getVersions(1, run.request.date()).get(0));
   }
 
   @Test
@@ -202,10 +201,11 @@ class InstructionTest {
     run = new TestRun(1, hostCount, finalizeWhenConverged);
     // Half of the disks will be old instead of empty.
     run.cluster.submitPlans(run.request, IntStream.range(0, TestRun.AGENT_COUNT / 2), 1);
+    run.simulation.getHosts().forEach(host -> host.getDisk().setRequestNumber(2));
     run.openRun().waitUntil(run.getTruth()::isFinal);
-
     for (SimulatedHost host : run.simulation.getHosts()) {
       host.crashFor(SECOND);
+      host.getDisk().setRequestNumber(1);
       host.getDisk().dropVersions(1);
     }
     run.runForSeconds(4);
@@ -222,6 +222,7 @@ class InstructionTest {
   void aRestoredSelectionOutlastsAnAmendment(boolean missesBase) {
     // Half of the lost disks will be old instead of empty.
     run.cluster.submitPlans(run.request, IntStream.range(0, 5), 1);
+    IntStream.range(0, 10).forEach(agent -> run.getHost(agent).getDisk().setRequestNumber(2));
     run.openRun().waitUntil(run.getTruth()::isFinal);
     String baseId = run.getTruth().getId();
     run.simulation
@@ -241,6 +242,7 @@ class InstructionTest {
     for (int agent = 0; agent < 10; agent++) {
       run.getHost(agent).crashFor(SECOND);
       run.getHost(agent).getDisk().dropVersions(1);
+      run.getHost(agent).getDisk().setRequestNumber(1);
     }
     run.runForSeconds(4);
 

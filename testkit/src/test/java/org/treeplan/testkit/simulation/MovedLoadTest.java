@@ -18,7 +18,6 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.core.cost.Limits;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.plan.Aggregate;
@@ -47,7 +46,7 @@ class MovedLoadTest {
     for (int slot : new int[] {NOON, MORNING, EVENING}) {
       submitPlans(0, revisingCount, slot, slot - 4);
       date.executeRun(objective);
-      assertThat(date.streamEstimatedAgents()).as("slot %d", slot).isEmpty();
+      assertThat(date.streamWaitingAgents()).as("slot %d", slot).isEmpty();
     }
     date.executeRun(date.createFreshRequest(objective, 300, true));
 
@@ -83,7 +82,7 @@ class MovedLoadTest {
   /** Fewer than {@code min_movers} changed homes wait, unless the total hides them. */
   private void assertOnlyChangedHomesLeaveTheNight(int changingCount) {
     assertHidden(0);
-    assertThat(date.streamEstimatedAgents()).allMatch(agent -> agent < changingCount);
+    assertThat(date.streamWaitingAgents()).allMatch(agent -> agent < changingCount);
     assertThat(IntStream.range(0, changingCount))
         .allMatch(agent -> date.getInstructedWatts(agent)[NIGHT] == 0);
     assertThat(IntStream.range(changingCount, AGENT_COUNT))
@@ -92,9 +91,6 @@ class MovedLoadTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a sketch proves fewer homes than differ",
-      withExceptions = AssertionError.class)
   void countsASecondRevisionOfExactlyMinMoversHomes() {
     amendmentsAndAFreshRunCountEachRevision(TreeSettings.DEFAULT_MIN_MOVERS, false);
   }
@@ -143,9 +139,6 @@ class MovedLoadTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a home that keeps its reference needs its earlier plans",
-      withExceptions = AssertionError.class)
   void homesWithARevisedDefaultPlanMoveAfterADiskLoss() {
     createDate(EVENING, NIGHT, MORNING);
     date.executeRun(createPrices(NIGHT));
@@ -165,9 +158,6 @@ class MovedLoadTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "these opt-outs are offsets, and the others are moves",
-      withExceptions = AssertionError.class)
   void countsOptOutsOfHomesThatHaveKeptTheirSelection() {
     createDate(EVENING, NIGHT);
     date.executeRun(createPrices(NIGHT));
@@ -177,17 +167,14 @@ class MovedLoadTest {
     submitPlans(60, 90, EVENING);
     date.executeRun(createPrices(NIGHT));
 
-    assertThat(date.streamEstimatedAgents()).isEmpty();
+    assertThat(date.streamWaitingAgents()).isEmpty();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only changes that raise the cost could hide the remaining home",
-      withExceptions = AssertionError.class)
   void countsHomesThatReturnToAnEarlierLoadBesideOneChangedHome() {
     homesThatReturnToAnEarlierLoadKeepTheNightBesideOneChangedHome(60);
 
-    assertThat(date.streamEstimatedAgents()).hasSizeLessThanOrEqualTo(1);
+    assertThat(date.streamWaitingAgents()).hasSizeLessThanOrEqualTo(1);
   }
 
   @Test
@@ -220,9 +207,6 @@ class MovedLoadTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the retry assigns default plans, although only the selected plan meets the limit",
-      withExceptions = AssertionError.class)
   void homesWithAThirdCandidateKeepALimitBesideOneChangedHome() {
     int cappedSlot = EVENING + 2;
     long[] upperWatts = new long[SLOT_COUNT];
@@ -259,9 +243,6 @@ class MovedLoadTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a shift with the same watts is not revised, whatever it costs",
-      withExceptions = AssertionError.class)
   void anAmendmentCountsANewLocalCostAlone() {
     createDate(EVENING, NIGHT);
     date.executeRun(createPrices(NIGHT));
@@ -274,13 +255,10 @@ class MovedLoadTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the homes that keep their selection do not fill a batch",
-      withExceptions = AssertionError.class)
   void aPriceAmendmentCountsAFewChangedHomesAmongManyRevisedDefaultPlans() {
     mostHomesKeepTheirSelectedLoad(100, 25);
 
-    assertThat(date.streamEstimatedAgents()).isEmpty();
+    assertThat(date.streamWaitingAgents()).isEmpty();
   }
 
   @Test
@@ -326,7 +304,7 @@ class MovedLoadTest {
         });
     date.waitUntil(date.cluster.getLatestRun()::isFinal);
 
-    assertThat(date.streamEstimatedAgents()).isEmpty();
+    assertThat(date.streamWaitingAgents()).isEmpty();
   }
 
   @Test
@@ -365,7 +343,7 @@ class MovedLoadTest {
     date.executeRun(date.createFreshRequest(createPrices(EVENING), 300, true));
 
     assertHidden(0);
-    assertThat(date.streamEstimatedAgents()).allMatch(agent -> agent == 0);
+    assertThat(date.streamWaitingAgents()).allMatch(agent -> agent == 0);
   }
 
   @Test
@@ -379,7 +357,7 @@ class MovedLoadTest {
     date.executeRun(date.createRequest(createPrices(EVENING), 300, true).withFrozenSlotCount(NOON));
 
     assertHidden(NOON);
-    assertThat(date.streamEstimatedAgents()).allMatch(agent -> agent == 0);
+    assertThat(date.streamWaitingAgents()).allMatch(agent -> agent == 0);
   }
 
   private void createDate(int... slots) {
@@ -408,7 +386,7 @@ class MovedLoadTest {
 
   private void assertExactAndHidden(int firstSlot) {
     assertHidden(firstSlot);
-    assertThat(date.streamEstimatedAgents()).isEmpty();
+    assertThat(date.streamWaitingAgents()).isEmpty();
   }
 
   /** Requires that any two rounds differ in no home or in enough, from {@code firstSlot} on. */

@@ -15,7 +15,6 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.core.search.StopReason;
@@ -55,10 +54,6 @@ class PricedLookaheadTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "an amendment of a peak result has the price of a short plan's morning twice in its cost",
-      withExceptions = AssertionError.class)
   void anAmendmentOfAPeakResultMovesShortPlansToACheaperMorning() {
     assertThat(amendPeakResult(84, 12).getLatestRound().total()[84]).isZero();
   }

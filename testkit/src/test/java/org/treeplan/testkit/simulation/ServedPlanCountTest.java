@@ -4,16 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.treeplan.testkit.simulation.EnrolledCluster.HOME_COUNT;
 import static org.treeplan.testkit.simulation.EnrolledCluster.MIN_MOVERS;
 
-import java.util.Optional;
+import java.util.Arrays;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.optimize.SearchSettings;
 import org.treeplan.protocol.attendance.AgentStatus;
-import org.treeplan.protocol.member.ServedPlan;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunStatus;
@@ -36,7 +34,7 @@ class ServedPlanCountTest {
         cluster.completeRun(createPricedRequest(0).withFrozenSlotCount(FROZEN_SLOT_COUNT));
 
     assertThat(run.latestRound().orElseThrow().total()[18]).isEqualTo(LOAD_WATTS * HOME_COUNT);
-    assertThat(run.epoch()).as("epoch after one root per run").isEqualTo(first.epoch() + 1);
+    assertThat(run.epoch()).as("epoch of the amendment's only root").isOne();
   }
 
   @Test
@@ -66,9 +64,6 @@ class ServedPlanCountTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "waitingCount includes only homes with an offset",
-      withExceptions = AssertionError.class)
   void theWaitingCountIncludesAFewUncountedLoadsPastMidnight() {
     int movedCount = MIN_MOVERS - 1;
     submitPlans(7, 26);
@@ -128,18 +123,8 @@ class ServedPlanCountTest {
           .getHosts()
           .get(home)
           .getDisk()
-          .storeServedPlan(
-              cluster.createRequest(0).date(),
-              new ServedPlan(
-                  home,
-                  createWatts(loadSlot),
-                  Optional.empty(),
-                  12,
-                  0,
-                  0,
-                  0,
-                  Optional.empty(),
-                  false));
+          .setServedWatts(
+              home, cluster.createRequest(0).date(), Arrays.copyOf(createWatts(loadSlot), 12));
     }
   }
 

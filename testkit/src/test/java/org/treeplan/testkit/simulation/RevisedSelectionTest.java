@@ -18,12 +18,10 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.cost.Weights;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.core.plan.PlanSet;
-import org.treeplan.protocol.member.Selection;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.Reply;
 
@@ -31,7 +29,7 @@ import org.treeplan.protocol.message.Reply;
  * Revisions whose shifts or offsets raise the cost are counted once, at the latest by an amendment.
  */
 @Execution(ExecutionMode.CONCURRENT)
-class RevisedShiftTest {
+class RevisedSelectionTest {
   private static final int AGENT_COUNT = 150;
   private static final int REVISING_COUNT = 70;
   private static final Objective PRICES =
@@ -49,7 +47,7 @@ class RevisedShiftTest {
     date.submitPlans(streamRevising(), agent -> createPlans(date.getPlans(agent).getWatts(0)));
     date.executeRun(PRICES);
 
-    assertThat(date.streamEstimatedAgents()).isEmpty();
+    assertThat(date.streamWaitingAgents()).isEmpty();
   }
 
   @ParameterizedTest
@@ -65,13 +63,10 @@ class RevisedShiftTest {
 
     date.executeRun(objective);
 
-    assertThat(date.streamEstimatedAgents().count()).isBetween(22L, 64L);
+    assertThat(date.streamWaitingAgents().count()).isBetween(22L, 64L);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "fewer than 2.5 times min_movers revised shifts are not split",
-      withExceptions = AssertionError.class)
   void anAmendmentCountsSomeOptOutsIfAllButOneOfFewHomesOptOut() {
     int[] idleWatts = new int[SimulatedDate.SLOT_COUNT];
     SimulatedDate date =
@@ -90,7 +85,7 @@ class RevisedShiftTest {
 
     date.executeRun(PRICES);
 
-    assertThat(date.streamEstimatedAgents().count()).isLessThan(71);
+    assertThat(date.streamWaitingAgents().count()).isLessThan(71);
   }
 
   @Test
@@ -102,7 +97,7 @@ class RevisedShiftTest {
         IntStream.range(0, 200), agent -> createPlans(date.getPlans(agent).getWatts(0)));
     date.executeRun(PEAK);
 
-    assertThat(date.streamEstimatedAgents()).isEmpty();
+    assertThat(date.streamWaitingAgents()).isEmpty();
   }
 
   @ParameterizedTest
@@ -114,7 +109,7 @@ class RevisedShiftTest {
     resubmitSelections(date, addedWatts);
     date.executeRun(PRICES);
 
-    assertThat(date.streamEstimatedAgents()).isEmpty();
+    assertThat(date.streamWaitingAgents()).isEmpty();
   }
 
   @ParameterizedTest
@@ -161,7 +156,7 @@ class RevisedShiftTest {
     date.waitUntilStopped();
     date.raisePlans(IntStream.range(0, 300), 500);
     date.cluster.awaitFinalRuns();
-    assertThat(date.streamEstimatedAgents()).hasSize(300);
+    assertThat(date.streamWaitingAgents()).hasSize(300);
 
     IntStream.range(0, 150)
         .forEach(
@@ -173,7 +168,7 @@ class RevisedShiftTest {
                         () -> date.raisePlans(IntStream.of(agent), 20)));
     date.executeRun(date.createRequest(PRICES, 60, false));
 
-    assertThat(date.streamEstimatedAgents().filter(agent -> agent >= 150))
+    assertThat(date.streamWaitingAgents().filter(agent -> agent >= 150))
         .hasSizeLessThanOrEqualTo(32);
   }
 
@@ -202,7 +197,7 @@ class RevisedShiftTest {
     date.raisePlans(IntStream.range(0, 240), 200);
     date.executeRun(createPeakWithLimit(limitWatts));
 
-    assertThat(date.streamEstimatedAgents()).isEmpty();
+    assertThat(date.streamWaitingAgents()).isEmpty();
     assertThat(date.getPeakWatts()).isLessThanOrEqualTo(limitWatts);
   }
 
@@ -216,7 +211,7 @@ class RevisedShiftTest {
     date.raisePlans(IntStream.range(0, 60), addedWatts);
     date.executeRun(PRICES);
 
-    assertThat(date.streamEstimatedAgents()).isEmpty();
+    assertThat(date.streamWaitingAgents()).isEmpty();
   }
 
   @Test
@@ -252,7 +247,7 @@ class RevisedShiftTest {
     date.raisePlans(streamRevising(), 15_000);
     date.executeRun(PRICES);
 
-    assertThat(date.streamEstimatedAgents()).isEmpty();
+    assertThat(date.streamWaitingAgents()).isEmpty();
     assertThat(date.getStatus().health().faultyAgents()).isEmpty();
   }
 
@@ -360,9 +355,6 @@ class RevisedShiftTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "an opt-out is a move, and fewer than min_movers moves cannot be opened",
-      withExceptions = AssertionError.class)
   void aBatchCountsAFewOptOuts() {
     SimulatedDate date = createPricedDate();
     date.executeRun(PRICES);
@@ -371,13 +363,10 @@ class RevisedShiftTest {
     date.raisePlans(IntStream.range(50, AGENT_COUNT), 20);
     date.executeRun(PRICES);
 
-    assertThat(date.streamEstimatedAgents()).isEmpty();
+    assertThat(date.streamWaitingAgents()).isEmpty();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the failed root may have read the batch, and the ledger lacks its sum",
-      withExceptions = AssertionError.class)
   void countsTheRestOfABatchAfterItsRootAndAMemberFail() {
     SimulatedDate date = createPricedDate();
     date.executeRun(PRICES);
@@ -390,7 +379,7 @@ class RevisedShiftTest {
           public void onCommit(Command command, Reply reply, byte[] entry) {
             if (command instanceof Command.ClaimEpoch claim) {
               root = claim.agent();
-            } else if (command instanceof Command.ReleaseBatches) {
+            } else if (command instanceof Command.RecordTokens) {
               IntStream.of(root, 0)
                   .forEach(
                       agent ->
@@ -404,7 +393,7 @@ class RevisedShiftTest {
     date.executeRun(PRICES);
     date.executeRun(PRICES);
 
-    assertThat(date.streamEstimatedAgents()).hasSizeLessThanOrEqualTo(2);
+    assertThat(date.streamWaitingAgents()).hasSizeLessThanOrEqualTo(2);
   }
 
   @Test
@@ -416,7 +405,7 @@ class RevisedShiftTest {
     date.raisePlans(IntStream.range(50, AGENT_COUNT), 20);
     date.executeRun(REVERSED_PRICES);
 
-    assertThat(date.streamEstimatedAgents()).isEmpty();
+    assertThat(date.streamWaitingAgents()).isEmpty();
   }
 
   @Test
@@ -442,14 +431,11 @@ class RevisedShiftTest {
       date.raisePlans(IntStream.range(REVISING_COUNT, AGENT_COUNT), 1 << step);
       date.executeRun(PRICES);
 
-      assertThat(date.streamEstimatedAgents()).as("step %d", step).isEmpty();
+      assertThat(date.streamWaitingAgents()).as("step %d", step).isEmpty();
     }
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the token keeps the old local cost until the home's next approved reply",
-      withExceptions = AssertionError.class)
   void reorderedPlansWithANewForecastAndNewCostsAreNoEstimate() {
     int[] zero = new int[SLOT_COUNT];
     long[] costs = {0, 10, 30};
@@ -467,8 +453,9 @@ class RevisedShiftTest {
                 .withWatts(index -> addLoad(watts[(index + 1) % 3], 0, SLOT_COUNT, 500)));
     date.executeRun(PRICES);
 
-    assertThat(date.cluster.getLatestRun().getLatestSelection(0).kind())
-        .isEqualTo(Selection.Kind.PLAN);
+    assertThat(date.streamWaitingAgents()).isEmpty();
+    assertThat(date.cluster.getLatestRun().getCountedPlan(0).findCandidate().orElseThrow().plans())
+        .isSameAs(date.getPlans(0));
   }
 
   @Test
@@ -479,9 +466,6 @@ class RevisedShiftTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the reference of these plans depends on the lost ones",
-      withExceptions = AssertionError.class)
   void aResubmittedSelectionWithANewForecastResolvesAfterADiskLoss() {
     SimulatedDate date = loseEarlierPlans(3);
 
@@ -520,8 +504,6 @@ class RevisedShiftTest {
       assertThat(date.getPlans(agent).getWatts(planIndex))
           .isEqualTo(date.getCountedWatts(agent))
           .isEqualTo(date.getInstructedWatts(agent));
-      assertThat(date.cluster.getLatestRun().getLatestSelection(agent).kind())
-          .isEqualTo(Selection.Kind.PLAN);
     }
   }
 
