@@ -8,6 +8,7 @@ import java.util.SplittableRandom;
 import java.util.function.IntPredicate;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
+import org.treeplan.core.cost.Cost;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.optimize.RecommendationChooser;
 import org.treeplan.core.plan.Aggregate;
@@ -137,7 +138,8 @@ public final class FollowRule {
 
   /**
    * Minimizes {@code p.x / |p - mean(p)| + w |x - counted|}. The weight {@code w} has private
-   * noise, so that equal homes do not all make the same change.
+   * noise, so that equal homes do not all make the same change. Prices ignore limits and the home's
+   * own effect, so no candidate may give the total a higher cost than the nearest does.
    */
   private int chooseRevisedIndex(CountedPlan counted, Optional<RoundTotal> total, long seed) {
     Splice splice = Splice.createForMoves(slots, counted, ownSlotCount);
@@ -149,14 +151,14 @@ public final class FollowRule {
       return nearestIndex;
     }
     double[] prices = computeNormalizedPrices(total.get());
-    long maxViolation = computeViolationWatts(total.get(), counted, spliced.getWatts(nearestIndex));
+    Cost maxCost = computeCost(total.get(), counted, spliced.getWatts(nearestIndex));
     double weight = DISTANCE_WEIGHT * (0.5 + new SplittableRandom(seed).nextDouble());
     return findMinimum(
         streamAcceptedIndexes()
             .filter(
                 index ->
-                    computeViolationWatts(total.get(), counted, spliced.getWatts(index))
-                        <= maxViolation),
+                    computeCost(total.get(), counted, spliced.getWatts(index)).compareTo(maxCost)
+                        <= 0),
         index ->
             weight * distance.applyAsDouble(index)
                 + IntStream.range(0, prices.length)
@@ -192,12 +194,13 @@ public final class FollowRule {
     return prices;
   }
 
-  private static long computeViolationWatts(RoundTotal total, CountedPlan counted, int[] watts) {
+  /** Returns the cost of {@code total} with {@code watts} instead of the counted plan. */
+  private static Cost computeCost(RoundTotal total, CountedPlan counted, int[] watts) {
     long[] changed = Arrays.copyOf(total.watts(), Aggregate.getWidth(watts.length));
     for (int slot = 0; slot < watts.length; slot++) {
       changed[slot] += watts[slot] - counted.watts()[slot];
     }
-    return total.objective().limits().computeViolationWatts(changed);
+    return total.objective().computeCost(changed);
   }
 
   private int recommendIndex(int[] indexes, RoundTotal total, long seed) {

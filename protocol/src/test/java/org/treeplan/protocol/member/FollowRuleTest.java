@@ -63,6 +63,16 @@ class FollowRuleTest {
   }
 
   @Test
+  void doesNotRaiseThePeakByItsOwnLoad() {
+    long[] totalWatts = LongStream.range(0, DAY).map(slot -> slot == 3 ? 10_000 : 9000).toArray();
+
+    assertThat(
+            chooseIndex(
+                REVISED, COUNTED, Optional.of(new RoundTotal(Objective.of("peak"), totalWatts))))
+        .isOne();
+  }
+
+  @Test
   void keepsTheCountedPowerAtAnyPriceIfTheHouseholdAcceptsItsNewCost() {
     int[][] watts = {createWatts(DAY, BASE_WATTS, 13), createWatts(DAY, BASE_WATTS, 3)};
     long[] costs = {0, 7};

@@ -271,7 +271,7 @@ class HostHistoryTest {
     run.waitUntil(() -> run.cluster.getRounds().getRuns().size() == 2);
 
     assertThat(checkAdmission(run, AGENT, run.submitConstantPlan(AGENT, 1)))
-        .isEqualTo(Admission.IF_COST_ALLOWS);
+        .isEqualTo(Admission.BEFORE_GATE);
   }
 
   @ParameterizedTest

@@ -69,7 +69,7 @@ class InstructionTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"240, 2", "240, 4", "240, 6", "4, 2", "4, 4", "4, 6"})
+  @CsvSource({"240, 1", "240, 2", "4, 1", "4, 2"})
   void homesFollowACommittedRoundIfAllReplicasAreDownPastTheCutoff(int hostCount, int roundCount) {
     run = new TestRun(1, hostCount, false);
     int[] polledRounds = new int[TestRun.AGENT_COUNT];

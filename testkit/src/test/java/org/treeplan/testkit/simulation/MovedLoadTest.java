@@ -25,10 +25,11 @@ import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.run.TreeSettings;
 import org.treeplan.testkit.benchmark.Workload;
 
-/** Revisions that move a load and keep its energy are counted, and isolate no home. */
+/** Revisions that move a load and keep its energy are counted or reported, and isolate no home. */
 @Execution(ExecutionMode.CONCURRENT)
 class MovedLoadTest {
   private static final int AGENT_COUNT = 120;
+  private static final int MIN_MOVERS = TreeSettings.DEFAULT_MIN_MOVERS;
   private static final int NIGHT = 4;
   private static final int MORNING = 28;
   private static final int NOON = 48;
@@ -38,23 +39,29 @@ class MovedLoadTest {
   private SimulatedDate date;
 
   @ParameterizedTest
-  @CsvSource({"40, false", "120, false", "120, true"})
-  void amendmentsAndAFreshRunCountEachRevision(int revisingCount, boolean isPeak) {
+  @CsvSource({"32, false, 32", "40, false, 40", "120, false, 32", "120, true, 32"})
+  void amendmentsCountEachNovelRevisionAndReportTheRest(
+      int revisingCount, boolean isPeak, int expectedWaitingCount) {
     Objective objective = isPeak ? PEAK : createPrices(NIGHT);
     createDate(EVENING, EVENING - 4);
     date.executeRun(objective);
-    for (int slot : new int[] {NOON, MORNING, EVENING}) {
+
+    for (int slot : new int[] {NOON, MORNING}) {
       submitPlans(0, revisingCount, slot, slot - 4);
       date.executeRun(objective);
-      assertThat(date.streamWaitingAgents()).as("slot %d", slot).isEmpty();
+      assertThat(date.countWaitingAgents()).as("slot %d", slot).isZero();
     }
+    submitPlans(0, revisingCount, EVENING, EVENING - 4);
+    date.executeRun(objective);
+    assertThat(date.countWaitingAgents()).isEqualTo(expectedWaitingCount);
     date.executeRun(date.createFreshRequest(objective, 300, true));
 
-    assertExactAndHidden(0);
+    assertThat(date.countWaitingAgents()).isLessThanOrEqualTo(MIN_MOVERS);
+    assertHidden(0);
   }
 
   @ParameterizedTest
-  @CsvSource({"40, 0", "40, 1", "60, 1", "120, 1", "120, 10"})
+  @CsvSource({"40, 0", "40, 1", "60, 1", "120, 1", "120, 10", "100, 25"})
   void mostHomesKeepTheirSelectedLoad(int revisingCount, int changingCount) {
     createDate(EVENING, NIGHT);
     date.executeRun(createPrices(NIGHT));
@@ -79,20 +86,16 @@ class MovedLoadTest {
     assertOnlyChangedHomesLeaveTheNight(1);
   }
 
-  /** Fewer than {@code min_movers} changed homes wait, unless the total hides them. */
+  /** Fewer than {@code min_movers} changed homes wait. */
   private void assertOnlyChangedHomesLeaveTheNight(int changingCount) {
     assertHidden(0);
+    assertThat(date.countWaitingAgents()).isEqualTo(changingCount);
     assertThat(date.streamWaitingAgents()).allMatch(agent -> agent < changingCount);
     assertThat(IntStream.range(0, changingCount))
         .allMatch(agent -> date.getInstructedWatts(agent)[NIGHT] == 0);
     assertThat(IntStream.range(changingCount, AGENT_COUNT))
         .allMatch(agent -> date.getCountedWatts(agent)[NIGHT] > 0)
         .allMatch(agent -> date.getInstructedWatts(agent)[NIGHT] > 0);
-  }
-
-  @Test
-  void countsASecondRevisionOfExactlyMinMoversHomes() {
-    amendmentsAndAFreshRunCountEachRevision(TreeSettings.DEFAULT_MIN_MOVERS, false);
   }
 
   @Test
@@ -115,6 +118,8 @@ class MovedLoadTest {
     date.executeRun(createPrices(NIGHT));
 
     assertHidden(0);
+    assertThat(date.countWaitingAgents())
+        .isEqualTo(revisingCount < 2 * MIN_MOVERS ? revisingCount : MIN_MOVERS);
     assertThat(IntStream.range(0, AGENT_COUNT))
         .allMatch(agent -> date.getInstructedWatts(agent)[NIGHT] > 0);
   }
@@ -154,11 +159,16 @@ class MovedLoadTest {
     date.simulation.getEvents().runFor(5 * SECOND);
     date.executeRun(createPrices(MORNING));
 
-    assertThat(date.getCountedWatts(0)[MORNING]).isPositive();
+    // The plans of round 0 are lost, so no move is novel, and about half of the homes abstain.
+    assertThat(date.countWaitingAgents()).isZero();
+    assertThat(
+            IntStream.range(0, AGENT_COUNT)
+                .filter(agent -> date.getCountedWatts(agent)[MORNING] > 0))
+        .hasSizeGreaterThanOrEqualTo(MIN_MOVERS);
   }
 
   @Test
-  void countsOptOutsOfHomesThatHaveKeptTheirSelection() {
+  void tooFewNovelPlansBesideReturnsToRoundZeroAreReportedAsWaiting() {
     createDate(EVENING, NIGHT);
     date.executeRun(createPrices(NIGHT));
     submitPlans(0, 60, NOON, NIGHT);
@@ -167,24 +177,22 @@ class MovedLoadTest {
     submitPlans(60, 90, EVENING);
     date.executeRun(createPrices(NIGHT));
 
-    assertThat(date.streamWaitingAgents()).isEmpty();
+    assertThat(date.countWaitingAgents()).isEqualTo(60);
   }
 
   @Test
-  void countsHomesThatReturnToAnEarlierLoadBesideOneChangedHome() {
-    homesThatReturnToAnEarlierLoadKeepTheNightBesideOneChangedHome(60);
-
-    assertThat(date.streamWaitingAgents()).hasSizeLessThanOrEqualTo(1);
-  }
-
-  @Test
-  void aPeakAmendmentCountsAFewChangedHomesAmongManyRevisedDefaultPlans() {
+  void onlyTheHomesAtARevisedDefaultPlanWait() {
     createDate(EVENING, NIGHT, MORNING, NOON, AFTERNOON);
     date.executeRun(PEAK);
+    int[] unmovedAgents =
+        IntStream.range(0, 100).filter(agent -> date.getCountedWatts(agent)[EVENING] > 0).toArray();
+
     submitPlans(0, 100, EVENING + 8, NIGHT, MORNING, NOON, AFTERNOON);
     date.executeRun(PEAK);
 
-    assertExactAndHidden(0);
+    assertHidden(0);
+    assertThat(date.countWaitingAgents()).isLessThan(MIN_MOVERS);
+    assertThat(date.streamWaitingAgents().toArray()).isEqualTo(unmovedAgents);
   }
 
   @Test
@@ -255,13 +263,6 @@ class MovedLoadTest {
   }
 
   @Test
-  void aPriceAmendmentCountsAFewChangedHomesAmongManyRevisedDefaultPlans() {
-    mostHomesKeepTheirSelectedLoad(100, 25);
-
-    assertThat(date.streamWaitingAgents()).isEmpty();
-  }
-
-  @Test
   void homesThatRefuseTheCostOfTheirCountedLoadGetTheirNewDefaultPlan() {
     createDate(EVENING);
     date.executeRun(createPrices(EVENING));
@@ -280,12 +281,12 @@ class MovedLoadTest {
   }
 
   @Test
-  void aFirstRunCountsABatchInWhichBarelyMinMoversHomesChange() {
+  void aFirstRunCountsAnUpdateInWhichBarelyMinMoversHomesChange() {
     assertFirstRunCountsRevisedDefaults(33);
   }
 
   @Test
-  void aFirstRunCountsABatchInWhichAllHomesChange() {
+  void aFirstRunCountsAnUpdateInWhichAllHomesChange() {
     assertFirstRunCountsRevisedDefaults(60);
   }
 
@@ -308,7 +309,7 @@ class MovedLoadTest {
   }
 
   @Test
-  void movesAfterAFreshRunUndoNoBatch() {
+  void movesAfterAFreshRunUndoNoUpdate() {
     createDate(EVENING);
     date.executeRun(createPrices(NOON));
     submitPlans(0, AGENT_COUNT, NOON);
@@ -316,12 +317,13 @@ class MovedLoadTest {
     submitPlans(1, AGENT_COUNT, NOON, EVENING);
     date.executeRun(date.createFreshRequest(createPrices(EVENING), 300, true));
 
-    assertExactAndHidden(0);
+    assertHidden(0);
+    assertThat(date.countWaitingAgents()).isLessThanOrEqualTo(MIN_MOVERS);
     assertThat(date.getLatestRound().total()[EVENING]).isPositive();
   }
 
   @Test
-  void movesThatUndoABatchInTheUnfrozenSlotsHideNoOther() {
+  void movesThatUndoAnUpdateInTheUnfrozenSlotsHideNoOther() {
     createDate(MORNING, NIGHT);
     submitPlans(0, 60, EVENING);
     date.executeRun(createPrices(MORNING));
@@ -343,7 +345,7 @@ class MovedLoadTest {
     date.executeRun(date.createFreshRequest(createPrices(EVENING), 300, true));
 
     assertHidden(0);
-    assertThat(date.streamWaitingAgents()).allMatch(agent -> agent == 0);
+    assertThat(date.countWaitingAgents()).isLessThanOrEqualTo(MIN_MOVERS);
   }
 
   @Test

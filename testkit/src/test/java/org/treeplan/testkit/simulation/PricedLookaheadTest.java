@@ -50,7 +50,7 @@ class PricedLookaheadTest {
     SimulatedDate date = amendPeakResult(12, 84);
 
     assertThat(date.getLatestRound().total()[84]).isZero();
-    assertThat(date.getStopReport().reason()).isEqualTo(StopReason.STALLED);
+    assertThat(date.getStopReport().reason()).isEqualTo(StopReason.OPTIMAL);
   }
 
   @Test

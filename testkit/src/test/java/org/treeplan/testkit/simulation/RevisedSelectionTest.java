@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.cost.Weights;
@@ -24,14 +25,14 @@ import org.treeplan.core.plan.Aggregate;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.Reply;
+import org.treeplan.protocol.run.TreeSettings;
 
-/**
- * Revisions whose shifts or offsets raise the cost are counted once, at the latest by an amendment.
- */
+/** Revisions of a selected plan are counted once, or reported as waiting. */
 @Execution(ExecutionMode.CONCURRENT)
 class RevisedSelectionTest {
   private static final int AGENT_COUNT = 150;
   private static final int REVISING_COUNT = 70;
+  private static final int MIN_MOVERS = TreeSettings.DEFAULT_MIN_MOVERS;
   private static final Objective PRICES =
       Objective.of(
           "price", LongStream.range(0, SLOT_COUNT).map(slot -> slot >= 68 ? 30 : 10).toArray());
@@ -39,15 +40,33 @@ class RevisedSelectionTest {
   private static final Objective REVERSED_PRICES =
       Objective.of("price", Arrays.stream(PRICES.curve()).map(price -> 40 - price).toArray());
 
-  @Test
-  void anAmendmentCountsOptOuts() {
+  /** A default plan is not novel, so an update leaves out a random group or all. */
+  @ParameterizedTest
+  @CsvSource({"31, 31", "63, 63", "70, 32", "149, 32"})
+  void anAmendmentCountsReturnsToTheDefaultPlanButForARandomGroup(
+      int returningCount, int expectedWaitingCount) {
     SimulatedDate date = createPricedDate();
     date.executeRun(PRICES);
 
-    date.submitPlans(streamRevising(), agent -> createPlans(date.getPlans(agent).getWatts(0)));
+    date.submitPlans(
+        IntStream.range(0, returningCount), agent -> createPlans(date.getPlans(agent).getWatts(0)));
     date.executeRun(PRICES);
 
-    assertThat(date.streamWaitingAgents()).isEmpty();
+    assertThat(date.countWaitingAgents()).isEqualTo(expectedWaitingCount);
+  }
+
+  @Test
+  void anAmendmentCountsOptOutsButForARandomGroup() {
+    SimulatedDate date = createPricedDate();
+    date.executeRun(PRICES);
+
+    date.setOptedOut(streamRevising(), true);
+    date.executeRun(PRICES);
+
+    assertThat(date.getStatus().waitingCount()).isEqualTo(MIN_MOVERS);
+    assertThat(streamRevising().filter(agent -> date.getCountedWatts(agent)[72] > 900))
+        .hasSize(REVISING_COUNT - MIN_MOVERS);
+    assertThat(streamRevising()).allMatch(agent -> date.getInstructedWatts(agent)[72] > 900);
   }
 
   @ParameterizedTest
@@ -89,7 +108,7 @@ class RevisedSelectionTest {
   }
 
   @Test
-  void anAmendmentOfAPeakResultCountsOptOuts() {
+  void anAmendmentOfAPeakResultCountsOptOutsButForARandomGroup() {
     SimulatedDate date = new SimulatedDate(WorkloadRun.generateHomes(400), 0);
     date.executeRun(PEAK);
 
@@ -97,24 +116,25 @@ class RevisedSelectionTest {
         IntStream.range(0, 200), agent -> createPlans(date.getPlans(agent).getWatts(0)));
     date.executeRun(PEAK);
 
-    assertThat(date.streamWaitingAgents()).isEmpty();
+    // The few homes whose default plan has another energy wait too.
+    assertThat(date.countWaitingAgents()).isBetween(MIN_MOVERS, 2 * MIN_MOVERS - 1);
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 5})
-  void anAmendmentCountsAResubmittedSelectionOnce(int addedWatts) {
+  @CsvSource({"0, 0", "5, 32", "20, 0"})
+  void anAmendmentCountsAResubmittedSelectionOnce(int addedWatts, int expectedWaitingCount) {
     SimulatedDate date = createPricedDate();
     date.executeRun(PRICES);
 
     resubmitSelections(date, addedWatts);
     date.executeRun(PRICES);
 
-    assertThat(date.streamWaitingAgents()).isEmpty();
+    assertThat(date.countWaitingAgents()).isEqualTo(expectedWaitingCount);
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {-5, 0, 5})
-  void aFirstRunNeverCountsAResubmittedShiftTwice(int addedWatts) {
+  @ValueSource(ints = {-20, 0, 20})
+  void aFirstRunNeverCountsAResubmittedSelectionTwice(int addedWatts) {
     SimulatedDate date = createPricedDate();
     date.startRun(PRICES, 120);
     date.waitUntilStopped();
@@ -173,7 +193,7 @@ class RevisedSelectionTest {
   }
 
   @Test
-  void aBatchDoesNotRaiseTheWorstShortfall() {
+  void anUpdateDoesNotRaiseTheWorstShortfall() {
     int[] zero = new int[SLOT_COUNT];
     SimulatedDate date =
         new SimulatedDate(
@@ -202,8 +222,8 @@ class RevisedSelectionTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {5, 3000, -3000})
-  void aFewResubmittedSelectionsInABatchAreCountedOnce(int addedWatts) {
+  @ValueSource(ints = {20, 3000, -3000})
+  void aFewResubmittedSelectionsInAnUpdateAreCountedOnce(int addedWatts) {
     SimulatedDate date = createPricedDate();
     date.executeRun(PRICES);
 
@@ -251,17 +271,10 @@ class RevisedSelectionTest {
     assertThat(date.getStatus().health().faultyAgents()).isEmpty();
   }
 
-  @Test
-  void homesThatMakeTheirSelectionTheDefaultStillMove() {
-    assertResubmittingHomesMove(0);
-  }
-
-  @Test
-  void homesThatMakeTheirSelectionTheDefaultMoveToANewCandidate() {
-    assertResubmittingHomesMove(1);
-  }
-
-  private static void assertResubmittingHomesMove(int addedWatts) {
+  /** The old default plan is not novel, so the homes that return to it use the coin. */
+  @ParameterizedTest
+  @CsvSource({"0, 32", "1, 32", "100, 70"})
+  void homesThatMakeTheirSelectionTheDefaultStillMove(int addedWatts, int minMovedCount) {
     SimulatedDate date = createPricedDate();
     date.executeRun(PRICES);
 
@@ -273,23 +286,24 @@ class RevisedSelectionTest {
                 addLoad(date.getPlans(agent).getWatts(0), 0, 1, addedWatts)));
     date.executeRun(REVERSED_PRICES);
 
-    assertExactSelections(date, 1);
+    assertFollowsCountedPlans(date);
+    assertThat(countAgentsAt(date, 1)).isGreaterThanOrEqualTo(minMovedCount);
   }
 
-  /** More steps than a chain of references has elements. */
   @ParameterizedTest
-  @ValueSource(ints = {0, 5})
+  @ValueSource(ints = {0, 20})
   void homesThatResubmitAfterEveryMoveStayExact(int addedWatts) {
     SimulatedDate date = createPricedDate();
     date.executeRun(PRICES);
     for (int step = 1; step <= 6; step++) {
       int firstSlot = 50 + 4 * step;
       int baseWatts = 200 + step * addedWatts;
+      int riseSlot = 4 * step;
       date.submitPlans(
           streamRevising(),
           agent ->
               createPlans(
-                  addLoad(date.getCountedWatts(agent), 0, SLOT_COUNT, addedWatts),
+                  addLoad(date.getCountedWatts(agent), riseSlot, 24, addedWatts),
                   addLoad(
                       addLoad(new int[SLOT_COUNT], 0, SLOT_COUNT, baseWatts + agent),
                       firstSlot,
@@ -307,8 +321,8 @@ class RevisedSelectionTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 5})
-  void aFreshRunCountsResubmittedSelections(int addedWatts) {
+  @ValueSource(ints = {0, 20})
+  void aFreshRunCountsResubmittedSelectionsButForARandomGroup(int addedWatts) {
     SimulatedDate date = SimulatedDate.createEnrolled(createPricedHomes());
     date.executeRun(PRICES);
     resubmitSelections(date, addedWatts);
@@ -316,11 +330,11 @@ class RevisedSelectionTest {
     assertExactSelections(date, 0);
     date.executeRun(date.createFreshRequest(PRICES, 300, true));
 
-    assertExactSelections(date, 0);
+    assertThat(date.countWaitingAgents()).isEqualTo(MIN_MOVERS);
   }
 
   @Test
-  void anOptOutAfterAResubmissionIsCountedAtTheNewDefault() {
+  void anOptOutAfterAResubmissionFollowsTheNewDefault() {
     SimulatedDate date = createPricedDate();
     date.executeRun(PRICES);
     date.submitPlans(
@@ -330,7 +344,11 @@ class RevisedSelectionTest {
     date.submitPlans(streamRevising(), agent -> createPlans(date.getPlans(agent).getWatts(0)));
     date.executeRun(REVERSED_PRICES);
 
-    assertExactSelections(date, 0);
+    assertThat(date.countWaitingAgents()).isEqualTo(REVISING_COUNT - countAgentsAt(date, 0));
+    assertThat(streamRevising())
+        .allMatch(
+            agent ->
+                Arrays.equals(date.getInstructedWatts(agent), date.getPlans(agent).getWatts(0)));
   }
 
   @ParameterizedTest
@@ -355,7 +373,7 @@ class RevisedSelectionTest {
   }
 
   @Test
-  void aBatchCountsAFewOptOuts() {
+  void anUpdateCountsAFewOptOuts() {
     SimulatedDate date = createPricedDate();
     date.executeRun(PRICES);
     date.submitPlans(
@@ -367,7 +385,7 @@ class RevisedSelectionTest {
   }
 
   @Test
-  void countsTheRestOfABatchAfterItsRootAndAMemberFail() {
+  void aTotalThatIsLostWithItsRootUsesUpTheNoveltyOfItsPlans() {
     SimulatedDate date = createPricedDate();
     date.executeRun(PRICES);
     date.raisePlans(IntStream.range(0, 48), 20);
@@ -393,11 +411,13 @@ class RevisedSelectionTest {
     date.executeRun(PRICES);
     date.executeRun(PRICES);
 
-    assertThat(date.streamWaitingAgents()).hasSizeLessThanOrEqualTo(2);
+    assertThat(date.streamWaitingAgents()).hasSize(48);
+    // The two homes that have failed are offline instead.
+    assertThat(date.getStatus().waitingCount()).isBetween(46, 48);
   }
 
   @Test
-  void aBatchCountsAFewHomesThatKeepOnlyAnUnselectedCandidate() {
+  void anUpdateCountsAFewHomesThatKeepOnlyAnUnselectedCandidate() {
     SimulatedDate date = createPricedDate();
     date.executeRun(REVERSED_PRICES);
     date.submitPlans(
@@ -409,26 +429,34 @@ class RevisedSelectionTest {
   }
 
   @Test
-  void aFewHomesWithAnOffsetMoveWithTheOthersUnderPrices() {
+  void aFewWaitingHomesStayCountedWhileTheOthersMove() {
     SimulatedDate date = createPricedDate();
     date.executeRun(REVERSED_PRICES);
     date.raisePlans(IntStream.range(0, 25), 1);
     date.executeRun(PRICES);
 
-    assertThat(date.getCountedWatts(0)[72]).isEqualTo(200);
+    assertThat(date.countWaitingAgents()).isEqualTo(25);
+    assertThat(date.getCountedWatts(0)[72]).isEqualTo(1100);
+    assertThat(date.getCountedWatts(25)[72]).isEqualTo(225);
   }
 
   @Test
-  void revisionsAfterAResubmissionCountItsShiftOnce() {
+  void revisionsAfterAResubmissionCountItsSelectionOnce() {
     SimulatedDate date = createPricedDate();
     date.executeRun(PRICES);
-    resubmitSelections(date, 5);
+    resubmitSelections(date, 20);
     date.executeRun(PRICES);
     for (int step = 1; step <= 4; step++) {
       int[] watts =
           addLoad(addLoad(new int[SLOT_COUNT], 50 + 4 * step, 4, 3000), 0, SLOT_COUNT, 500 * step);
       date.submitPlans(IntStream.range(0, 20), agent -> createPlans(watts));
-      date.raisePlans(IntStream.range(REVISING_COUNT, AGENT_COUNT), 1 << step);
+      int riseSlot = 8 * step;
+      date.submitPlans(
+          IntStream.range(REVISING_COUNT, AGENT_COUNT),
+          agent ->
+              date.getPlans(agent)
+                  .withWatts(
+                      index -> addLoad(date.getPlans(agent).getWatts(index), riseSlot, 8, 40)));
       date.executeRun(PRICES);
 
       assertThat(date.streamWaitingAgents()).as("step %d", step).isEmpty();
@@ -436,7 +464,7 @@ class RevisedSelectionTest {
   }
 
   @Test
-  void reorderedPlansWithANewForecastAndNewCostsAreNoEstimate() {
+  void reorderedPlansWithANewForecastAndNewCostsAreCounted() {
     int[] zero = new int[SLOT_COUNT];
     long[] costs = {0, 10, 30};
     int[][] watts =
@@ -458,31 +486,19 @@ class RevisedSelectionTest {
         .isSameAs(date.getPlans(0));
   }
 
-  @Test
-  void reorderedPlansWithANewForecastResolveAfterADiskLoss() {
-    SimulatedDate date = loseEarlierPlans(2);
-
-    assertExactSelections(date, 0);
-  }
-
-  @Test
-  void aResubmittedSelectionWithANewForecastResolvesAfterADiskLoss() {
-    SimulatedDate date = loseEarlierPlans(3);
-
-    assertThat(date.getCountedWatts(0)).isEqualTo(date.getPlans(0).getWatts(0));
-  }
-
   /**
-   * The selection gets 2 W more and becomes the default. The old default gets {@code addedWatts}.
+   * The selection gets 20 W more and becomes the default. The old default gets {@code addedWatts}.
    */
-  private static SimulatedDate loseEarlierPlans(int addedWatts) {
+  @ParameterizedTest
+  @ValueSource(ints = {20, 30})
+  void aResubmittedSelectionWithANewForecastResolvesAfterADiskLoss(int addedWatts) {
     SimulatedDate date = createPricedDate();
     date.executeRun(PRICES);
     date.submitPlans(
         streamRevising(),
         agent ->
             createPlans(
-                addLoad(date.getCountedWatts(agent), 0, SLOT_COUNT, 2),
+                addLoad(date.getCountedWatts(agent), 0, SLOT_COUNT, 20),
                 addLoad(date.getPlans(agent).getWatts(0), 0, SLOT_COUNT, addedWatts)));
     date.executeRun(REVERSED_PRICES);
     date.simulation
@@ -494,17 +510,33 @@ class RevisedSelectionTest {
             });
     date.simulation.getEvents().runFor(5 * SECOND);
     date.executeRun(PRICES);
-    return date;
+
+    assertFollowsCountedPlans(date);
+    assertThat(countAgentsAt(date, 0)).isPositive();
   }
 
   /** Requires that each revising home is counted at plan {@code planIndex}, and follows it. */
   private static void assertExactSelections(SimulatedDate date, int planIndex) {
+    assertFollowsCountedPlans(date);
+    assertThat(countAgentsAt(date, planIndex)).isEqualTo(REVISING_COUNT);
+  }
+
+  private static void assertFollowsCountedPlans(SimulatedDate date) {
     date.simulation.getEvents().runFor(5 * SECOND);
-    for (int agent = 0; agent < REVISING_COUNT; agent++) {
-      assertThat(date.getPlans(agent).getWatts(planIndex))
-          .isEqualTo(date.getCountedWatts(agent))
-          .isEqualTo(date.getInstructedWatts(agent));
-    }
+    assertThat(date.countWaitingAgents()).isZero();
+    assertThat(streamRevising())
+        .allMatch(
+            agent -> Arrays.equals(date.getCountedWatts(agent), date.getInstructedWatts(agent)));
+  }
+
+  /** Returns how many revising homes are counted at their latest plan {@code planIndex}. */
+  private static long countAgentsAt(SimulatedDate date, int planIndex) {
+    return streamRevising()
+        .filter(
+            agent ->
+                Arrays.equals(
+                    date.getCountedWatts(agent), date.getPlans(agent).getWatts(planIndex)))
+        .count();
   }
 
   private static void resubmitSelections(SimulatedDate date, int addedWatts) {

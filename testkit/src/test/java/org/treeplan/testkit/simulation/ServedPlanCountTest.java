@@ -11,6 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.optimize.SearchSettings;
+import org.treeplan.core.plan.Aggregate;
 import org.treeplan.protocol.attendance.AgentStatus;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.run.RunRequest;
@@ -21,10 +22,13 @@ class ServedPlanCountTest {
   private static final int LOAD_WATTS = 3000;
   private static final int FROZEN_SLOT_COUNT = 13;
 
+  /** The homes that a random split leaves out, in a zone with a lower {@code min_movers}. */
+  private static final int SPLIT_SIZE = 8;
+
   private final EnrolledCluster cluster = new EnrolledCluster();
 
   @Test
-  void anAmendmentCountsAMissedLoadWithoutNewPlans() {
+  void anAmendmentCountsAMissedLoadWithoutNewPlansButForARandomGroup() {
     submitPlans(18, 7);
     RunStatus first = cluster.completeRun(createPricedRequest(0));
     assertThat(first.latestRound().orElseThrow().total()[7]).isEqualTo(LOAD_WATTS * HOME_COUNT);
@@ -33,7 +37,9 @@ class ServedPlanCountTest {
     RunStatus run =
         cluster.completeRun(createPricedRequest(0).withFrozenSlotCount(FROZEN_SLOT_COUNT));
 
-    assertThat(run.latestRound().orElseThrow().total()[18]).isEqualTo(LOAD_WATTS * HOME_COUNT);
+    assertThat(run.latestRound().orElseThrow().total()[18])
+        .isEqualTo(LOAD_WATTS * (HOME_COUNT - SPLIT_SIZE));
+    assertThat(run.waitingCount()).isEqualTo(SPLIT_SIZE);
     assertThat(run.epoch()).as("epoch of the amendment's only root").isOne();
   }
 
@@ -50,7 +56,7 @@ class ServedPlanCountTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1, MIN_MOVERS - 1})
-  void tooFewLoadsPastMidnightAreHiddenAndWait(int movedCount) {
+  void tooFewLoadsPastMidnightLeaveTheRunWithoutALookahead(int movedCount) {
     submitPlans(7, 26);
     servePlan(7);
     servePlan(26, movedCount);
@@ -58,27 +64,14 @@ class ServedPlanCountTest {
     RunStatus run =
         cluster.completeRun(createPricedRequest(12).withFrozenSlotCount(FROZEN_SLOT_COUNT));
 
-    assertThat(run.latestRound().orElseThrow().total()[26]).isZero();
+    assertThat(Aggregate.getSlotCount(run.latestRound().orElseThrow().total())).isEqualTo(24);
     assertThat(cluster.state.getAttendance(run.id()).countAgents(AgentStatus.WAITING))
-        .isEqualTo(movedCount);
+        .isEqualTo(run.waitingCount())
+        .isZero();
   }
 
   @Test
-  void theWaitingCountIncludesAFewUncountedLoadsPastMidnight() {
-    int movedCount = MIN_MOVERS - 1;
-    submitPlans(7, 26);
-    servePlan(7);
-    servePlan(26, movedCount);
-
-    RunStatus run =
-        cluster.completeRun(createPricedRequest(12).withFrozenSlotCount(FROZEN_SLOT_COUNT));
-
-    long countedHomeCount = run.latestRound().orElseThrow().total()[26] / LOAD_WATTS;
-    assertThat(run.waitingCount()).isEqualTo(movedCount - countedHomeCount);
-  }
-
-  @Test
-  void theFirstRunAfterARestoreCountsLoadsPastMidnightOfAllButMinMoversHomes() {
+  void theFirstRunAfterARestoreCountsLoadsPastMidnightButForARandomGroup() {
     submitPlans(7, 26);
     servePlan(26);
     cluster.execute(new Command.MarkRestored(1));
@@ -87,8 +80,8 @@ class ServedPlanCountTest {
         cluster.completeRun(createPricedRequest(12).withFrozenSlotCount(FROZEN_SLOT_COUNT));
 
     assertThat(run.latestRound().orElseThrow().total()[26])
-        .isGreaterThanOrEqualTo(LOAD_WATTS * (HOME_COUNT - MIN_MOVERS));
-    assertThat(run.waitingCount()).isEqualTo(MIN_MOVERS);
+        .isGreaterThanOrEqualTo(LOAD_WATTS * (HOME_COUNT - SPLIT_SIZE));
+    assertThat(run.waitingCount()).isEqualTo(SPLIT_SIZE);
   }
 
   /** The price rises with the slot. */
@@ -132,6 +125,7 @@ class ServedPlanCountTest {
   private static int[] createWatts(int loadSlot) {
     int[] watts = new int[36];
     watts[loadSlot] = LOAD_WATTS;
+    watts[20] = LOAD_WATTS;
     watts[24 + 7] = LOAD_WATTS;
     return watts;
   }

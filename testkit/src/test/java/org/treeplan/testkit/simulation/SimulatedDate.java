@@ -1,5 +1,6 @@
 package org.treeplan.testkit.simulation;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.treeplan.testkit.simulation.EventQueue.SECOND;
 
 import java.util.ArrayList;
@@ -206,6 +207,13 @@ final class SimulatedDate {
             agent ->
                 Arrays.stream(Workload.listWatts(plans.get(agent)))
                     .noneMatch(watts -> Arrays.equals(watts, getCountedWatts(agent))));
+  }
+
+  /** Returns the number of {@link #streamWaitingAgents}, which the run must report. */
+  int countWaitingAgents() {
+    int count = (int) streamWaitingAgents().count();
+    assertThat(getStatus().waitingCount()).as("waitingCount").isEqualTo(count);
+    return count;
   }
 
   double computeBoundWatts() {
