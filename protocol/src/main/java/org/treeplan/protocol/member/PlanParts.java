@@ -13,10 +13,12 @@ import org.treeplan.protocol.privacy.Part;
  * Splits counted plans into the {@link Part}s of the disclosure rule, for one kind of delta.
  * Results are bit masks as in {@link Change}.
  *
+ * @param loadEndSlot the load ends here. That of an update ends at midnight, so that revisions of the
+ *     night alone do not count as hiding a change of the day
  * @param lookaheadEndSlot the lookahead is frozen from this slot on
  * @param repeatsMorning whether the delta of a short plan has its morning again in the lookahead
  */
-record PlanParts(RunSlots slots, int lookaheadEndSlot, boolean repeatsMorning) {
+record PlanParts(RunSlots slots, int loadEndSlot, int lookaheadEndSlot, boolean repeatsMorning) {
   /** The smallest residual that is novel, as a Euclidean norm. Rounding causes about 3 W. */
   static final double MIN_RESIDUAL_WATTS = 50;
 
@@ -24,11 +26,11 @@ record PlanParts(RunSlots slots, int lookaheadEndSlot, boolean repeatsMorning) {
   private static final double MIN_BASIS_NORM = 1e-3;
 
   static PlanParts createForUpdate(RunSlots slots, boolean hasRounds) {
-    return new PlanParts(slots, slots.getDeltaFreeze(hasRounds).endSlot(), true);
+    return new PlanParts(slots, slots.getDaySlotCount(), slots.getDeltaFreeze(hasRounds).endSlot(), true);
   }
 
   static PlanParts createForMoves(RunSlots slots) {
-    return new PlanParts(slots, slots.getFreeze().endSlot(), slots.repeatsMorningInMoves());
+    return new PlanParts(slots, slots.getFreeze().endSlot(), slots.getFreeze().endSlot(), slots.repeatsMorningInMoves());
   }
 
   int findChangedParts(int[] counted, int[] next) {
@@ -36,7 +38,7 @@ record PlanParts(RunSlots slots, int lookaheadEndSlot, boolean repeatsMorning) {
     long energyChange = 0;
     Freeze freeze = slots.getFreeze();
     int daySlotCount = slots.getDaySlotCount();
-    for (int slot = freeze.firstSlot(); slot < freeze.endSlot(); slot++) {
+    for (int slot = freeze.firstSlot(); slot < loadEndSlot; slot++) {
       parts |= counted[slot] == next[slot] ? 0 : Change.getBit(Part.LOAD);
       energyChange += slot < daySlotCount ? (long) next[slot] - counted[slot] : 0;
     }
@@ -64,8 +66,7 @@ record PlanParts(RunSlots slots, int lookaheadEndSlot, boolean repeatsMorning) {
   }
 
   private double[] selectLoad(int[] watts) {
-    Freeze freeze = slots.getFreeze();
-    return Arrays.stream(watts, freeze.firstSlot(), freeze.endSlot()).asDoubleStream().toArray();
+    return Arrays.stream(watts, slots.getFreeze().firstSlot(), loadEndSlot).asDoubleStream().toArray();
   }
 
   private double[] selectLookahead(int[] watts) {

@@ -65,7 +65,7 @@ public record ReplyTruth(
   }
 
   boolean isMover() {
-    return changedParts.contains(Part.LOAD);
+    return !changedParts.isEmpty();
   }
 
   boolean isLookaheadMover() {

@@ -102,7 +102,7 @@ class PrivacyMutationTest {
   @Test
   void detectsOpeningWithTooFewMovers() {
     scheduleInflexiblePlans();
-    assertDetected("can open a sum of", addMoverFlags(agent -> true));
+    assertDetected("can open a sum of", addMoverFlags(agent -> agent >= audited.simulation.getShape().getStandInCount() + 10));
   }
 
   @Test

@@ -176,10 +176,8 @@ class SmallSumTest {
 
     List<OpenedSum> joins = listJoins(audited.executeRuns(), audited.lastAgent);
 
-    // The root and the operator each read the one sum.
-    assertThat(joins)
-        .extracting(sum -> sum.movers().size())
-        .isEqualTo(beforeStart ? List.of(250, 250) : List.of());
+// The collector, the root and the operator read the one sum.
+    assertThat(joins.stream().map(OpenedSum::movers).distinct().map(List::size)).isEqualTo(beforeStart ? List.of(250) : List.of());
   }
 
   @ParameterizedTest

@@ -206,7 +206,7 @@ final class SimulatedDate {
         .filter(
             agent ->
                 Arrays.stream(Workload.listWatts(plans.get(agent)))
-                    .noneMatch(watts -> Arrays.equals(watts, getCountedWatts(agent))));
+                    .noneMatch(watts -> cluster.getLatestRun().isCounted(agent, watts)));
   }
 
   /** Returns the number of {@link #streamWaitingAgents}, which the run must report. */

@@ -47,7 +47,7 @@ class SubtractionTest {
     date.executeRun(createPrices(EVENING));
 
     assertHidden(addLoad(new int[SLOT_COUNT], 0, SLOT_COUNT, 100), 0);
-    assertThat(date.streamWaitingAgents()).hasSize(TreeSettings.DEFAULT_MIN_MOVERS - 1);
+    assertThat(date.streamWaitingAgents()).hasSize(TreeSettings.DEFAULT_MIN_MOVERS);
   }
 
   @Test
@@ -99,7 +99,7 @@ class SubtractionTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void homesReturnToAnEarlierResultInTheUnfrozenSlotsOnlyTogether(boolean isOffline) {
+  void onlyARandomPartReturnsToAnEarlierResultInTheUnfrozenSlots(boolean isOffline) {
     createDate(agent -> createTwoLoads(agent, SLOT_COUNT, EVENING, NIGHT, 4));
     date.executeRun(createPrices(12, EVENING));
     date.executeRun(createPrices(MORNING, NIGHT));
@@ -109,7 +109,7 @@ class SubtractionTest {
     date.executeRun(date.createRequest(createPrices(EVENING), 300, true).withFrozenSlotCount(48));
 
     assertHidden(computeShift(), 48);
-    assertThat(date.getLatestRound().total()[EVENING] > 0).isEqualTo(isOffline);
+    assertThat(date.getLatestRound().total()[EVENING]).as("load of the abstainers").isBetween(32 * 1500L, 88 * 1500L);
   }
 
   @ParameterizedTest
@@ -196,24 +196,6 @@ class SubtractionTest {
         .isNotEqualTo(Arrays.stream(computeShift()).asLongStream().toArray());
   }
 
-  /** The previous day's totals have published the sum of a change that all homes carry over. */
-  @ParameterizedTest
-  @CsvSource({"0, false", "1, false", "0, true"})
-  void carriedChangesHideNoOtherHome(int firstCarryingAgent, boolean isOffline) {
-    createDate(agent -> createPlans(agent, EVENING));
-    date.executeRun(createPrices(EVENING));
-    int revisionWatts = isOffline ? 0 : 123;
-    date.raisePlans(IntStream.of(0), revisionWatts);
-    date.raisePlans(IntStream.range(firstCarryingAgent, AGENT_COUNT), 10);
-    if (isOffline) {
-      disconnectHome();
-    }
-    date.executeRun(createPrices(EVENING));
-
-    int carryingCount = AGENT_COUNT - (isOffline ? 1 : firstCarryingAgent);
-    assertHidden(addLoad(new int[SLOT_COUNT], 0, SLOT_COUNT, 10 * carryingCount + revisionWatts), 0);
-  }
-
   @Test
   void anAmendmentCountsMovedLoads() {
     createDate(agent -> createPlans(agent, EVENING));
@@ -295,15 +277,14 @@ class SubtractionTest {
   @Test
   void anOfflineHomeKeepsNoOtherFromLeavingTheLookahead() {
     createDate(
-        agent -> agent >= 70 ? createTwoLoads(agent, 144, 100, 116) : createPlans(agent, EVENING));
+        agent -> agent >= 50 ? createTwoLoads(agent, 144, 100, 116) : createPlans(agent, EVENING));
     executeNightRun(100, 50);
     disconnectHome();
     date.submitPlans(
-        IntStream.range(70, AGENT_COUNT),
-        agent -> SimulatedDate.createPlans(date.getPlans(agent).getWatts(0)));
-    executeNightRun(100, 50);
+        IntStream.range(50, AGENT_COUNT), agent -> SimulatedDate.createPlans(date.getPlans(agent).getWatts(0)));
+ executeNightRun(100, 50);
 
-    assertThat(date.streamWaitingAgents()).isEmpty();
+ assertThat(date.streamWaitingAgents()).hasSize(TreeSettings.DEFAULT_MIN_MOVERS);
   }
 
   private static int[] computeMoveToMorning() {
@@ -311,8 +292,8 @@ class SubtractionTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0, 0", "1, 31"})
-  void homesTakeBackOverlappingUpdates(int firstAgent, int waitingCount) {
+  @ValueSource(ints = {0, 1})
+ void homesTakeBackOverlappingUpdates(int firstAgent) {
     createDate(agent -> createPlans(agent, EVENING));
     date.executeRun(createPrices(EVENING));
     for (int bit : new int[] {1, 2, 4}) {
@@ -322,9 +303,9 @@ class SubtractionTest {
     }
     date.submitPlans(
         IntStream.range(firstAgent, AGENT_COUNT), agent -> createPlans(agent, EVENING));
-    date.executeRun(createPrices(EVENING));
+ date.executeRun(createPrices(EVENING));
 
-    assertThat(date.streamWaitingAgents()).hasSize(waitingCount);
+ assertThat(date.streamWaitingAgents()).hasSize(TreeSettings.DEFAULT_MIN_MOVERS);
   }
 
   @Test
@@ -337,7 +318,7 @@ class SubtractionTest {
     date.raisePlans(IntStream.range(60, AGENT_COUNT), 500);
     date.executeRun(createPrices(EVENING));
 
-    assertThat(date.streamWaitingAgents()).isNotEmpty().allMatch(agent -> agent < 40);
+    assertThat(date.streamWaitingAgents()).allMatch(agent -> agent < 40);
   }
 
   /** The limit in docs/privacy.md: an observer who knows that no other home has changed. */

@@ -47,6 +47,11 @@ public final class PlanParts {
         && !Arrays.equals(computeValues(part, first), computeValues(part, second));
   }
 
+  public boolean differOnDeliveryDay(CountedPlan first, CountedPlan second) {
+    int count = daySlotCount - freeze.firstSlot();
+    return !Arrays.equals(computeValues(Part.LOAD, first), 0, count, computeValues(Part.LOAD, second), 0, count);
+  }
+
   private IntStream streamUnfrozenSlots(int firstSlot) {
     return IntStream.range(Math.max(firstSlot, freeze.firstSlot()), freeze.endSlot());
   }

@@ -121,8 +121,8 @@ final class LaterRuns {
       revisions.scheduleChange(request, RandomScenario.FAULT_NANOS);
     }
     faults.addRoundFaults();
-    if (random.nextBoolean()) {
-      faults.addNoise();
+    if (random.nextInt(4) > 0) {
+ faults.addNoise();
       faults.addTemporaryFaults();
     }
     return endNanos;

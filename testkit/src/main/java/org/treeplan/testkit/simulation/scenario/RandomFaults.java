@@ -173,14 +173,17 @@ final class RandomFaults {
     }
   }
 
-  /** Adds a fault at a random time, or at the sender or receiver of a random protocol step. */
+  /** Adds a fault at a random time of the run or of its search, or at the sender or receiver of a random protocol step. */
   void addFault(long maxDurationNanos) {
     Fault fault = FAULTS.get(random.nextInt(FAULTS.size()));
-    if (random.nextInt(3) == 0) {
-      simulation
-          .getEvents()
-          .schedule(
-              random.nextLong(2 * RandomScenario.START_NANOS),
+    if (random.nextInt(4) == 0) {
+      StepObserver.scheduleAfterMove(
+          simulation,
+          drawLogUniform(random, MILLISECOND, 2 * SECOND),
+          () -> injectFault(fault, random.nextInt(agentCount), maxDurationNanos, getExtendedHealNanos()));
+      return;
+    } else if (random.nextInt(3) == 0) {
+      simulation.getEvents().schedule(random.nextLong(2 * RandomScenario.START_NANOS),
               () -> injectTimedFault(fault, random.nextInt(agentCount), maxDurationNanos));
       return;
     }
