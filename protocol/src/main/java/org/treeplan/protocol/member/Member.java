@@ -268,7 +268,7 @@ public final class Member {
     if (poll.poll().kind() == IterationKind.UPDATE) {
       ReplyLayout.completeUpdate(words, blindingChange, change);
     } else {
-      ReplyLayout.complete(words, blindingChange, statistics, change);
+      ReplyLayout.complete(words, blindingChange, statistics, change, masker.getMinMovers());
     }
     return masker.maskReply(
         MaskedReply.computeBasis(
@@ -292,7 +292,7 @@ public final class Member {
   }
 
   private boolean requiresPrivacy() {
-    return context.getSpec().getMinMovers(context.getAuthority().getZone(context.getIndex())) > 1;
+    return masker.getMinMovers() > 1;
   }
 
   private static long[] createWords(MemberPoll poll) {

@@ -72,6 +72,11 @@ final class ReplyMasker {
     holderSetId = poll.holderSetId();
   }
 
+  /** Returns k of this member's zone. */
+  int getMinMovers() {
+    return context.getSpec().getMinMovers(context.getAuthority().getZone(context.getIndex()));
+  }
+
   /** Adds every holder's mask to {@code words}. No token iteration may be used twice. */
   MaskedReply maskReply(long basis, long[] words, Token token, Change change) {
     long boundBasis = ReplyLayout.isUpdate(words) ? MaskedReply.bindChange(basis, change) : basis;
@@ -84,7 +89,7 @@ final class ReplyMasker {
       keys.addMask(words, side, nonce);
       long countMask = ReplyLayout.takeSpareWord(words);
       long residual = ReplyLayout.computeResidual(words);
-      hiddenCounts[side] = countMask + ReplyLayout.encodeHiddenCounts(change);
+      hiddenCounts[side] = countMask + ReplyLayout.encodeHiddenCounts(change, getMinMovers());
       residuals[side] =
           residual
               - previousResidual

@@ -8,6 +8,7 @@ import org.treeplan.core.plan.Aggregate;
 import org.treeplan.protocol.privacy.Change;
 import org.treeplan.protocol.privacy.Part;
 import org.treeplan.protocol.privacy.SumSize;
+import org.treeplan.protocol.privacy.UpdateSelection;
 import org.treeplan.protocol.token.LinearChecksum;
 import org.treeplan.protocol.token.Token;
 
@@ -24,12 +25,16 @@ import org.treeplan.protocol.token.Token;
  *
  * <p>A word holds three counts of a {@link SumSize}, in 21 bits each. The operator opens those of
  * movers, anonymous members and move replies per cohort. The hidden ones are those of energy
- * movers, lookahead movers and members that are anonymous in the lookahead.
+ * movers, members that are anonymous in the lookahead, and lookahead movers. Anonymity is
+ * summed in fractions of a member, and rounded down when it is opened.
  */
 public final class ReplyLayout {
   public static final int STATISTICS_WIDTH = PlanChooser.STATISTIC_COUNT + 2;
 
   private static final int COUNT_BITS = 21;
+
+  /** The units per member of an anonymity count, which is the second count of its word. */
+  private static final int ANONYMITY_UNITS = UpdateSelection.MIN_SPLIT_SIZE;
 
   /** Odd, so that it has an inverse modulo 2^64, which maps a damaged count word out of range. */
   private static final long COUNT_FACTOR = 0x9E3779B97F4A7C15L;
@@ -47,24 +52,24 @@ public final class ReplyLayout {
   }
 
   /** Sets every word of a move or a dry run that follows the aggregate. */
-  public static void complete(long[] words, long blindingChange, long[] statistics, Change change) {
+  public static void complete(long[] words, long blindingChange, long[] statistics, Change change, int minMovers) {
     System.arraycopy(statistics, 0, words, getStatisticsStart(words), statistics.length);
-    completeCounts(words, blindingChange, change, /* isMove= */ true);
+    completeCounts(words, blindingChange, change, minMovers, /* isMove= */ true);
   }
 
   /** Sets every word of an update that follows the aggregate. */
   public static void completeUpdate(long[] words, long blindingChange, Change change) {
-    completeCounts(words, blindingChange, change, /* isMove= */ false);
+    completeCounts(words, blindingChange, change, /* minMovers= */ 0, /* isMove= */ false);
   }
 
   private static void completeCounts(
-      long[] words, long blindingChange, Change change, boolean isMove) {
+      long[] words, long blindingChange, Change change, int minMovers, boolean isMove) {
     int start = getStatisticsStart(words);
     int countIndex = words.length - 2;
     Change hiding = change.isExposed() ? Change.NONE : change;
     words[start - 1] = blindingChange;
     words[countIndex - 2] =
-        packCounts(hiding.changes(Part.LOAD), hiding.isAnonymous(Part.LOAD), isMove);
+        packCounts(hiding.changes(Part.LOAD), weighAnonymity(hiding, Part.LOAD, minMovers), isMove ? 1 : 0);
     words[countIndex - 1] = -LinearChecksum.compute(words, start, countIndex - 1);
     words[countIndex] = COUNT_FACTOR * words[countIndex - 2];
   }
@@ -75,13 +80,24 @@ public final class ReplyLayout {
   }
 
   /** Returns the counts of one member that only its holders open. */
-  public static long encodeHiddenCounts(Change change) {
+  public static long encodeHiddenCounts(Change change, int minMovers) {
     return change.isExposed()
         ? 0
         : packCounts(
             change.changes(Part.ENERGY),
-            change.changes(Part.LOOKAHEAD),
-            change.isAnonymous(Part.LOOKAHEAD));
+            weighAnonymity(change, Part.LOOKAHEAD, minMovers),
+            change.changes(Part.LOOKAHEAD) ? 1 : 0);
+  }
+
+  /**
+   * Below a {@code minMovers} of {@link #ANONYMITY_UNITS}, an abstainer counts less than a novel
+   * mover. Fewer coins would too often fall as in an earlier total (journal/1441-small-splits.md).
+   */
+  private static int weighAnonymity(Change change, Part part, int minMovers) {
+    if (!change.isAnonymous(part)) {
+      return 0;
+    }
+    return change.changes(part) ? ANONYMITY_UNITS : Math.min(minMovers, ANONYMITY_UNITS);
   }
 
   /**
@@ -159,7 +175,7 @@ public final class ReplyLayout {
     long word = (maskedCount - Arrays.stream(countMasks).sum()) * COUNT_FACTOR_INVERSE;
     return hasCountsUpTo(word, replyCount)
         ? Optional.of(
-            new SumSize(0, 0, getCount(word, 2), getCount(word, 0), getCount(word, 1), 0, 0, 0))
+            new SumSize(0, 0, getCount(word, 2), getCount(word, 0), getAnonymousCount(word), 0, 0, 0))
         : Optional.empty();
   }
 
@@ -167,12 +183,16 @@ public final class ReplyLayout {
   public static Optional<SumSize> decodeHiddenCounts(long word, int replyCount) {
     return hasCountsUpTo(word, replyCount)
         ? Optional.of(
-            new SumSize(0, 0, 0, 0, 0, getCount(word, 0), getCount(word, 1), getCount(word, 2)))
+            new SumSize(0, 0, 0, 0, 0, getCount(word, 0), getCount(word, 2), getAnonymousCount(word)))
         : Optional.empty();
   }
 
-  private static long packCounts(boolean first, boolean second, boolean third) {
-    return (first ? 1 : 0) + (second ? 1L << COUNT_BITS : 0) + (third ? 1L << (2 * COUNT_BITS) : 0);
+  private static long packCounts(boolean first, int second, int third) {
+    return (first ? 1 : 0) + ((long) second << COUNT_BITS) + ((long) third << (2 * COUNT_BITS));
+  }
+
+  private static int getAnonymousCount(long word) {
+    return getCount(word, 1) / ANONYMITY_UNITS;
   }
 
   private static int getCount(long word, int index) {
@@ -180,7 +200,7 @@ public final class ReplyLayout {
   }
 
   private static boolean hasCountsUpTo(long word, int maxCount) {
-    return word >= 0 && IntStream.range(0, 3).allMatch(index -> getCount(word, index) <= maxCount);
+    return word >= 0 && IntStream.of(getCount(word, 0), getAnonymousCount(word), getCount(word, 2)).allMatch(count -> count <= maxCount);
   }
 
   private static int getStatisticsStart(long[] words) {

@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
  */
 public final class UpdateSelection {
   /** Two smaller splits would too often differ in only a few homes (journal/1400-updates.md). */
-  private static final int MIN_SPLIT_SIZE = 8;
+  public static final int MIN_SPLIT_SIZE = 8;
 
   private final int minMovers;
   private final IntFunction<Change> changes;

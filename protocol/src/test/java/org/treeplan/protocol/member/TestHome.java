@@ -23,7 +23,6 @@ import org.treeplan.protocol.authority.DropCounter;
 import org.treeplan.protocol.authority.Grant;
 import org.treeplan.protocol.authority.RunAuthority;
 import org.treeplan.protocol.authority.SignedGrant;
-import org.treeplan.protocol.crypto.FakeCryptography;
 import org.treeplan.protocol.crypto.Keys;
 import org.treeplan.protocol.crypto.MaskKeys;
 import org.treeplan.protocol.message.CohortPoll;
@@ -42,9 +41,8 @@ import org.treeplan.protocol.privacy.RosterPolicy;
 import org.treeplan.protocol.run.RunGrid;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunSpec;
-import org.treeplan.protocol.run.TestSpecs;
+import org.treeplan.protocol.run.TreeSettings;
 import org.treeplan.protocol.runtime.AgentFaults;
-import org.treeplan.protocol.runtime.ManualScheduler;
 import org.treeplan.protocol.token.Token;
 import org.treeplan.protocol.token.TokenTable;
 import org.treeplan.protocol.topology.Role;
@@ -79,9 +77,9 @@ public final class TestHome implements PlanSource {
     /** Returns whether the masked counts are those of a move with {@code change}. */
     boolean hasMoveCounts(Change change) {
       long[] expected = new long[words.length];
-      ReplyLayout.complete(expected, 0, new long[0], change);
+      ReplyLayout.complete(expected, 0, new long[0], change, TreeSettings.DEFAULT_MIN_MOVERS);
       return ReplyLayout.getCountWord(words) == ReplyLayout.getCountWord(expected)
-          && hiddenCounts == ReplyLayout.encodeHiddenCounts(change);
+          && hiddenCounts == ReplyLayout.encodeHiddenCounts(change, TreeSettings.DEFAULT_MIN_MOVERS);
     }
   }
 

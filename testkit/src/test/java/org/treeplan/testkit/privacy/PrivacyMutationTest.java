@@ -208,10 +208,10 @@ class PrivacyMutationTest {
               
               && isAffected.test(answer.member().agent())) {
             long[] extraMover = new long[words.length];
-            ReplyLayout.complete(extraMover, 0, new long[0], new Change(Change.getBit(Part.LOAD), Change.getBit(Part.LOAD), false));
+            ReplyLayout.complete(extraMover, 0, new long[0], new Change(Change.getBit(Part.LOAD), Change.getBit(Part.LOAD), false), AuditedCluster.MIN_MOVERS);
             // The reply is already counted as a move.
 long[] nonMover = new long[words.length];
- ReplyLayout.complete(nonMover, 0, new long[0], Change.NONE);
+ ReplyLayout.complete(nonMover, 0, new long[0], Change.NONE, AuditedCluster.MIN_MOVERS);
  Arrays.setAll(words, word -> words[word] + extraMover[word] - nonMover[word]);
           }
         });

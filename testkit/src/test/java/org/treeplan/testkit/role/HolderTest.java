@@ -6,6 +6,7 @@ import static org.treeplan.testkit.role.CohortFixture.ROOT;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -114,17 +115,33 @@ class HolderTest {
     assertDeclined(DropReason.PRIVACY, cohort.checkList(1, 3, 4, 5, 6));
   }
 
-  /** Replaces the counts of the first members' joins by those of a move, under the same masks. */
+  /** Eight abstainers count as many as the four novel movers that k requires. */
+  @ParameterizedTest
+  @CsvSource({"7, false", "8, true"})
+  void requiresEightAbstainersBelowAMinMoversOfEight(int abstainerCount, boolean isReleased) {
+    List<MaskedReply> replies =
+        createMoves(MIN_MOVERS + abstainerCount, row -> row < MIN_MOVERS ? new Change(LOAD, 0, false) : new Change(0, LOAD, false));
+    assertThat(cohort.releaseToRoot(Release.DELTA, replies))
+        .allMatch(result -> result instanceof RoleResult.SealedOutput == isReleased);
+  }
+
   private List<MaskedReply> createMoves(int memberCount, Change change) {
-    int joinParts = LOAD | Change.getBit(Part.ENERGY);
+    return createMoves(memberCount, row -> change);
+  }
+
+  /** Replaces the counts of the first members' joins by those of a move, under the same masks. */
+  private List<MaskedReply> createMoves(int memberCount, IntFunction<Change> changes) {
+ int joinParts = LOAD | Change.getBit(Part.ENERGY);
     Change join = new Change(joinParts, joinParts, false);
     long[] joinWords = new long[ReplyLayout.getWidth(CohortFixture.SLOT_COUNT)];
-    long[] moveWords = joinWords.clone();
+    
     ReplyLayout.completeUpdate(joinWords, 0, join);
-    ReplyLayout.complete(moveWords, 0, new long[0], change);
-    long hiddenChange = ReplyLayout.encodeHiddenCounts(change) - ReplyLayout.encodeHiddenCounts(join);
     List<MaskedReply> replies = cohort.pollJoins(memberCount);
-    for (MaskedReply reply : replies) {
+    for (int row = 0; row < memberCount; row++) {
+      MaskedReply reply = replies.get(row);
+      long[] moveWords = new long[joinWords.length];
+      ReplyLayout.complete(moveWords, 0, new long[0], changes.apply(row), MIN_MOVERS);
+      long hiddenChange = ReplyLayout.encodeHiddenCounts(changes.apply(row), MIN_MOVERS) - ReplyLayout.encodeHiddenCounts(join, MIN_MOVERS);
       Arrays.setAll(reply.words(), word -> reply.words()[word] + moveWords[word] - joinWords[word]);
       Arrays.setAll(reply.hiddenCounts(), side -> reply.hiddenCounts()[side] + hiddenChange);
     }
