@@ -33,7 +33,7 @@ final class LaterRuns {
   private int enrolledAgentCount;
   private int frozenSlotCount;
 
-  /** A fresh roster would drop a removed home, and the checkers need its index. */
+  /** The checkers need stable indexes, and only an amendment keeps a removed home that has joined. */
   private boolean hasRemovedHome;
 
   /** The last {@code spareCount} homes are not enrolled yet. */
@@ -62,8 +62,8 @@ final class LaterRuns {
   }
 
   private void changeRoster() {
-    if (random.nextBoolean()) {
-      int agent = random.nextInt(enrolledAgentCount);
+    int agent = random.nextInt(enrolledAgentCount);
+ if (random.nextBoolean() && cluster.getLatestRun().getCountedPlan(agent).isJoined()) {
       simulation.getHost(agent).killFor(AgentFaultTable.PERMANENT_NANOS);
       cluster.executeCommand(new Command.Administer(new RegistryCommand.RemoveAgent(agent)));
       hasRemovedHome = true;
