@@ -96,9 +96,11 @@ final class HomeBackups {
                                       >= backup.terms().requestMillis()),
                       Stream.of(version))
                   .toList());
+      // A disk that has served less than the rest of a slot keeps nothing of its own record.
+      int ownSecond = -Math.floorDiv(-second, day.slotSeconds()) * day.slotSeconds();
       PlanCurve curve =
-          own.flatMap(unused -> record.curve())
-              .map(local -> PlanVersion.continueCurve(instruction, second, local))
+          own.filter(unused -> ownSecond < HomeSchedule.toSecond(day, schedule.getNow())).flatMap(unused -> record.curve())
+              .map(local -> PlanVersion.continueCurve(instruction, ownSecond, local))
               .orElse(instruction);
       synchronized (served.getLock(agent.number())) {
         served.putPlan(
@@ -112,17 +114,14 @@ final class HomeBackups {
     editor.updateCarryOver(agent, day);
   }
 
-  /** Returns the start of the slot from which this disk has served its own plans. */
+  /** Returns the second from which this disk has served its own plans. */
   private int findFirstOwnSecond(DeliveryDay day, PlanVersion version, boolean isOwnLater) {
     Instant now = schedule.getNow();
-    int second =
-        HomeSchedule.toSecond(
-            day,
-            isOwnLater
+    return HomeSchedule.toSecond( day, isOwnLater
                 ? Instant.ofEpochMilli(
                     Math.min(version.getTerms().requestMillis(), now.toEpochMilli()))
                 : now.minusNanos(System.nanoTime() - startNanos));
-    return second - Math.max(0, second) % day.slotSeconds();
+    
   }
 
   /**

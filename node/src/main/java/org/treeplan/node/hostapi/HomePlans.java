@@ -198,14 +198,17 @@ public final class HomePlans implements PlanSource, HomeStates {
   @Override
   public byte[] exportHomeState(int agent, KnownRound round) {
     String date = round.request().date();
-    boolean isReplaced =
+    // A new disk takes the latest backup, so that of a replaced run must not have an older plan.
+    KnownRound newest =
         rounds.getRounds(date).rounds().stream()
-            .anyMatch(known -> known.isFinal() && known.run() > round.run());
-    return isReplaced || !hasHomeState(agent, date)
+            .filter(known -> known.isFinal() && known.run() > round.run())
+            .findFirst()
+            .orElse(round);
+    return !hasHomeState(agent, date)
         ? new byte[0]
         : getServices()
             .backups()
-            .createBackup(getAgent(agent), getServices().schedule().parseDay(date), round)
+            .createBackup(getAgent(agent), getServices().schedule().parseDay(date), newest)
             .map(HomeBackup::encode)
             .orElse(new byte[0]);
   }

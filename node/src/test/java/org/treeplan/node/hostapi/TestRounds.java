@@ -1,5 +1,6 @@
 package org.treeplan.node.hostapi;
 
+import java.util.HashSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -51,6 +52,7 @@ final class TestRounds {
   private final DeliveryDay day;
   private final HomeRoutesFixture home;
   private final Deque<Run> runs = new ArrayDeque<>();
+  private final Set<Long> lostRuns = new HashSet<>();
   private long runCount;
   private long[] totalWatts = new long[0];
 
@@ -164,6 +166,7 @@ final class TestRounds {
 
   /** Gives the result and its backup to a process that has just connected. */
   void restoreBackup() {
+    reportLostRuns();
     if (!hasResult()) {
       return;
     }
@@ -182,9 +185,15 @@ final class TestRounds {
 
   /** Restores the ledger to before its latest run, and tells the host. */
   void loseLatestRun() {
-    long key = runs.pop().key;
-    home.rounds.updateRounds(getDate(), known -> known.withLostRuns(Set.of(key)));
-    home.rounds.close();
+    lostRuns.add(runs.pop().key);
+    reportLostRuns();
+  }
+
+  private void reportLostRuns() {
+    if (!lostRuns.isEmpty()) {
+      home.rounds.updateRounds(getDate(), known -> known.withLostRuns(lostRuns));
+      home.rounds.close();
+    }
   }
 
   KnownRound createRound(boolean isFinal) {

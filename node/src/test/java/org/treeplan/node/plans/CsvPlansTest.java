@@ -220,7 +220,7 @@ class CsvPlansTest {
     Submission submission = parseSheet(AUTUMN, file + file, NO_OPTIONS);
     assertThat(submission.plans().getPlanCount()).isEqualTo(2);
     assertThat(submission.plans().getWatts(1)).isEqualTo(createHourlyRamp(100, 0));
-    assertThat(submission.getAnnotation(1).payload().orElseThrow())
+    assertThat(TestDays.formatPayload(submission, 1))
         .startsWith("{\"P_deferrable0\":[3000,");
     assertThatThrownBy(
             () -> parseSheet(AUTUMN, file + file.replace("Optimal", "Infeasible"), NO_OPTIONS))
@@ -237,7 +237,7 @@ class CsvPlansTest {
             + formatRows(WINTER, "yyyy-MM-dd HH:mmxxx", slot -> ";-2,0;1.001,25");
     Submission submission = parseSheet(WINTER, file, NO_OPTIONS);
     assertThat(submission.plans().getWatts(0)).containsOnly(1001);
-    assertThat(submission.getAnnotation(0).payload().orElseThrow()).startsWith("{\"P_BATT\":[-2,");
+    assertThat(TestDays.formatPayload(submission, 0)).startsWith("{\"P_BATT\":[-2,");
   }
 
   @Test

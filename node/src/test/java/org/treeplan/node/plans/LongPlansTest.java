@@ -31,11 +31,12 @@ class LongPlansTest {
     "18, 36, 3.00 kWh more, after the delivery day and its lookahead",
     "-3, 36, 3.00 kWh less, before the delivery day"
   })
-  void refusesEnergyThatMovesOutOfTheHorizon(
-      int defaultHour, int hour, String amount, String period) {
-    assertThatThrownBy(
-            () -> parsePlans(12, formatPlan(-10, 38, defaultHour), formatPlan(-10, 38, hour)))
-        .hasMessageContainingAll("plan 1: ", amount, period);
+  void excludesEnergyThatMovesOutOfTheHorizon(int defaultHour, int hour, String amount, String period) {
+    Submission submission =
+        parseSubmission(12, formatPlan(-10, 38, defaultHour), formatPlan(-10, 38, hour));
+
+    assertThat(submission.getAnnotation(0).exclusion()).isEmpty();
+    assertThat(submission.getAnnotation(1).exclusion().orElseThrow()).contains(amount, period);
   }
 
   @Test
@@ -49,11 +50,7 @@ class LongPlansTest {
             new CsvPlans(
                     Horizon.ofHours(DAY, 12),
                     new FollowedPlan(
-                        DAY,
-                        new int[DAY.getSlotCount()],
-                        Optional.empty(),
-                        OptionalInt.of(12),
-                        false),
+                        DAY, new PlanCurve(StepSeries.ofSlots(new int[24], 3600), List.of()), 12 * 3600),
                     100_000,
                     new CsvPlans.Options(Optional.empty(), Optional.empty(), Optional.empty()))
                 .parseSubmission(csv.getBytes(StandardCharsets.UTF_8))
@@ -115,9 +112,14 @@ class LongPlansTest {
   }
 
   private static PlanSet parsePlans(int lookaheadHours, String... plans) {
+    Submission submission = parseSubmission(lookaheadHours, plans);
+    assertThat(submission.annotations()).allMatch(annotation -> annotation.exclusion().isEmpty());
+    return submission.plans();
+  }
+
+  private static Submission parseSubmission(int lookaheadHours, String... plans) {
     return new JsonPlans(
             Horizon.ofHours(DAY, lookaheadHours), FollowedPlan.createEmpty(DAY), 100_000)
-        .parseSubmission(("{\"plans\":" + List.of(plans) + "}").getBytes(StandardCharsets.UTF_8))
-        .plans();
+        .parseSubmission(("{\"plans\":" + List.of(plans) + "}").getBytes(StandardCharsets.UTF_8));
   }
 }

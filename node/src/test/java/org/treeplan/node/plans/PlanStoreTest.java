@@ -86,7 +86,7 @@ class PlanStoreTest {
   }
 
   @Test
-  void beyondTheBudgetARevisionIsStoredButNotPinnedAndAnOptOutIs() throws IOException {
+  void beyondTheBudgetARevisionIsStoredButNotPinned() throws IOException {
     for (int watts = 0; watts < 16; watts++) {
       submitLargePlans(watts, 0);
       assertThat(readVersions(1)).hasSize(watts + 1);
@@ -95,9 +95,7 @@ class PlanStoreTest {
     for (int watts = 16; watts < 20; watts++) {
       assertThat(store.pinVersion(1, DATE, submitLargePlans(watts, 0))).isFalse();
     }
-    PlanSet optOut = store.setOptOut(1, DATE, true, version -> version).orElseThrow().getPlans();
-
-    assertThat(store.pinVersion(1, DATE, optOut)).isTrue();
+    
     openStore();
     assertThat(store.getVersions(1, DATE)).hasSize(17);
     assertThat(store.findLatest(1, DATE).orElseThrow().getSubmitted().plans().getWatts(0))
@@ -105,46 +103,14 @@ class PlanStoreTest {
   }
 
   @Test
-  void reservedVersionsStayWithinTheBudget() throws IOException {
+  void aReservedVersionReplacesOnlyTheReservedOne() throws IOException {
     for (int watts = 0; watts < 20; watts++) {
       submitLargePlans(watts, watts);
     }
 
-    assertThat(listSegments()).hasSize(16);
-    assertThat(store.findLatestVersion(1, DATE, 1).orElseThrow().getWatts(0)).startsWith(0);
+    assertThat(listSegments()).hasSize(2);
+    assertThat(store.findCurrent(1, DATE).orElseThrow().getPlans().getWatts(0)).startsWith(0);
     assertThat(readVersions(1)).startsWith(19);
-  }
-
-  @Test
-  void opensEveryKindOfVersionOfFormat4() throws IOException {
-    try (Stream<Path> files = Files.list(Path.of("src/test/fixtures-plans-4", DATE))) {
-      Path target = Files.createDirectory(directory.resolve(DATE));
-      for (Path file : files.toList()) {
-        Files.copy(file, target.resolve(file.getFileName()));
-      }
-    }
-    openStore();
-
-    assertThat(store.findLatestVersion(0, DATE, 5000).orElseThrow().getWatts(0))
-        .containsExactly(1, 0);
-    assertThat(store.findLatestVersion(0, DATE, 5001).orElseThrow().getWatts(0))
-        .containsExactly(2, 0);
-    PlanVersion optOut = store.findLatest(1, DATE).orElseThrow();
-    assertThat(
-            optOut.hasPlans(new PlanSet(new int[][] {{0, 3}}, new long[1], 0, Optional.of(0.25))))
-        .isTrue();
-    assertThat(optOut.getAnnotation(0).id()).contains("usual");
-    assertThat(store.findLatest(2, DATE).orElseThrow().getOptOut())
-        .isEqualTo(PlanVersion.OptOut.UNTIL_NEXT_SUBMISSION);
-    assertThat(IntStream.range(0, 5).filter(agent -> store.hasPersistentOptOut(agent, DATE)))
-        .containsExactly(1, 3);
-    assertThat(readVersions(4)).as("an amendment may count the first").containsExactly(6, 5);
-    assertThat(store.findLatest(4, DATE).orElseThrow().getPlans().getWatts(0)).startsWith(5);
-
-    store.setOptOut(1, DATE, false, version -> version);
-    openStore();
-    assertThat(store.findLatest(1, DATE).orElseThrow().getAnnotation(0).payload()).contains("[1]");
-    assertThat(store.getDamagedFiles()).isEmpty();
   }
 
   @Test
@@ -258,15 +224,15 @@ class PlanStoreTest {
     submitPlans(1, 50);
     Files.write(listSegments().get(1), new byte[0]);
     openStore();
-    assertThat(store.findLatestVersion(1, DATE, Long.MAX_VALUE)).isEmpty();
-    assertThat(store.findLatestVersion(2, DATE, Long.MAX_VALUE)).isPresent();
+    assertThat(store.findLatest(1, DATE)).isEmpty();
+    assertThat(store.findLatest(2, DATE)).isPresent();
     assertThat(readVersions(1)).as("a run may already count it").containsExactly(1);
     assertThat(store.getDamagedFiles()).hasSize(1);
 
     submitPlans(1, 1);
     assertThat(store.getDamagedFiles()).isEmpty();
     openStore();
-    assertThat(store.findLatestVersion(1, DATE, Long.MAX_VALUE)).isPresent();
+    assertThat(store.findLatest(1, DATE)).isPresent();
     assertThat(store.getDamagedFiles()).isEmpty();
   }
 
@@ -368,9 +334,8 @@ class PlanStoreTest {
             Optional.empty(), Optional.of("1".repeat((int) DateStore.BUDGET_BYTES / 16)));
     var submission =
         new Submission(createPlans(firstWatts), List.of(large, Submission.Annotation.NONE));
-    return store
-        .submitPlans(1, DATE, reservedAfterMillis, latest -> PlanVersion.of(submission))
-        .getPlans();
+    var version = new PlanVersion(submission, VersionTerms.NONE.withReservation(reservedAfterMillis));
+    return store.updateVersions(1, DATE, latest -> List.of(version)).get(0).getPlans();
   }
 
   private void importPlans(int agentCount) throws IOException {

@@ -43,4 +43,11 @@ public final class TestDays {
         .map(Object::toString)
         .collect(Collectors.joining(separator));
   }
+
+  /** Returns a plan's payload with its setpoints, as an instruction has it. */
+  static String formatPayload(Submission submission, int planIndex) {
+    return Payloads.formatPayload(
+            submission.getAnnotation(planIndex).payload(), submission.getCurve(planIndex, 900), 900)
+        .orElseThrow();
+  }
 }
