@@ -52,8 +52,6 @@ final class Attendance {
   /** The members that the root has been told of as active, and not as absent since. */
   private final BitSet coveredAgents = new BitSet();
 
-  
-
   private final Map<Integer, Integer> faultCounts = new TreeMap<>();
 
   private final Accusations accusations = new Accusations();
@@ -84,7 +82,7 @@ final class Attendance {
 
   /** Returns whether an iteration of {@code kind} polls {@code agent}, and records it if so. */
   boolean beginPoll(int agent, int gateway, IterationKind kind, long nowNanos) {
-    
+
     boolean isSettled = settledAgents.get(agent) && pollingGateways[agent] == gateway;
     if (isSettled && (kind == IterationKind.ROLL_CALL || isFaulty(agent))) {
       return false;
@@ -295,8 +293,6 @@ final class Attendance {
         changedCount,
         lateReplyCount);
   }
-
-  
 
   int getRevision() {
     return revision;

@@ -37,7 +37,6 @@ final class AttendanceRecorder {
 
   private final CoordinatedRun run;
   private final Supplier<TreeHealth> health;
-  
 
   /**
    * When this recorder first saw a round in the ledger. From then on, hosts probe their gateway
@@ -48,8 +47,7 @@ final class AttendanceRecorder {
   private long silenceTimeoutNanos;
   private CompletableFuture<?> lastCommit = CompletableFuture.completedFuture(null);
 
-  AttendanceRecorder(
-      CoordinatedRun run, Supplier<TreeHealth> health) {
+  AttendanceRecorder(CoordinatedRun run, Supplier<TreeHealth> health) {
     this.run = run;
     this.health = health;
   }
@@ -157,9 +155,8 @@ final class AttendanceRecorder {
           case UNKNOWN -> previous;
           case NO_PLANS -> AgentCondition.NO_PLANS;
           case WAITING, OPTED_OUT, ACTIVE ->
-              committed.isJoined(agent)
-                      && run.waitingMembers.isWaitingIn(committedTokens, agent)
- ? AgentCondition.HAS_REVISION
+              committed.isJoined(agent) && run.waitingMembers.isWaitingIn(committedTokens, agent)
+                  ? AgentCondition.HAS_REVISION
                   : AgentCondition.HAS_PLANS;
           case UNRESOLVED -> AgentCondition.LOST_PLANS;
           case REFUSING ->

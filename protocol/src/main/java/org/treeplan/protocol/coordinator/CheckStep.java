@@ -30,7 +30,9 @@ final class CheckStep {
   }
 
   static void start(
-      IterationContext context, List<PollStep.Result> cohorts, Consumer<List<CheckedSum>> onFinished) {
+      IterationContext context,
+      List<PollStep.Result> cohorts,
+      Consumer<List<CheckedSum>> onFinished) {
     CheckStep step = new CheckStep(context);
     context.callHolderSets(
         CoordinatedRun.Step.CHECK,
@@ -60,12 +62,7 @@ final class CheckStep {
     return new RoleCalls.Assignment(
         cohort.holders().get(side),
         new RoleTask.CheckList(
-            context.createScope(sum.cohort()),
-            memberIndexes,
-            nonceAges,
-            
-            newKeys,
-            side),
+            context.createScope(sum.cohort()), memberIndexes, nonceAges, newKeys, side),
         () ->
             newKeys.forEach(
                 key ->
@@ -181,8 +178,7 @@ final class CheckStep {
     }
     return (int)
         IntStream.range(0, sum.agents().length)
-            .filter(
-                row -> mode == LookaheadMode.FREE || context.getReplyAge(sum, row) > 0)
+            .filter(row -> mode == LookaheadMode.FREE || context.getReplyAge(sum, row) > 0)
             .filter(row -> context.run().lookaheadPolicy.hasLongPlans(sum.agents()[row]))
             .count();
   }

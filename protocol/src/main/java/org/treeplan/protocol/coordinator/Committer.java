@@ -89,7 +89,8 @@ final class Committer {
 
   /** Reads the ledger after the queued commands. */
   <T> void readInOrder(Function<LedgerState, T> reader, Consumer<T> onResult) {
-    runWhenIdle(() -> run.callLedger(scheduler, ledger -> ledger.read(reader), onResult, onRefused));
+    runWhenIdle(
+        () -> run.callLedger(scheduler, ledger -> ledger.read(reader), onResult, onRefused));
   }
 
   void closeRun() {

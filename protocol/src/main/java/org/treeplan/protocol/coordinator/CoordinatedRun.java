@@ -44,7 +44,7 @@ final class CoordinatedRun {
   final Routes routes;
 
   final RosterPolicy rosterPolicy;
-  
+
   final Attendance attendance;
   final ZoneIndex zones;
 
@@ -56,7 +56,6 @@ final class CoordinatedRun {
 
   final LookaheadPolicy lookaheadPolicy;
 
-  
   final RootLease lease = new RootLease();
   final ReplyValidity replyValidity = new ReplyValidity();
 
@@ -83,7 +82,7 @@ final class CoordinatedRun {
     scheduler = new CancellableScheduler(environment.scheduler());
     RosterIndex roster = getState().createRosterIndex(spec.roster());
     rosterPolicy = new RosterPolicy(roster, spec.request().tree());
-    
+
     hosts = IntStream.range(0, roster.getSize()).map(roster::getHost).toArray();
     zones = spec.createZoneIndex();
 

@@ -38,8 +38,7 @@ final class Coordinator {
     health = new HealthReporter(run);
     recorder =
         new AttendanceRecorder(
-            run,
-            () -> epoch == null ? TreeHealth.UNKNOWN : health.createHealth(epoch.getLayout()));
+            run, () -> epoch == null ? TreeHealth.UNKNOWN : health.createHealth(epoch.getLayout()));
     election =
         new RootElection(
             run,

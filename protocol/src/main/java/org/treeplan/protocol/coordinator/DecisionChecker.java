@@ -37,8 +37,12 @@ final class DecisionChecker {
       case RELOAD ->
           task.baseline().isEmpty()
               && (hasRounds
-                  || (decision.round().filter(round -> round.source() == RoundNotice.Source.WORKING).isPresent()
- && decision.revertedZones().length == 0 && decision.approvedPools().length > 0));
+                  || (decision
+                          .round()
+                          .filter(round -> round.source() == RoundNotice.Source.WORKING)
+                          .isPresent()
+                      && decision.revertedZones().length == 0
+                      && decision.approvedPools().length > 0));
       case FINALIZE ->
           hasRounds
               && spec.request().finalizeWhenConverged()
@@ -67,7 +71,7 @@ final class DecisionChecker {
     RunRequest request = spec.request();
     return isDue
         && hasValidZoneSignals(spec, order)
- && (order.kind() == IterationKind.MOVE || order.skippedCohorts().isEmpty())
+        && (order.kind() == IterationKind.MOVE || order.skippedCohorts().isEmpty())
         && isInRange(order.waitNanos(), Timeouts.MAX_LATENCY_NANOS)
         && isInRange(order.delayNanos(), Timeouts.IDLE_INTERVAL_NANOS)
         && !(order.redraws() && request.tree().toOpeningPolicy().isPrivate())

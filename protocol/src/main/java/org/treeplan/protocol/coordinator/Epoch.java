@@ -56,8 +56,6 @@ final class Epoch {
   private Layout layout;
   private WorkingTokens tokens;
 
-  
-
   private boolean hasRounds;
   private Optional<Signal> lastSignal = Optional.empty();
   private long lastId;
@@ -106,8 +104,9 @@ final class Epoch {
     run.unfinishedJoins = run.unfinishedJoins.filter(unused -> !hasRounds);
     iteration = null;
     run.waitingMembers.recordReset(head.tokens());
-    
-    askRoot(Optional.of(head.baseline()), countMembers(IterationKind.ROLL_CALL, 0), Optional.empty());
+
+    askRoot(
+        Optional.of(head.baseline()), countMembers(IterationKind.ROLL_CALL, 0), Optional.empty());
   }
 
   /** A deposed leader can still get an epoch granted, after which the relays ignore this one. */
@@ -117,8 +116,6 @@ final class Epoch {
       end("another replica has been granted a later epoch");
     }
   }
-
-  
 
   Layout getLayout() {
     return layout;
@@ -148,7 +145,7 @@ final class Epoch {
             sums,
             run.spec.getStartAtMillis() - nowMillis,
             run.getState().getGateClosureMillis(run.spec.key()) - nowMillis,
- run.getMillisUntilClose());
+            run.getMillisUntilClose());
     new DecisionCall(run, scheduler, calls, root, this::end)
         .start(task, hasRounds, uncommittedNanos, result -> handleResult(task, result));
   }
@@ -167,8 +164,7 @@ final class Epoch {
             .flatMap(Optional::stream)
             .toList();
     if (approved.size() < decision.approvedPools().length
-        || !DecisionChecker.isValid(run.spec, task, hasRounds, decision)
-        ) {
+        || !DecisionChecker.isValid(run.spec, task, hasRounds, decision)) {
       excludeRoot();
       return;
     }
@@ -327,7 +323,7 @@ final class Epoch {
             hasRounds,
             order.signal(),
             run.seenTotals.getHistoryId(),
- run.seenTotals.getCount());
+            run.seenTotals.getCount());
     IntPredicate isPolled =
         order.kind() == IterationKind.UPDATE
             ? updates.planUpdate(poll.iteration(), hasRounds)
@@ -337,21 +333,26 @@ final class Epoch {
 
   private Iteration createIteration(
       Order order, Poll poll, Layout cohorts, IntPredicate isPolled, LongConsumer onFinished) {
-    IterationContext context = new IterationContext(run, scheduler, calls, cohorts,
+    IterationContext context =
+        new IterationContext(
+            run,
+            scheduler,
+            calls,
+            cohorts,
             tokens.getTable(),
- poll,
- order.zoneSignals(),
- run.lookaheadPolicy.listModes(order.kind()),
- order.skippedCohorts(),
+            poll,
+            order.zoneSignals(),
+            run.lookaheadPolicy.listModes(order.kind()),
+            order.skippedCohorts(),
             run.replyValidity.createRules(run.spec.request(), poll, order.waitNanos()),
             scheduler.getNanoTime(),
- isPolled);
+            isPolled);
     iteration =
         new Iteration(
             context,
             new ReportTree(context, order.signal(), root),
             updates,
- () -> onFinished.accept(scheduler.getNanoTime() - context.startNanos()));
+            () -> onFinished.accept(scheduler.getNanoTime() - context.startNanos()));
     return iteration;
   }
 

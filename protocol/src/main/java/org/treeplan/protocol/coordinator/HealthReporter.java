@@ -51,7 +51,7 @@ final class HealthReporter {
         status.isIdle(),
         run.attendance.streamFaulty().map(run::getAgentNumber).toArray(),
         run.attendance.hasUncoveredChanges(),
- run.waitingMembers.countReverted(),
- run.lookaheadPolicy.hasOnlyLongPlans());
+        run.waitingMembers.countReverted(),
+        run.lookaheadPolicy.hasOnlyLongPlans());
   }
 }

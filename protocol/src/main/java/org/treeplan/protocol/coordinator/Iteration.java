@@ -92,14 +92,16 @@ final class Iteration {
     return Optional.ofNullable(releasedPools.get(number)).filter(Pool::opensDelta);
   }
 
-  /** Returns the pools that the root has had to approve: those of an update that have reached it. */
+  /**
+   * Returns the pools that the root has had to approve: those of an update that have reached it.
+   */
   int countMandatoryPools() {
     return isWholeUpdate() ? findRootTask().map(task -> task.checksums().size()).orElse(0) : 0;
   }
 
   /** Records the zones in which the root has approved no opened change of the lookahead. */
   void recordApproval(List<Pool> approved) {
-    if (getKind() != IterationKind.MOVE ) {
+    if (getKind() != IterationKind.MOVE) {
       return;
     }
     groupByZone(
@@ -109,7 +111,8 @@ final class Iteration {
             Pool::getNumber)
         .forEach(
             (zone, pools) -> {
-              if (run.getOpeningPolicy(zone).isPrivate() && pools.stream().noneMatch(approved::contains)) {
+              if (run.getOpeningPolicy(zone).isPrivate()
+                  && pools.stream().noneMatch(approved::contains)) {
                 run.lookaheadGates.get(zone).recordRejection();
               }
             });
@@ -126,8 +129,6 @@ final class Iteration {
   int countReleasedCohorts() {
     return releasedPools.values().stream().mapToInt(pool -> pool.cohorts().size()).sum();
   }
-
-  
 
   int getLateReplyCount() {
     return lateReplyCount;
@@ -162,8 +163,8 @@ final class Iteration {
     pollStep.start(
         IntStream.range(0, tree.getCohortCount())
             .filter(cohort -> !awaitsSubtrees || tree.getHeight(cohort) == height)
- .filter(cohort -> !context.skippedCohorts().get(cohort))
- .toArray(),
+            .filter(cohort -> !context.skippedCohorts().get(cohort))
+            .toArray(),
         feedback);
   }
 
@@ -176,8 +177,7 @@ final class Iteration {
                     isWhole
                         ? Stream.of(zone.getValue())
                         : formPools(zone.getKey(), zone.getValue()).stream())
-            .flatMap(
-                pool -> planPool(pool, findNode(pool.get(0).sum().cohort())).stream())
+            .flatMap(pool -> planPool(pool, findNode(pool.get(0).sum().cohort())).stream())
             .toList();
     ReleaseStep step = new ReleaseStep(context);
     step.forwardMasks(
@@ -196,8 +196,11 @@ final class Iteration {
     return run.lookaheadGates
         .get(zone)
         .mergePools(
-            run.getOpeningPolicy(zone).formPools(cohorts, CheckedSum::size,
-                context.getZoneSignal(cohorts.get(0).sum().cohort()).poolMoverCount()),
+            run.getOpeningPolicy(zone)
+                .formPools(
+                    cohorts,
+                    CheckedSum::size,
+                    context.getZoneSignal(cohorts.get(0).sum().cohort()).poolMoverCount()),
             context.lookaheadModes().get(zone) != LookaheadMode.FREE);
   }
 

@@ -51,9 +51,7 @@ record IterationContext(
   }
 
   ZoneSignal getZoneSignal(int cohort) {
-    return zoneSignals.isEmpty()
-        ? ZoneSignal.NONE
-        : zoneSignals.get(getZone(cohort));
+    return zoneSignals.isEmpty() ? ZoneSignal.NONE : zoneSignals.get(getZone(cohort));
   }
 
   int getZone(int cohort) {

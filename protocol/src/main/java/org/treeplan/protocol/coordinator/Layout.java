@@ -52,7 +52,7 @@ final class Layout {
   private final List<List<Seat>> seats;
   private final int[] seatCountsByAgent;
   private final int[] replacementCounts;
-  
+
   private int openingCount;
 
   Layout(CoordinatedRun run, RoleDraw placement, Message.LayoutState state) {
@@ -64,10 +64,11 @@ final class Layout {
         IntStream.range(0, getTree().getCohortCount())
             .mapToObj(topology::getMembers)
             .toArray(int[][]::new);
-    
+
     memberIndexes = new int[placement.roster().getSize()];
     for (int[] agents : members) {
-      IntStream.range(0, agents.length).forEach(memberIndex -> memberIndexes[agents[memberIndex]] = memberIndex);
+      IntStream.range(0, agents.length)
+          .forEach(memberIndex -> memberIndexes[agents[memberIndex]] = memberIndex);
     }
     seatCountsByAgent = new int[memberIndexes.length];
     replacementCounts = new int[members.length];
@@ -165,7 +166,8 @@ final class Layout {
   }
 
   Optional<Party> chooseCollector(int cohort, IntPredicate filter) {
-    int agent = findFittest(topology.streamCandidates(Role.COLLECTOR, cohort).filter(filter), UNFIT);
+    int agent =
+        findFittest(topology.streamCandidates(Role.COLLECTOR, cohort).filter(filter), UNFIT);
     return agent == VACANT ? Optional.empty() : Optional.of(run.attendance.getParty(agent));
   }
 
@@ -177,7 +179,7 @@ final class Layout {
     if (!run.attendance.canTakeRole(agent)) {
       return UNFIT;
     }
-    return  (run.hasVerdict(agent, FailureDetector::isSuspected) ? 4 : 0)
+    return (run.hasVerdict(agent, FailureDetector::isSuspected) ? 4 : 0)
         + (run.attendance.isPrompt(agent) ? 0 : 2)
         + (seatCountsByAgent[agent] > 0 || agent == run.root ? 1 : 0);
   }

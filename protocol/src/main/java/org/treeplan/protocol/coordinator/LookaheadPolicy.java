@@ -83,7 +83,8 @@ final class LookaheadPolicy {
   List<LookaheadMode> listModes(IterationKind kind) {
     boolean isMove = kind == IterationKind.MOVE && !lookaheadZones.isEmpty();
     int[] longCounts =
-        countByZone(isMove ? longPlanAgents.stream().filter(this::hasLongPlans) : IntStream.empty());
+        countByZone(
+            isMove ? longPlanAgents.stream().filter(this::hasLongPlans) : IntStream.empty());
     return IntStream.range(0, longCounts.length)
         .mapToObj(
             zone -> {

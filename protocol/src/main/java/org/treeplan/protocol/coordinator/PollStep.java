@@ -174,7 +174,9 @@ final class PollStep {
                     agents,
                     context.tokens().select(agents),
                     context.getZoneSignal(cohort),
-                    committed.round() < 0 ? Optional.empty() : Optional.of(committed.select(agents)),
+                    committed.round() < 0
+                        ? Optional.empty()
+                        : Optional.of(committed.select(agents)),
                     context.getLookaheadMode(cohort),
                     run.seenTotals.selectTokens(agents)));
       }

@@ -27,14 +27,12 @@ final class ReleaseStep {
   private record Verdict(boolean opensDelta, int lookaheadMoverCount) {}
 
   private final IterationContext context;
-  
 
   /** By pool number and follower, what each side has sealed to the pool's leading holder. */
   private final Map<Integer, List<List<Sealed>>> partsByPool = new HashMap<>();
 
   ReleaseStep(IterationContext context) {
     this.context = context;
-    
   }
 
   /** Passes on each pool with the cohorts whose masks have reached its leading holders. */
@@ -52,7 +50,9 @@ final class ReleaseStep {
               0);
       pools.add(pool);
       partsByPool.put(pool.getNumber(), new ArrayList<>());
-      planned.cohorts().stream().skip(1).forEach(checked -> followers.add(new Follower(pool, checked)));
+      planned.cohorts().stream()
+          .skip(1)
+          .forEach(checked -> followers.add(new Follower(pool, checked)));
     }
     context.callHolderSets(
         CoordinatedRun.Step.RELEASE,
@@ -68,14 +68,13 @@ final class ReleaseStep {
     context.callHolderSets(
         CoordinatedRun.Step.RELEASE,
         pools.stream()
-            .filter(
-                pool -> getPolicy(pool).canOpenStatistics(CheckedSum.sumSizes(pool.cohorts())))
+            .filter(pool -> getPolicy(pool).canOpenStatistics(CheckedSum.sumSizes(pool.cohorts())))
             .toList(),
         this::assignRelease,
         RoleResult.SealedOutput.class,
         (pool, outputs) ->
             findVerdict(pool, outputs)
- .ifPresent(verdict -> released.add(addMasks(pool, outputs, verdict))),
+                .ifPresent(verdict -> released.add(addMasks(pool, outputs, verdict))),
         () -> onFinished.accept(released));
   }
 
@@ -97,8 +96,8 @@ final class ReleaseStep {
         pool.node(),
         pool.collector(),
         verdict.opensDelta(),
- pool.masks(),
- verdict.lookaheadMoverCount());
+        pool.masks(),
+        verdict.lookaheadMoverCount());
   }
 
   /**

@@ -10,7 +10,7 @@ import org.treeplan.protocol.run.RunRequest;
 final class ReplyValidity {
   private @Nullable Poll previous;
   private long firstValidIteration;
-  
+
   /** Voids all held replies, which were chosen without knowledge of a new seen total. */
   void voidReplies() {
     previous = null;
@@ -30,11 +30,7 @@ final class ReplyValidity {
     }
     previous = poll;
     return new Message.RelayRules(
-        request.getSlotCount(),
-        firstValidIteration,
-        
-        request.tree().closeFraction(),
-        waitNanos);
+        request.getSlotCount(), firstValidIteration, request.tree().closeFraction(), waitNanos);
   }
 
   static boolean haveEquivalentReplies(Poll first, Poll second) {

@@ -34,7 +34,7 @@ final class ReportTree {
   private final CohortTree tree;
   private final Optional<Signal> signal;
   private final Map<Integer, Optional<Party>> collectors = new HashMap<>();
-  
+
   private final Map<Integer, Node> nodes = new TreeMap<>();
 
   ReportTree(IterationContext context, Optional<Signal> signal, Party root) {
@@ -56,8 +56,6 @@ final class ReportTree {
         .or(() -> context.layout().chooseCollector(cohort));
   }
 
-  
-
   /** Adds a released pool, less the standard profiles that its whole plans replace. */
   void addPool(Pool pool, long[] replacedProfiles) {
     long[] words =
@@ -72,7 +70,7 @@ final class ReportTree {
       }
       IntStream.range(0, replacedProfiles.length)
           .forEach(slot -> words[slot] -= replacedProfiles[slot]);
-      
+
       node.checksums()
           .add(
               new RoleTask.PoolChecksum(
@@ -80,7 +78,8 @@ final class ReportTree {
     } else {
       ReplyLayout.clearDeltaSection(words);
     }
-    int memberCount = pool.cohorts().stream().mapToInt(checked -> checked.sum().agents().length).sum();
+    int memberCount =
+        pool.cohorts().stream().mapToInt(checked -> checked.sum().agents().length).sum();
     node.pools().add(new RoleTask.MaskedPool(pool.getNumber(), words, memberCount, pool.masks()));
   }
 

@@ -86,7 +86,9 @@ final class RootElection {
         shortlist.add(agent);
       }
     }
-    shortlist.sort(Comparator.<Integer, Boolean>comparing(run.updateOpeners::get).thenComparingInt(ranking::applyAsInt));
+    shortlist.sort(
+        Comparator.<Integer, Boolean>comparing(run.updateOpeners::get)
+            .thenComparingInt(ranking::applyAsInt));
     // The ranking is of no use once the fittest have stayed silent.
     int inviteCount = invitedByRequestId.isEmpty() ? INVITE_COUNT : SHORTLIST_SIZE;
     shortlist.stream().limit(inviteCount).forEach(this::inviteAgent);

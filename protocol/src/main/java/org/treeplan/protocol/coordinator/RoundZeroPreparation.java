@@ -6,7 +6,9 @@ import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.runtime.Scheduler;
 
-/** Settles what the plans of round 0 depend on: the zones' horizons and the previous date's night. */
+/**
+ * Settles what the plans of round 0 depend on: the zones' horizons and the previous date's night.
+ */
 final class RoundZeroPreparation {
   private static final long CHECK_INTERVAL_NANOS = 50_000_000;
 
@@ -30,7 +32,9 @@ final class RoundZeroPreparation {
     this.endEpoch = endEpoch;
   }
 
-  /** Runs {@code onReady} when an iteration of {@code kind} can start, unless the epoch must end. */
+  /**
+   * Runs {@code onReady} when an iteration of {@code kind} can start, unless the epoch must end.
+   */
   void prepareIteration(IterationKind kind, Runnable onReady) {
     switch (kind) {
       case DRY_RUN -> settleHorizon(onReady);

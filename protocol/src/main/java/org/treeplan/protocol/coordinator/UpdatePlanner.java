@@ -136,7 +136,8 @@ final class UpdatePlanner {
         agents ->
             new UpdateSelection(
                 run.spec.getMinMovers(zone), agents, run.waitingMembers::getChange, random);
-    int[] responsive = Arrays.stream(candidates).filter(agent -> !missedAgents.get(agent)).toArray();
+    int[] responsive =
+        Arrays.stream(candidates).filter(agent -> !missedAgents.get(agent)).toArray();
     UpdateSelection selection = select.apply(responsive);
     return selection.getMembers().length > 0 || responsive.length == candidates.length
         ? selection

@@ -91,7 +91,7 @@ final class WaitingMembers {
    */
   Change getChange(int agent) {
     Change change = changes[agent];
-    
+
     return run.seenTotals.isLagging(agent)
         ? new Change(change.changedParts(), ALL_PARTS, change.isExposed())
         : change;

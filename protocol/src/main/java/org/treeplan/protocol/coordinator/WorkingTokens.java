@@ -44,8 +44,8 @@ final class WorkingTokens {
   }
 
   /**
-   * Adds an update. A standard profile stays in the frozen slots, where the ledger no longer adds it
-   * for a joined agent, so its token takes over the {@code frozenProfileChecksums}.
+   * Adds an update. A standard profile stays in the frozen slots, where the ledger no longer adds
+   * it for a joined agent, so its token takes over the {@code frozenProfileChecksums}.
    */
   void addUpdate(CohortSum sum, IntToLongFunction frozenProfileChecksums) {
     for (int row = 0; row < sum.agents().length; row++) {
@@ -53,7 +53,8 @@ final class WorkingTokens {
       Token token = sum.tokens().get(row);
       long profileChecksum =
           getTable().isJoined(agent) ? 0 : frozenProfileChecksums.applyAsLong(agent);
-      getTable().set(agent, token.withBlindedChecksum(token.getBlindedChecksum() + profileChecksum));
+      getTable()
+          .set(agent, token.withBlindedChecksum(token.getBlindedChecksum() + profileChecksum));
       working.updatedAgents().set(agent);
     }
   }

@@ -15,7 +15,9 @@ final class AnswerGroups {
   private final Map<Key, IntStream.Builder> agentsByKey = new LinkedHashMap<>();
 
   void add(int agent, MemberReport report, boolean isPrompt) {
-    agentsByKey.computeIfAbsent(new Key(report, isPrompt), unused -> IntStream.builder()).add(agent);
+    agentsByKey
+        .computeIfAbsent(new Key(report, isPrompt), unused -> IntStream.builder())
+        .add(agent);
   }
 
   List<Message.AnswerGroup> build() {

@@ -13,7 +13,9 @@ final class MemberState {
   long polledBasis;
   long polledNanos;
 
-  /** Names the tokens and rules of the latest poll, which all since {@link #viewIteration} share. */
+  /**
+   * Names the tokens and rules of the latest poll, which all since {@link #viewIteration} share.
+   */
   private long viewId;
 
   private long viewIteration;
@@ -34,8 +36,6 @@ final class MemberState {
   /** An answer that has not been reported, or whose move is not in a sum yet. */
   Message.@Nullable MemberAnswer heldAnswer;
 
-  
-
   /** The member's row in the open poll, if that includes it. */
   RelayIteration.@Nullable Row row;
 
@@ -52,7 +52,9 @@ final class MemberState {
         || nowNanos - polledNanos >= Timeouts.REPOLL_NANOS;
   }
 
-  /** Returns whether the answer to {@code iteration} is about the view with {@code currentViewId}. */
+  /**
+   * Returns whether the answer to {@code iteration} is about the view with {@code currentViewId}.
+   */
   boolean hasView(long iteration, long currentViewId) {
     return currentViewId == viewId && iteration >= viewIteration;
   }

@@ -23,8 +23,6 @@ import org.treeplan.protocol.token.Token;
 final class RelayIteration {
   private static final long WAIT_TICK_NANOS = 50_000_000;
 
-  
-
   /** One polled member. */
   static final class Row {
     private final MemberState member;
@@ -45,7 +43,9 @@ final class RelayIteration {
       this.index = index;
       CohortPoll cohort = sum.getPoll();
       baseToken = cohort.tokens().get(index);
-      basis = MaskedReply.computeBasis(poll, holderSetId, cohort.lookaheadMode(), getAgent(), baseToken);
+      basis =
+          MaskedReply.computeBasis(
+              poll, holderSetId, cohort.lookaheadMode(), getAgent(), baseToken);
       long committedNonce =
           cohort.committed().isPresent() ? cohort.committed().get().tokens().nonces()[index] : 0;
       viewId =
@@ -68,9 +68,9 @@ final class RelayIteration {
   private final long startNanos;
   private final List<Row> rows = new ArrayList<>();
   private final List<SumBuilder> sums = new ArrayList<>();
-  
+
   private final List<Message.Announcement> announcements = new ArrayList<>();
-  
+
   private final ReplyWindow window;
   private Message.@Nullable RelayReply reply;
 
@@ -89,7 +89,8 @@ final class RelayIteration {
     for (Row row : rows) {
       if (!useHeldAnswer(row, false)
           && (rules.waitNanos() > 0
-              || row.member.needsPoll(row.basis, row.viewId, rules.firstValidIteration(), startNanos))) {
+              || row.member.needsPoll(
+                  row.basis, row.viewId, rules.firstValidIteration(), startNanos))) {
         row.isAwaited = true;
         responsiveCount +=
             row.member.answeredIteration == row.member.polledIteration

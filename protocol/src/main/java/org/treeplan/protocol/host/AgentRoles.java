@@ -115,7 +115,9 @@ final class AgentRoles {
       // The sums of round 0 are reported again to the root of a later epoch.
       return collect.kind() == IterationKind.UPDATE
           ? drops.check(
-              context.getAuthority().permitsRole(Role.COLLECTOR, scope.layout(), scope.cohort(), context.getIndex()),
+              context
+                  .getAuthority()
+                  .permitsRole(Role.COLLECTOR, scope.layout(), scope.cohort(), context.getIndex()),
               DropReason.OUT_OF_ROLE)
           : enterScope(scope, Role.COLLECTOR);
     }

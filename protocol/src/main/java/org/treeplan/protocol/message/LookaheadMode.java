@@ -7,6 +7,8 @@ public enum LookaheadMode {
   /** No move in answer to this poll may change it. */
   FIXED,
 
-  /** Too few of the zone's plans went past midnight at round 0, so each counts as if it ended there. */
+  /**
+   * Too few of the zone's plans went past midnight at round 0, so each counts as if it ended there.
+   */
   DAY_ONLY
 }

@@ -1,14 +1,15 @@
 package org.treeplan.protocol.message;
 
 /**
- * The member counts after an iteration, for the working tokens. The root learns no member's identity.
+ * The member counts after an iteration, for the working tokens. The root learns no member's
+ * identity.
  *
  * @param presentCount members that answer polls, however slowly
  * @param joinedCount members whose token names a plan
  * @param activeCount connected members that reply to a move; a bound needs the replies of all
  * @param optOutCount those of {@code activeCount} that also wait
- * @param waitingCount connected members that do not follow their counted plan, or cannot resolve it;
- *     before round 0, those that have plans
+ * @param waitingCount connected members that do not follow their counted plan, or cannot resolve
+ *     it; before round 0, those that have plans
  * @param updateCount the members of the update that could be opened now, in all zones
  * @param returnedCount active members that were absent or had other plans before this iteration
  * @param changedCount members that have reported other plans or a restart in this iteration

@@ -90,15 +90,10 @@ public sealed interface Message {
    * @param firstValidIteration replies to earlier polls are void
    * @param waitNanos how long each member is awaited; 0 to close after most have answered
    */
-  record RelayRules(
-      int slotCount,
-      long firstValidIteration,
-      
-      double closeFraction,
-      long waitNanos) {
+  record RelayRules(int slotCount, long firstValidIteration, double closeFraction, long waitNanos) {
+
     public RelayRules withWaitNanos(long nanos) {
-      return new RelayRules(
-          slotCount, firstValidIteration, closeFraction, nanos);
+      return new RelayRules(slotCount, firstValidIteration, closeFraction, nanos);
     }
   }
 

@@ -25,8 +25,8 @@ import org.treeplan.protocol.token.Token;
  *
  * <p>A word holds three counts of a {@link SumSize}, in 21 bits each. The operator opens those of
  * movers, anonymous members and move replies per cohort. The hidden ones are those of energy
- * movers, members that are anonymous in the lookahead, and lookahead movers. Anonymity is
- * summed in fractions of a member, and rounded down when it is opened.
+ * movers, members that are anonymous in the lookahead, and lookahead movers. Anonymity is summed in
+ * fractions of a member, and rounded down when it is opened.
  */
 public final class ReplyLayout {
   public static final int STATISTICS_WIDTH = PlanChooser.STATISTIC_COUNT + 2;
@@ -52,7 +52,8 @@ public final class ReplyLayout {
   }
 
   /** Sets every word of a move or a dry run that follows the aggregate. */
-  public static void complete(long[] words, long blindingChange, long[] statistics, Change change, int minMovers) {
+  public static void complete(
+      long[] words, long blindingChange, long[] statistics, Change change, int minMovers) {
     System.arraycopy(statistics, 0, words, getStatisticsStart(words), statistics.length);
     completeCounts(words, blindingChange, change, minMovers, /* isMove= */ true);
   }
@@ -69,7 +70,10 @@ public final class ReplyLayout {
     Change hiding = change.isExposed() ? Change.NONE : change;
     words[start - 1] = blindingChange;
     words[countIndex - 2] =
-        packCounts(hiding.changes(Part.LOAD), weighAnonymity(hiding, Part.LOAD, minMovers), isMove ? 1 : 0);
+        packCounts(
+            hiding.changes(Part.LOAD),
+            weighAnonymity(hiding, Part.LOAD, minMovers),
+            isMove ? 1 : 0);
     words[countIndex - 1] = -LinearChecksum.compute(words, start, countIndex - 1);
     words[countIndex] = COUNT_FACTOR * words[countIndex - 2];
   }
@@ -175,7 +179,8 @@ public final class ReplyLayout {
     long word = (maskedCount - Arrays.stream(countMasks).sum()) * COUNT_FACTOR_INVERSE;
     return hasCountsUpTo(word, replyCount)
         ? Optional.of(
-            new SumSize(0, 0, getCount(word, 2), getCount(word, 0), getAnonymousCount(word), 0, 0, 0))
+            new SumSize(
+                0, 0, getCount(word, 2), getCount(word, 0), getAnonymousCount(word), 0, 0, 0))
         : Optional.empty();
   }
 
@@ -183,7 +188,8 @@ public final class ReplyLayout {
   public static Optional<SumSize> decodeHiddenCounts(long word, int replyCount) {
     return hasCountsUpTo(word, replyCount)
         ? Optional.of(
-            new SumSize(0, 0, 0, 0, 0, getCount(word, 0), getCount(word, 2), getAnonymousCount(word)))
+            new SumSize(
+                0, 0, 0, 0, 0, getCount(word, 0), getCount(word, 2), getAnonymousCount(word)))
         : Optional.empty();
   }
 
@@ -200,7 +206,9 @@ public final class ReplyLayout {
   }
 
   private static boolean hasCountsUpTo(long word, int maxCount) {
-    return word >= 0 && IntStream.of(getCount(word, 0), getAnonymousCount(word), getCount(word, 2)).allMatch(count -> count <= maxCount);
+    return word >= 0
+        && IntStream.of(getCount(word, 0), getAnonymousCount(word), getCount(word, 2))
+            .allMatch(count -> count <= maxCount);
   }
 
   private static int getStatisticsStart(long[] words) {

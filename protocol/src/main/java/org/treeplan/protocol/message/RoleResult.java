@@ -27,7 +27,8 @@ public sealed interface RoleResult {
    * @param opensDelta whether the masks of the delta section are released
    * @param lookaheadMoverCount of the whole pool, in answer to {@link RoleTask.Release#DELTA}
    */
-  record SealedOutput(byte[] ciphertext, byte[] padCiphertext, boolean opensDelta, int lookaheadMoverCount)
+  record SealedOutput(
+      byte[] ciphertext, byte[] padCiphertext, boolean opensDelta, int lookaheadMoverCount)
       implements RoleResult {
     public SealedOutput(byte[] ciphertext) {
       this(ciphertext, new byte[0], false, 0);

@@ -25,12 +25,7 @@ public sealed interface RoleTask {
    * @param newKeys the listed members whose current key the holder may not have
    */
   record CheckList(
-      Scope scope,
-      int[] memberIndexes,
-      long[] nonceAges,
-      
-      List<Party> newKeys,
-      int side)
+      Scope scope, int[] memberIndexes, long[] nonceAges, List<Party> newKeys, int side)
       implements RoleTask {}
 
   /** Where a holder's masks go. */

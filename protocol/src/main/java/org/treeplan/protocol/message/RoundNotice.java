@@ -16,12 +16,14 @@ public record RoundNotice(int number, Source source, Optional<Certificate> certi
     WORKING,
 
     /**
-     * Those of the last decision with {@link RoleResult.Decision#keepsTokens}. They also replace the
-     * working tokens, whose later moves were chosen without knowledge of this total.
+     * Those of the last decision with {@link RoleResult.Decision#keepsTokens}. They also replace
+     * the working tokens, whose later moves were chosen without knowledge of this total.
      */
     KEPT,
 
-    /** Those of the last round. Only the bound or the stop report is new, so nothing is recorded. */
+    /**
+     * Those of the last round. Only the bound or the stop report is new, so nothing is recorded.
+     */
     LAST_ROUND
   }
 }

@@ -7,8 +7,8 @@ package org.treeplan.protocol.privacy;
  * @param changedParts a bit for each {@link Part} that differs; 0 if only the local cost does
  * @param anonymousParts a bit for each part in which the next plan is novel, or in which the member
  *     has abstained from a move that is not
- * @param isExposed whether the member is a site that has accepted exposure. It needs no other homes,
- *     and hides none
+ * @param isExposed whether the member is a site that has accepted exposure. It needs no other
+ *     homes, and hides none
  */
 @SuppressWarnings("EnumOrdinal")
 public record Change(int changedParts, int anonymousParts, boolean isExposed) {

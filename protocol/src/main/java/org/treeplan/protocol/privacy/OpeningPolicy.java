@@ -6,8 +6,8 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /**
- * Decides which sums of one zone may be opened. The coordinator plans by these rules, and each holder enforces
- * them by itself.
+ * Decides which sums of one zone may be opened. The coordinator plans by these rules, and each
+ * holder enforces them by itself.
  */
 public record OpeningPolicy(int minMovers) {
 
@@ -53,11 +53,11 @@ public record OpeningPolicy(int minMovers) {
 
   /**
    * Splits the sums of a zone's cohorts into pools of consecutive ones. Only a sole pool can have
-   * too low an anonymity count, or fewer movers than {@code poolMoverCount}, which the root chooses.
+   * too low an anonymity count, or fewer movers than {@code poolMoverCount}, which the root
+   * chooses.
    */
-  public <T> List<List<T>> formPools(
-      List<T> sums, Function<T, SumSize> sizes, int poolMoverCount) {
-    
+  public <T> List<List<T>> formPools(List<T> sums, Function<T, SumSize> sizes, int poolMoverCount) {
+
     List<List<T>> pools = new ArrayList<>();
     List<T> remainder = new ArrayList<>();
     SumSize size = SumSize.EMPTY;

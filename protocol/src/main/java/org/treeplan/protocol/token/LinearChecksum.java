@@ -12,9 +12,7 @@ import org.treeplan.protocol.crypto.SplitMix;
  */
 public final class LinearChecksum {
   private static final long[] COEFFICIENTS =
-      LongStream.range(
-              0,
-              Aggregate.getWidth(PlanSet.MAX_SLOT_COUNT))
+      LongStream.range(0, Aggregate.getWidth(PlanSet.MAX_SLOT_COUNT))
           .map(index -> SplitMix.mix(0, index) | 1)
           .toArray();
 

@@ -36,7 +36,9 @@ import org.treeplan.protocol.topology.Topology;
  * collector.
  */
 public final class Collector {
-  /** The approved proposals in {@code report}, and all {@code offered} ones without frozen slots. */
+  /**
+   * The approved proposals in {@code report}, and all {@code offered} ones without frozen slots.
+   */
   public record Outcome(SealedContent.Report report, List<IterationOutcome.Proposal> offered) {}
 
   /** The root's approval of moves. It needs the working total, so it stays at the root. */
@@ -210,8 +212,7 @@ public final class Collector {
         offered.isEmpty()
             ? List.of()
             : selectGroups(root, offered).stream().map(this::mergeProposals).toList();
-    return new Outcome(
-        new SealedContent.Report(approved, statistics, memberCount), offered);
+    return new Outcome(new SealedContent.Report(approved, statistics, memberCount), offered);
   }
 
   private IterationOutcome.Proposal describeProposal(SealedContent.Proposal proposal) {

@@ -215,8 +215,6 @@ public final class Holder {
         hiddenMask, list.side(), context.getRosterPolicy().getHolderCount());
   }
 
-  
-
   private boolean permitsRole(Role role, RoleTask.ReleaseMasks task, int cohort, int agent) {
     return context.getAuthority().permitsRole(role, task.scope().layout(), cohort, agent);
   }
@@ -232,7 +230,8 @@ public final class Holder {
               .agreeMaskKey(
                   member.publicKey(), scope.layout(), member.agent(), context.getIndex()));
       keyIds[memberIndex] = keyId;
-      hidingMembers.set(memberIndex, context.getRosterPolicy().countsTowardMinMovers(member.agent()));
+      hidingMembers.set(
+          memberIndex, context.getRosterPolicy().countsTowardMinMovers(member.agent()));
     }
   }
 
@@ -254,9 +253,7 @@ public final class Holder {
       maskKeys.addMask(masks, list.memberIndexes()[row], getNonce(list, row));
       hiddenMask += ReplyLayout.takeSpareWord(masks);
       residuals[row] =
-          ReplyLayout.computeResidual(masks)
-              + computeCountResidual(hiddenMask, list)
-              - residualSum;
+          ReplyLayout.computeResidual(masks) + computeCountResidual(hiddenMask, list) - residualSum;
       residualSum += residuals[row];
     }
     long countMask = ReplyLayout.getCountWord(masks);
@@ -272,7 +269,10 @@ public final class Holder {
   private boolean hasDistinctKnownMembers(RoleTask.CheckList list) {
     BitSet listed = new BitSet();
     for (int memberIndex : list.memberIndexes()) {
-      if (memberIndex < 0 || memberIndex >= keyIds.length || keyIds[memberIndex] == 0 || listed.get(memberIndex)) {
+      if (memberIndex < 0
+          || memberIndex >= keyIds.length
+          || keyIds[memberIndex] == 0
+          || listed.get(memberIndex)) {
         return false;
       }
       listed.set(memberIndex);

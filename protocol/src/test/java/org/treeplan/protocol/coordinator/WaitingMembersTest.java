@@ -75,7 +75,12 @@ class WaitingMembersTest {
     coordinator.deliverAnnouncement(0, 1, 1);
     coordinator.deliverReport(0, status, status == MemberStatus.WAITING, committed);
 
-    assertThat(coordinator.run.attendance.countMembers(IterationKind.MOVE, committed, 0, 0).changedCount())
+    assertThat(
+            coordinator
+                .run
+                .attendance
+                .countMembers(IterationKind.MOVE, committed, 0, 0)
+                .changedCount())
         .isEqualTo(expectedCount);
   }
 

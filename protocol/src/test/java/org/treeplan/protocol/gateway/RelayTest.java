@@ -166,7 +166,15 @@ class RelayTest {
     TokenTable tokens = TokenTable.create(1);
     tokens.set(0, token);
     return new CohortPoll(
-        0, List.of(), new long[0], new int[] {AGENT}, tokens, ZoneSignal.NONE, Optional.empty(), LookaheadMode.FREE, Optional.empty());
+        0,
+        List.of(),
+        new long[0],
+        new int[] {AGENT},
+        tokens,
+        ZoneSignal.NONE,
+        Optional.empty(),
+        LookaheadMode.FREE,
+        Optional.empty());
   }
 
   private Message.MemberAnswer createAnswer(long iteration, IterationKind kind, long deltaWatts) {
@@ -176,13 +184,22 @@ class RelayTest {
         new Token(Token.computeNonce(RUN, iteration), 12, 0)
             .withBlindedChecksum(ReplyLayout.computeResidual(words));
     long basis =
-        MaskedReply.computeBasis(createPoll(iteration, kind), createCohort(BASE_TOKEN).computeHolderSetId(0), LookaheadMode.FREE, AGENT, BASE_TOKEN);
+        MaskedReply.computeBasis(
+            createPoll(iteration, kind),
+            createCohort(BASE_TOKEN).computeHolderSetId(0),
+            LookaheadMode.FREE,
+            AGENT,
+            BASE_TOKEN);
     long boundBasis = kind == IterationKind.UPDATE ? MaskedReply.bindChange(basis, CHANGE) : basis;
     return new Message.MemberAnswer(
         RUN,
         iteration,
         new Message.Announcement(AGENT, Keys.computePublicKey(new byte[Keys.KEY_BYTES]), 10_000, 0),
-        MemberStatus.OPTED_OUT, Optional.of(new MaskedReply(boundBasis, words, token, new long[0], new long[0])),
-        false, statedChange, seenCount, true);
+        MemberStatus.OPTED_OUT,
+        Optional.of(new MaskedReply(boundBasis, words, token, new long[0], new long[0])),
+        false,
+        statedChange,
+        seenCount,
+        true);
   }
 }

@@ -139,7 +139,10 @@ final class CohortFixture {
 
   long[] getDefaultWatts(int memberIndex) {
     return Arrays.stream(
-            simulation.getPopulation().generatePlans(topology.getMember(0, memberIndex), 0).getWatts(0))
+            simulation
+                .getPopulation()
+                .generatePlans(topology.getMember(0, memberIndex), 0)
+                .getWatts(0))
         .asLongStream()
         .toArray();
   }
@@ -158,11 +161,21 @@ final class CohortFixture {
                       population.getSubmittedPlans(),
                       new EmptyHistory());
               assertThat(
-                      pollMember(created, agent, IterationKind.ROLL_CALL, SCOPE.iteration() - 1, List.of()))
+                      pollMember(
+                          created,
+                          agent,
+                          IterationKind.ROLL_CALL,
+                          SCOPE.iteration() - 1,
+                          List.of()))
                   .isEmpty();
               return created;
             });
-    return pollMember(member, topology.getMember(0, memberIndex), IterationKind.UPDATE, iteration, polledHolderSet);
+    return pollMember(
+        member,
+        topology.getMember(0, memberIndex),
+        IterationKind.UPDATE,
+        iteration,
+        polledHolderSet);
   }
 
   List<MaskedReply> pollJoins(int memberCount) {
@@ -206,9 +219,7 @@ final class CohortFixture {
                             release,
                             ReplyLayout.getCountWord(sumWords(replies)),
                             countMasks,
-                            replies.stream()
-                                .mapToLong(reply -> reply.hiddenCounts()[side])
-                                .sum(),
+                            replies.stream().mapToLong(reply -> reply.hiddenCounts()[side]).sum(),
                             List.of(),
                             0,
                             recipient,
@@ -242,8 +253,7 @@ final class CohortFixture {
             Optional.empty());
     MemberPoll memberPoll = MemberPoll.create(new RunSlots(run.spec().request()), poll, cohort);
     assertThat(member.prepareAnswer(memberPoll, 0)).isCompleted();
-    return member.answerPoll(memberPoll, 0)
-        .flatMap(Message.MemberAnswer::reply);
+    return member.answerPoll(memberPoll, 0).flatMap(Message.MemberAnswer::reply);
   }
 
   private static final class EmptyHistory implements RunHistory {

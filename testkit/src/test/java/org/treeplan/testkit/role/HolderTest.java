@@ -120,7 +120,9 @@ class HolderTest {
   @CsvSource({"7, false", "8, true"})
   void requiresEightAbstainersBelowAMinMoversOfEight(int abstainerCount, boolean isReleased) {
     List<MaskedReply> replies =
-        createMoves(MIN_MOVERS + abstainerCount, row -> row < MIN_MOVERS ? new Change(LOAD, 0, false) : new Change(0, LOAD, false));
+        createMoves(
+            MIN_MOVERS + abstainerCount,
+            row -> row < MIN_MOVERS ? new Change(LOAD, 0, false) : new Change(0, LOAD, false));
     assertThat(cohort.releaseToRoot(Release.DELTA, replies))
         .allMatch(result -> result instanceof RoleResult.SealedOutput == isReleased);
   }
@@ -131,17 +133,19 @@ class HolderTest {
 
   /** Replaces the counts of the first members' joins by those of a move, under the same masks. */
   private List<MaskedReply> createMoves(int memberCount, IntFunction<Change> changes) {
- int joinParts = LOAD | Change.getBit(Part.ENERGY);
+    int joinParts = LOAD | Change.getBit(Part.ENERGY);
     Change join = new Change(joinParts, joinParts, false);
     long[] joinWords = new long[ReplyLayout.getWidth(CohortFixture.SLOT_COUNT)];
-    
+
     ReplyLayout.completeUpdate(joinWords, 0, join);
     List<MaskedReply> replies = cohort.pollJoins(memberCount);
     for (int row = 0; row < memberCount; row++) {
       MaskedReply reply = replies.get(row);
       long[] moveWords = new long[joinWords.length];
       ReplyLayout.complete(moveWords, 0, new long[0], changes.apply(row), MIN_MOVERS);
-      long hiddenChange = ReplyLayout.encodeHiddenCounts(changes.apply(row), MIN_MOVERS) - ReplyLayout.encodeHiddenCounts(join, MIN_MOVERS);
+      long hiddenChange =
+          ReplyLayout.encodeHiddenCounts(changes.apply(row), MIN_MOVERS)
+              - ReplyLayout.encodeHiddenCounts(join, MIN_MOVERS);
       Arrays.setAll(reply.words(), word -> reply.words()[word] + moveWords[word] - joinWords[word]);
       Arrays.setAll(reply.hiddenCounts(), side -> reply.hiddenCounts()[side] + hiddenChange);
     }

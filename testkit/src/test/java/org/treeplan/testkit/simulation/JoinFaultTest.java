@@ -60,8 +60,7 @@ class JoinFaultTest {
     RunTruth truth = new WorkloadRun(homes, 4, agent -> agent < 400 ? 0.9 : 1).executeRun(400);
 
     assertThat(truth.getRounds().get(0).round().standardProfileCount()).isEqualTo(400);
-    assertThat(IntStream.range(0, 400))
-        .allMatch(agent -> !truth.isWaiting(agent));
+    assertThat(IntStream.range(0, 400)).allMatch(agent -> !truth.isWaiting(agent));
   }
 
   @ParameterizedTest

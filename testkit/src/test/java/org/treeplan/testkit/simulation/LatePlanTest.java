@@ -111,7 +111,8 @@ class LatePlanTest {
     RunTruth run = executeRun(PEAK, 300, false);
     if (followsFirstMove) {
       assertThat(IntStream.range(0, 177)).allMatch(this::isCountedExactly);
-      assertThat(simulation.getLog().getCommittedState().getRun(run.getId()).health().revertedCount())
+      assertThat(
+              simulation.getLog().getCommittedState().getRun(run.getId()).health().revertedCount())
           .isEqualTo(IntStream.range(0, homes.size()).filter(run::isWaiting).count());
       executeRun(PEAK, 300, true);
     }
@@ -153,11 +154,10 @@ class LatePlanTest {
     simulation.startMachines();
   }
 
-  
   private RunTruth executeRun(
       Objective objective, int windowSeconds, boolean finalizeWhenConverged) {
     RunRequest request = createRequest(objective, windowSeconds, finalizeWhenConverged);
-    
+
     cluster.openRun(request.withGateClosure(request.startAtMillis() + gateMillis), 0);
     cluster.awaitFinalRuns();
     return cluster.getLatestRun();
@@ -232,9 +232,7 @@ class LatePlanTest {
   }
 
   private long computeInstructedPeakWatts() {
-    return computePeakWatts(
-        agent ->
-            simulation.getHost(agent).getFollowedWatts(agent, date));
+    return computePeakWatts(agent -> simulation.getHost(agent).getFollowedWatts(agent, date));
   }
 
   private long computePeakWatts(IntFunction<int[]> wattsByAgent) {

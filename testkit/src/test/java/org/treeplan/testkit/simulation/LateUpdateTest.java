@@ -67,7 +67,8 @@ class LateUpdateTest {
     int[] lateAgents = IntStream.range(0, LATE_COUNT).toArray();
     assertThat(updates.listUpdates()).containsExactly(lateAgents);
     assertThat(listWaitingAgents()).isEqualTo(lateAgents);
-    assertThat(getAttendance().countWaitingAgents(getStatus().runGrid())).containsExactly(LATE_COUNT);
+    assertThat(getAttendance().countWaitingAgents(getStatus().runGrid()))
+        .containsExactly(LATE_COUNT);
     assertThat(getStatus().waitingCount()).isEqualTo(LATE_COUNT);
     assertThat(getStatus().health().revertedCount()).isEqualTo(LATE_COUNT);
   }
@@ -89,7 +90,8 @@ class LateUpdateTest {
     cluster.awaitFinalRuns();
 
     cluster.checkFinalState();
-    assertThat(updates.listUpdates().stream().flatMapToInt(Arrays::stream).distinct()).hasSize(endAgent);
+    assertThat(updates.listUpdates().stream().flatMapToInt(Arrays::stream).distinct())
+        .hasSize(endAgent);
     assertThat(listWaitingAgents()).isEqualTo(IntStream.range(0, LATE_COUNT).toArray());
   }
 

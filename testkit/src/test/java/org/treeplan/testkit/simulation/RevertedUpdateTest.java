@@ -96,7 +96,6 @@ class RevertedUpdateTest {
   }
 
   @Test
-  
   void countsTheRestAfterOneHomeWithdraws() {
     date.raisePlans(IntStream.of(0), -3000);
     date.executeRun(PEAK);

@@ -51,7 +51,8 @@ class SecondRevisionTest {
   void anAmendmentCountsASecondRevisionWithTheSameEnergy(int firstAgent) {
     revertFirstRevision(60);
     date.cluster.awaitFinalRuns();
-    date.submitPlans(IntStream.range(firstAgent, REVISING_COUNT), agent -> createPlans(agent, 1500, NOON));
+    date.submitPlans(
+        IntStream.range(firstAgent, REVISING_COUNT), agent -> createPlans(agent, 1500, NOON));
 
     date.executeRun(PEAK);
 
@@ -75,7 +76,8 @@ class SecondRevisionTest {
   void countsLongPlansThatKeepTheirEnergyAndChangeTheirNight() {
     createDate(agent -> createLongPlans(agent, NEXT_NIGHT));
     executeLongRun();
-    date.submitPlans(IntStream.range(0, REVISING_COUNT), agent -> createLongPlans(agent, NEXT_NIGHT + 8));
+    date.submitPlans(
+        IntStream.range(0, REVISING_COUNT), agent -> createLongPlans(agent, NEXT_NIGHT + 8));
 
     executeLongRun();
 
@@ -86,10 +88,13 @@ class SecondRevisionTest {
   void countsAllButARandomSplitOfTheHomesThatCancelACommittedNightLoad() {
     createDate(agent -> createLongPlans(agent, NEXT_NIGHT));
     executeLongRun();
-    date.submitPlans(IntStream.range(0, REVISING_COUNT), agent -> createLongPlans(agent, NEXT_NIGHT, NEXT_NIGHT + 8));
+    date.submitPlans(
+        IntStream.range(0, REVISING_COUNT),
+        agent -> createLongPlans(agent, NEXT_NIGHT, NEXT_NIGHT + 8));
     executeLongRun();
     date.submitPlans(IntStream.of(0), agent -> createLongPlans(agent, NEXT_NIGHT + 16));
-    date.submitPlans(IntStream.range(1, REVISING_COUNT), agent -> createLongPlans(agent, NEXT_NIGHT));
+    date.submitPlans(
+        IntStream.range(1, REVISING_COUNT), agent -> createLongPlans(agent, NEXT_NIGHT));
 
     executeLongRun();
 
@@ -107,10 +112,13 @@ class SecondRevisionTest {
     date.startRun(PRICES, 120);
     date.waitUntilStopped();
     date.submitPlans(IntStream.of(0), agent -> createPlans(agent, 0, EVENING));
-    date.submitPlans(IntStream.range(1, REVISING_COUNT), agent -> createPlans(agent, 0, EVENING, NOON));
+    date.submitPlans(
+        IntStream.range(1, REVISING_COUNT), agent -> createPlans(agent, 0, EVENING, NOON));
     date.waitUntil(() -> !updates.listUpdates().isEmpty());
     if (absence == Absence.OFFLINE_UNDER_A_NEW_ROOT) {
-      date.simulation.getAgentFaults().crashAgent(date.getStatus().health().rootAgent(), 5 * SECOND);
+      date.simulation
+          .getAgentFaults()
+          .crashAgent(date.getStatus().health().rootAgent(), 5 * SECOND);
     }
     if (absence == Absence.OFFLINE || absence == Absence.OFFLINE_UNDER_A_NEW_ROOT) {
       date.simulation.getAgentFaults().crashAgent(0, AgentFaultTable.PERMANENT_NANOS);
@@ -141,7 +149,8 @@ class SecondRevisionTest {
     createDate(agent -> createPlans(agent, 0, EVENING));
     date.startRun(PEAK, windowSeconds);
     date.waitUntilStopped();
-    date.submitPlans(IntStream.range(0, REVISING_COUNT), agent -> createPlans(agent, 1500, EVENING));
+    date.submitPlans(
+        IntStream.range(0, REVISING_COUNT), agent -> createPlans(agent, 1500, EVENING));
     date.waitUntil(() -> date.getStatus().health().revertedCount() == REVISING_COUNT);
   }
 
@@ -160,7 +169,9 @@ class SecondRevisionTest {
   private static PlanSet createPlans(int agent, int baseWatts, int... slots) {
     int[] base = addLoad(new int[SLOT_COUNT], 0, SLOT_COUNT, baseWatts);
     return SimulatedDate.createPlans(
-        Arrays.stream(slots).mapToObj(slot -> addLoad(base, slot, 4, 2000 + agent)).toArray(int[][]::new));
+        Arrays.stream(slots)
+            .mapToObj(slot -> addLoad(base, slot, 4, 2000 + agent))
+            .toArray(int[][]::new));
   }
 
   /** The one plan has a load in the evening and in all {@code slots}. */

@@ -73,14 +73,14 @@ class DeviceFaultTest {
         .damageOutput(
             0,
             message -> {
-              if (!(message instanceof Message.MemberAnswer answer)
-                  || answer.reply().isEmpty()) {
+              if (!(message instanceof Message.MemberAnswer answer) || answer.reply().isEmpty()) {
                 return message;
               }
               long[] words = answer.reply().orElseThrow().words();
               long[] error = new long[words.length];
               error[0] = 1;
-              ReplyLayout.completeUpdate(error, -LinearChecksum.compute(new long[] {1}), Change.NONE);
+              ReplyLayout.completeUpdate(
+                  error, -LinearChecksum.compute(new long[] {1}), Change.NONE);
               return (Message)
                   RecordField.replaceField(
                       answer, ".reply.words", Aggregate.sum(List.of(words, error)));

@@ -54,6 +54,10 @@ class FaultyFirstRootTest {
     cluster.submitPlans(request, IntStream.range(0, homeCount - 1), 0);
     cluster.openRun(request, 0);
     new Scenario(cluster, 0).execute();
-    return cluster.getSimulation().getLog().getCommittedState().getRun(cluster.getLatestRun().getId());
+    return cluster
+        .getSimulation()
+        .getLog()
+        .getCommittedState()
+        .getRun(cluster.getLatestRun().getId());
   }
 }

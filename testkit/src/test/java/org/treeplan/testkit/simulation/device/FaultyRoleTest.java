@@ -83,7 +83,6 @@ class FaultyRoleTest {
   }
 
   @Test
-  
   void aMiscomputedBoundDoesNotExceedTheCommittedPeak() {
     steps.addTrigger(
         1,
@@ -151,7 +150,10 @@ class FaultyRoleTest {
         .flatMap(RoundNotice::certificate)
         .map(
             bound ->
-                new Certificate(bound.lowerBoundWatts() ^ (1L << bit), bound.coveredAgentCount(), bound.waitingCount()))
+                new Certificate(
+                    bound.lowerBoundWatts() ^ (1L << bit),
+                    bound.coveredAgentCount(),
+                    bound.waitingCount()))
         .map(
             bound ->
                 (Message)
@@ -165,7 +167,10 @@ class FaultyRoleTest {
         .flatMap(revealed -> revealed.round().certificate())
         .map(
             bound ->
-                new Certificate(bound.lowerBoundWatts() ^ (1L << bit), bound.coveredAgentCount(), bound.waitingCount()))
+                new Certificate(
+                    bound.lowerBoundWatts() ^ (1L << bit),
+                    bound.coveredAgentCount(),
+                    bound.waitingCount()))
         .map(
             bound ->
                 (Message)
