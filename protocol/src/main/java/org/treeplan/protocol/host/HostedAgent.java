@@ -70,7 +70,7 @@ final class HostedAgent {
         () -> {
           if (!hasEnrolledSecret) {
             send.accept(getMember().reportWrongSecret(poll));
-          } else if (pendingAnswer == null && member != null && member.isSetUp(poll)) {
+          } else if (pendingAnswer == null && member != null && member.isSetUp(poll, row)) {
             answerPoll(poll, row, send);
           } else if (poll.poll().iteration() >= pendingIteration) {
             if (pendingAnswer == null) {

@@ -57,9 +57,12 @@ public final class Member {
     plans.invalidateCandidates();
   }
 
-  /** Returns whether an answer needs neither key agreement nor the plan source. */
-  public boolean isSetUp(MemberPoll poll) {
-    return plans.isLoadedFor(poll) && (poll.holders().isEmpty() || masker.hasKeys(poll));
+  /**
+   * Returns whether an answer for {@code row} is likely to need neither key agreement nor the plan
+   * source.
+   */
+  public boolean isSetUp(MemberPoll poll, int row) {
+    return plans.isPreparedFor(poll, row) && (poll.holders().isEmpty() || masker.hasKeys(poll));
   }
 
   /**

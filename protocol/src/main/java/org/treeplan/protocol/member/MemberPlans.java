@@ -76,7 +76,14 @@ final class MemberPlans {
     slots = null;
   }
 
-  boolean isLoadedFor(MemberPoll poll) {
+  /** The new token of an active member nearly always names a target of its moves. */
+  boolean isPreparedFor(MemberPoll poll, int row) {
+    return isLoadedFor(poll)
+        && (status == MemberStatus.ACTIVE
+            || hasSameContent(poll.getWorkingToken(row), workingToken));
+  }
+
+  private boolean isLoadedFor(MemberPoll poll) {
     return slots != null
         && slots.getSlotCount() == poll.slots().getSlotCount()
         && isDayOnly == poll.isDayOnly();

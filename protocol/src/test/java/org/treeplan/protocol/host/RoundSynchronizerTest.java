@@ -197,7 +197,8 @@ class RoundSynchronizerTest {
         new long[DAY],
         new BitSet(),
         new int[1],
-        false);
+        false,
+        Optional.empty());
   }
 
   private BackupContent readBackup() {
