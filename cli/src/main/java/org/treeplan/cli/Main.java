@@ -33,6 +33,7 @@ import org.treeplan.cli.command.SolveCommand;
 import org.treeplan.cli.command.StatusCommand;
 import org.treeplan.cli.enroll.EnrollCommand;
 import org.treeplan.cli.enroll.InitCommand;
+import org.treeplan.cli.enroll.ReplicaCommand;
 import org.treeplan.cli.local.ParentWatchdog;
 import org.treeplan.node.config.Endpoint;
 import org.treeplan.protocol.runtime.RefusedException;
@@ -75,6 +76,7 @@ public final class Main {
           GatewayCommand.class,
           HostCommand.class,
           EnrollCommand.class,
+          ReplicaCommand.class,
           BackupCommand.class,
           RestoreCommand.class,
           GenerateCommand.class,

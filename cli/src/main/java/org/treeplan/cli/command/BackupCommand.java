@@ -6,7 +6,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Locale;
 import java.util.concurrent.Callable;
-import org.treeplan.node.config.LedgerConfig;
 import org.treeplan.node.raft.LogBackup;
 import org.treeplan.node.raft.RaftConfig;
 import picocli.CommandLine.Command;
@@ -41,10 +40,7 @@ public final class BackupCommand implements Callable<Integer> {
     }
     LogBackup.Summary summary =
         LogBackup.createBackup(
-            RaftConfig.listAddresses(LedgerConfig.read(configDirectory)),
-            configDirectory,
-            archive,
-            allowsStale);
+            RaftConfig.read(configDirectory, configDirectory), archive, allowsStale);
     System.out.printf(
         Locale.ROOT,
         "Wrote %s: log index %d from replica %d, %s.%n",

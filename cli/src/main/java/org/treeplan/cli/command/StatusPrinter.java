@@ -20,11 +20,11 @@ final class StatusPrinter {
   }
 
   void printReplicas(List<ReplicaView> replicas) {
-    for (int index = 0; index < replicas.size(); index++) {
-      ReplicaView replica = replicas.get(index);
+    for (ReplicaView replica : replicas) {
+      String state = replica.state() + (replica.voter() ? "" : ", non-voter");
       printRow(
-          "Replica " + index,
-          String.join("  ", replica.url(), replica.state(), replica.detail()).strip());
+          "Replica " + replica.number(),
+          String.join("  ", replica.url(), state, replica.detail()).strip());
     }
   }
 

@@ -32,7 +32,6 @@ import picocli.CommandLine.Spec;
     name = "init",
     description = "Write the CA, credentials and configuration of a new cluster.")
 public final class InitCommand implements Callable<Integer> {
-  private static final int DEFAULT_REPLICA_PORT = 7400;
 
   @Spec private CommandSpec spec = CommandSpec.create();
 
@@ -50,7 +49,7 @@ public final class InitCommand implements Callable<Integer> {
       paramLabel = "HOST[:PORT]",
       description =
           "The ledger replicas. Each uses 3 ports from PORT (default: "
-              + DEFAULT_REPLICA_PORT
+              + ClusterConfig.Replica.DEFAULT_PORT
               + ").")
   private List<String> replicaAddresses = new ArrayList<>();
 
@@ -123,15 +122,8 @@ public final class InitCommand implements Callable<Integer> {
     Arguments.requireAtLeast("--min-movers", minMoversFloor, TreeSettings.MIN_ENROLLED_FLOOR);
     List<ClusterConfig.Replica> replicas = new ArrayList<>();
     for (String address : replicaAddresses) {
-      List<Endpoint> endpoints = reservePorts(address, DEFAULT_REPLICA_PORT, 3);
-      endpoints.get(0).requireUrlHost();
-      if (endpoints.get(0).host().contains(":")) {
-        throw new IllegalArgumentException(
-            "--replicas has the IPv6 address "
-                + address
-                + ", expected a DNS name or an IPv4 address");
-      }
-      replicas.add(new ClusterConfig.Replica(endpoints.get(0), endpoints.get(1), endpoints.get(2)));
+      reservePorts(address, ClusterConfig.Replica.DEFAULT_PORT, 3);
+      replicas.add(ClusterConfig.Replica.parse(address));
     }
     List<HostSpec> hosts = createHosts();
     Provisioner.Deployment deployment =
@@ -215,13 +207,7 @@ public final class InitCommand implements Callable<Integer> {
 
   /** Returns {@code portCount} consecutive endpoints that no other process uses. */
   private List<Endpoint> reservePorts(String text, int defaultPort, int portCount) {
-    String address = text.strip();
-    Endpoint first =
-        Endpoint.parse(address.matches("[^:]*|.*]") ? address + ":" + defaultPort : address);
-    List<Endpoint> endpoints =
-        IntStream.range(0, portCount)
-            .mapToObj(offset -> new Endpoint(first.host(), first.port() + offset))
-            .toList();
+    List<Endpoint> endpoints = Endpoint.parseRange(text, defaultPort, portCount);
     for (Endpoint endpoint : endpoints) {
       if (!usedEndpoints.add(endpoint)) {
         throw new IllegalArgumentException(

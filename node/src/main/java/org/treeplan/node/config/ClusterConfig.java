@@ -22,8 +22,37 @@ public record ClusterConfig(List<Replica> replicas, ZoneId timeZone, int slotSec
       Endpoint apiAddress,
       Endpoint transportAddress,
       Endpoint raftAddress) {
+    public static final int DEFAULT_PORT = 7400;
+
+    public Replica {
+      Arguments.requirePresent("api_address", apiAddress);
+      Arguments.requirePresent("transport_address", transportAddress);
+      Arguments.requirePresent("raft_address", raftAddress);
+    }
+
     public Replica(Endpoint apiAddress, Endpoint transportAddress, Endpoint raftAddress) {
       this(null, apiAddress, transportAddress, raftAddress);
+    }
+
+    /** Returns a replica with three consecutive ports from {@code host[:port]}. */
+    public static Replica parse(String text) {
+      List<Endpoint> endpoints = Endpoint.parseRange(text, DEFAULT_PORT, 3);
+      var replica = new Replica(endpoints.get(0), endpoints.get(1), endpoints.get(2));
+      replica.requireDialableHosts();
+      return replica;
+    }
+
+    /** Throws unless HTTPS clients and Ratis accept the hosts. */
+    public void requireDialableHosts() {
+      for (Endpoint address : List.of(apiAddress, raftAddress)) {
+        address.requireUrlHost();
+        if (address.host().contains(":")) {
+          throw new IllegalArgumentException(
+              "a replica has the IPv6 address "
+                  + address
+                  + ", expected a DNS name or an IPv4 address");
+        }
+      }
     }
 
     public static Replica of(ReplicaRecord replica) {

@@ -5,9 +5,11 @@ import com.fasterxml.jackson.annotation.JsonValue;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.URISyntaxException;
+import java.util.List;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.treeplan.core.validation.Arguments;
 
 /**
@@ -32,6 +34,15 @@ public record Endpoint(String host, int port) {
     return new Endpoint(
         Objects.requireNonNullElse(matcher.group(1), matcher.group(2)),
         Integer.parseInt(matcher.group(3)));
+  }
+
+  /** Returns {@code portCount} consecutive ports from {@code host[:port]}. */
+  public static List<Endpoint> parseRange(String text, int defaultPort, int portCount) {
+    String address = text.strip();
+    Endpoint first = parse(address.matches("[^:]*|.*]") ? address + ":" + defaultPort : address);
+    return IntStream.range(0, portCount)
+        .mapToObj(offset -> new Endpoint(first.host, first.port + offset))
+        .toList();
   }
 
   public static Endpoint createLoopback(int port) {

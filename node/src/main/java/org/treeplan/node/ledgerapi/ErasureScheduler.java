@@ -2,9 +2,11 @@ package org.treeplan.node.ledgerapi;
 
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import org.treeplan.protocol.ledger.Ledger;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.registry.Registry;
+import org.treeplan.protocol.registry.ReplicaRecord;
 
 /**
  * Reports this replica's clock, and has the ledger erase removed homes, whether or not runs still
@@ -15,19 +17,26 @@ final class ErasureScheduler {
 
   private final Ledger ledger;
   private final int replicaIndex;
-  private final int replicaCount;
+  private final List<ReplicaRecord> configuredReplicas;
   private Instant reportedAt = Instant.EPOCH;
 
-  ErasureScheduler(Ledger ledger, int replicaIndex, int replicaCount) {
+  ErasureScheduler(Ledger ledger, int replicaIndex, List<ReplicaRecord> configuredReplicas) {
     this.ledger = ledger;
     this.replicaIndex = replicaIndex;
-    this.replicaCount = replicaCount;
+    this.configuredReplicas = configuredReplicas;
   }
 
   /** Must be called periodically once the log is replayed. The next interval repeats a failure. */
   void eraseIfDue(Instant now) {
     if (Duration.between(reportedAt, now).abs().compareTo(INTERVAL) >= 0) {
       reportedAt = now;
+      int replicaCount =
+          ledger
+              .getLocalState()
+              .readRegistry(Registry::getReplicaSet)
+              .orElse(configuredReplicas)
+              .replicas()
+              .size();
       var unused =
           ledger
               .execute(new Command.ReportClock(replicaIndex, replicaCount, now.toEpochMilli()))

@@ -40,7 +40,7 @@ public final class LedgerApi implements HttpApi, Closeable {
   private final ErasureScheduler erasureScheduler;
   private final RunLogger runLogger;
   private final LedgerMetrics metrics;
-  private final Supplier<CompletableFuture<List<ReplicaHealth>>> pollReplicas;
+  private final ReplicaRoutes replicaRoutes;
   private final InstantSource clock;
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(task -> new Thread(task, "schedule"));
@@ -62,10 +62,11 @@ public final class LedgerApi implements HttpApi, Closeable {
     this.runRoutes = new RunRoutes(ledger, cluster, clock);
     this.enrollmentRoutes = new EnrollmentRoutes(ledger, cluster, authority, clock);
     this.scheduler = new RunScheduler(ledger, cluster, clock);
-    this.erasureScheduler = new ErasureScheduler(ledger, replicaIndex, cluster.replicas().size());
+    this.erasureScheduler =
+        new ErasureScheduler(ledger, replicaIndex, cluster.listReplicaRecords());
     this.runLogger = new RunLogger(clock.instant());
     this.metrics = new LedgerMetrics(ledger, scheduler, clock);
-    this.pollReplicas = pollReplicas;
+    this.replicaRoutes = new ReplicaRoutes(ledger, cluster, replicaIndex, pollReplicas);
     this.clock = clock;
   }
 
@@ -88,7 +89,7 @@ public final class LedgerApi implements HttpApi, Closeable {
     new InputRoutes(ledger, scheduler, cluster, clock).registerRoutes(routes);
     new GridRoutes(ledger, clock).registerRoutes(routes);
     enrollmentRoutes.registerRoutes(routes);
-    routes.get("/v1/replicas", this::listReplicas);
+    replicaRoutes.registerRoutes(routes);
     routes.get(
         "/v1/schedule",
         context ->
@@ -112,8 +113,8 @@ public final class LedgerApi implements HttpApi, Closeable {
   @Override
   public CompletableFuture<?> checkHealth() {
     return ledger
-        .read(state -> "ok")
-        .thenApply(status -> new Health(status, ledger.isLeader(), cluster.timeZone()));
+        .checkWritable()
+        .thenApply(writable -> new Health("ok", ledger.isLeader(), cluster.timeZone()));
   }
 
   @Override
@@ -159,15 +160,5 @@ public final class LedgerApi implements HttpApi, Closeable {
                 scheduler.storeSchedule(
                     Requests.readJson(context, DailySchedule.class),
                     new WriteRequest(ledger, context))));
-  }
-
-  /** Needs no quorum, because its purpose is to diagnose the loss of one. */
-  private void listReplicas(Context context) {
-    Requests.sendJson(
-        context,
-        access
-            .readWithLocalFallback(context, state -> true, state -> true)
-            .thenCompose(authorized -> pollReplicas.get())
-            .thenApply(replicas -> ReplicaView.createListing(replicas, cluster)));
   }
 }

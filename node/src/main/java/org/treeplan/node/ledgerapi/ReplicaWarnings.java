@@ -10,9 +10,10 @@ final class ReplicaWarnings {
   private ReplicaWarnings() {}
 
   static List<Warning> listWarnings(List<ReplicaHealth> replicas) {
+    List<ReplicaHealth> voters = replicas.stream().filter(ReplicaHealth::isVoter).toList();
     boolean hasQuorum =
-        2 * replicas.stream().filter(ReplicaHealth::isServing).count() > replicas.size();
-    // Without a quorum, a recovering replica waits for an answer from every other.
+        2 * voters.stream().filter(ReplicaHealth::isServing).count() > voters.size();
+    // Without a quorum, a recovering replica waits for an answer from every other voter.
     boolean isRecoveryBlocked =
         !hasQuorum
             && replicas.stream()
@@ -36,7 +37,7 @@ final class ReplicaWarnings {
           null);
     }
     String nextStep = "Start or reconnect it, with an empty data directory if its disk is lost.";
-    return isRecoveryBlocked
+    return isRecoveryBlocked && replica.isVoter()
         ? new Warning(
             "replica_blocks_recovery",
             subject + " is unreachable and blocks the recovery of the ledger.",

@@ -66,7 +66,9 @@ public final class LedgerProcess {
     RatisLog log =
         process.addService(
             RatisLog.start(
-                RaftConfig.read(settings.configDirectory(), settings.dataDirectory()), state));
+                RaftConfig.read(settings.configDirectory(), settings.dataDirectory()),
+                state,
+                () -> state.readRegistry(Registry::getReplicaSet).replicas()));
     var unused = log.awaitFailure().thenAccept(process::reportFailure);
     Ledger ledger = new Ledger(log, state);
 

@@ -29,8 +29,8 @@ final class ColdRecoveryRule {
   private ColdRecoveryRule() {}
 
   /**
-   * {@code reports} has one report of every replica. If the result's history is pending, its
-   * replica must start the restored history.
+   * {@code reports} has one report of every voter. If the result's history is pending, its replica
+   * must start the restored history.
    */
   static LogSource selectSource(Collection<ReplicaReport> reports) throws BlockedException {
     List<ReplicaReport> intact =
@@ -52,6 +52,14 @@ final class ColdRecoveryRule {
       if (intact.stream().map(report -> report.log().last()).distinct().count() > 1) {
         throw new BlockedException(
             "the replicas were restored from different backups; restore the same file at every replica");
+      }
+      if (intact.stream()
+              .map(report -> report.log().history().restoredReplicas())
+              .distinct()
+              .count()
+          > 1) {
+        throw new BlockedException(
+            "the replicas were restored with different --replicas; give each the same list");
       }
       return requireNoOtherRunningHistory(selectHighestLog(intact), reports);
     }

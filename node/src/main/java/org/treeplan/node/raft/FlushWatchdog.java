@@ -1,61 +1,48 @@
 package org.treeplan.node.raft;
 
-import java.io.IOException;
 import java.util.Arrays;
-import org.apache.ratis.protocol.ClientId;
-import org.apache.ratis.protocol.LeaderElectionManagementRequest;
-import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.raftlog.RaftLog;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * Makes a leader step down when its disk lags behind a majority of the replicas. Ratis commits
- * nothing beyond the leader's flush index, and the leader's heartbeats prevent an election. The
- * replica is no candidate until its disk has caught up. Called from one thread.
+ * Detects a leader whose disk is stalled or slow, compared with a majority of the other replicas.
+ * Ratis commits nothing beyond the leader's flush index, and the leader's heartbeats prevent an
+ * election. See journal/1301-slow-leader.md. Called from one thread.
  */
 final class FlushWatchdog {
-  static final long CHECK_INTERVAL_MILLIS = 250;
+  /** Advances time with each check, so that a pause of the whole process does not count. */
+  static final long CHECK_INTERVAL_MILLIS = 100;
 
-  private static final Logger LOG = LoggerFactory.getLogger(FlushWatchdog.class);
+  /** Commits that have waited this long in total have cost more than an election. */
+  private static final long MAX_DELAY_MILLIS = 2000;
 
-  /** Beyond this lag every request times out, so an election costs less than waiting. */
-  private static final long MAX_LAG_MILLIS = RatisLog.TIMEOUT.toMillis();
+  /** A sync may take this much longer than the followers' without counting. */
+  private static final long TOLERATED_LAG_MILLIS = 200;
+
+  /** The total delay falls by this much per check without lag: the limit is forgotten in 40 s. */
+  private static final long DECAY_MILLIS = 5;
 
   private final RaftServer.Division division;
-  private final ClientId clientId = ClientId.randomId();
   private long awaitedIndex = RaftLog.INVALID_LOG_INDEX;
-
-  /** Advances with each check, so that a pause of the whole process does not count. */
   private long lagMillis;
-
-  private long callId;
+  private long delayMillis;
 
   FlushWatchdog(RaftServer.Division division) {
     this.division = division;
   }
 
-  void checkFlushIndex() {
+  /** Returns true from when this replica must stop leading until its disk has caught up. */
+  boolean checkDiskIsSlow() {
     RaftLog log = division.getRaftLog();
     if (log.getFlushIndex() >= Math.min(awaitedIndex, log.getNextIndex() - 1)) {
-      if (lagMillis >= MAX_LAG_MILLIS) {
-        LOG.info("The disk has synced log index {}; this replica may lead again", awaitedIndex);
-        setElectionsPaused(false);
-      }
       awaitedIndex = findFollowerQuorumIndex();
       lagMillis = 0;
-      return;
+      delayMillis = Math.max(0, Math.min(delayMillis, MAX_DELAY_MILLIS) - DECAY_MILLIS);
+    } else {
+      lagMillis += CHECK_INTERVAL_MILLIS;
+      delayMillis += lagMillis >= TOLERATED_LAG_MILLIS ? CHECK_INTERVAL_MILLIS : 0;
     }
-    lagMillis += CHECK_INTERVAL_MILLIS;
-    if (lagMillis >= MAX_LAG_MILLIS && division.getInfo().isLeader()) {
-      LOG.warn(
-          "The leader steps down: its disk has not synced log index {} for {} ms. Check this disk.",
-          awaitedIndex,
-          lagMillis);
-      setElectionsPaused(true);
-      requestStepDown();
-    }
+    return delayMillis >= MAX_DELAY_MILLIS;
   }
 
   /** Returns the highest index that a majority without this leader has synced, or -1. */
@@ -67,38 +54,5 @@ final class FlushWatchdog {
     }
     Arrays.sort(matchIndexes);
     return matchIndexes[matchIndexes.length - quorumSize];
-  }
-
-  private void setElectionsPaused(boolean isPaused) {
-    var group = division.getMemberId().getGroupId();
-    var unused =
-        division
-            .getRaftServer()
-            .leaderElectionManagementAsync(
-                isPaused
-                    ? LeaderElectionManagementRequest.newPause(
-                        clientId, division.getId(), group, ++callId)
-                    : LeaderElectionManagementRequest.newResume(
-                        clientId, division.getId(), group, ++callId))
-            .join();
-  }
-
-  /** If the request fails, the next check repeats it. */
-  private void requestStepDown() {
-    try {
-      var unused =
-          division
-              .getRaftServer()
-              .transferLeadershipAsync(
-                  new TransferLeadershipRequest(
-                      clientId,
-                      division.getId(),
-                      division.getMemberId().getGroupId(),
-                      ++callId,
-                      null,
-                      MAX_LAG_MILLIS));
-    } catch (IOException e) {
-      LOG.warn("Cannot step down: {}", e.getMessage());
-    }
   }
 }

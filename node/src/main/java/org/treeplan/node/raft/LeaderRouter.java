@@ -6,11 +6,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
+import org.treeplan.node.raft.ReplicaProtocol.ReadIndex;
 import org.treeplan.node.raft.ReplicaProtocol.Receipt;
 import org.treeplan.node.raft.ReplicaProtocol.Submission;
 
 /**
- * Delivers submissions to the current leader. It resends one after a failure, and as soon as the
+ * Delivers requests to the current leader. It resends one after a failure, and as soon as the
  * leader changes, because a paused or partitioned leader never answers. Thread-safe.
  */
 final class LeaderRouter {
@@ -33,42 +35,55 @@ final class LeaderRouter {
     this.executor = executor;
   }
 
-  /** The future fails with a {@link TimeoutException} unless a commit is confirmed in time. */
+  /** The future fails with a timeout unless a commit is confirmed in time. */
   CompletableFuture<Receipt> submit(Submission submission, Duration timeout) {
-    var delivery = new Delivery(submission, timeout);
+    return callLeader(
+        leader ->
+            leader == localIndex
+                ? replica.submit(submission)
+                : client.submit(leader, submission, timeout),
+        timeout);
+  }
+
+  /** The future fails with a timeout unless a quorum confirms a leader in time. */
+  CompletableFuture<ReadIndex> getReadIndex(Duration timeout) {
+    return callLeader(
+        leader ->
+            leader == localIndex
+                ? new ReadIndexServer(replica, client).confirmReadIndex(replica.getTermReport())
+                : client.getReadIndex(leader, replica.getTermReport()),
+        timeout);
+  }
+
+  private <T> CompletableFuture<T> callLeader(
+      IntFunction<CompletableFuture<T>> call, Duration timeout) {
+    var delivery = new Delivery<>(call);
     Future<?> timer =
         executor.scheduleWithFixedDelay(
             delivery::sendIfNeeded, 0, RETRY_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
     return delivery
-        .receipt
+        .response
         .orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS)
-        .whenComplete((receipt, failure) -> timer.cancel(false));
+        .whenComplete((response, failure) -> timer.cancel(false));
   }
 
-  private final class Delivery {
-    final CompletableFuture<Receipt> receipt = new CompletableFuture<>();
-    private final Submission submission;
-    private final Duration timeout;
+  private final class Delivery<T> {
+    final CompletableFuture<T> response = new CompletableFuture<>();
+    private final IntFunction<CompletableFuture<T>> call;
     private OptionalInt destination = OptionalInt.empty();
-    private CompletableFuture<?> attempt = receipt;
+    private CompletableFuture<?> attempt = response;
 
-    Delivery(Submission submission, Duration timeout) {
-      this.submission = submission;
-      this.timeout = timeout;
+    Delivery(IntFunction<CompletableFuture<T>> call) {
+      this.call = call;
     }
 
     void sendIfNeeded() {
       OptionalInt leader = replica.findLeader();
       if (leader.isPresent()
-          && !receipt.isDone()
+          && !response.isDone()
           && (!leader.equals(destination) || attempt.isCompletedExceptionally())) {
         destination = leader;
-        int index = leader.getAsInt();
-        attempt =
-            (index == localIndex
-                    ? replica.submit(submission)
-                    : client.submit(index, submission, timeout))
-                .thenAccept(receipt::complete);
+        attempt = call.apply(leader.getAsInt()).thenAccept(response::complete);
       }
     }
   }

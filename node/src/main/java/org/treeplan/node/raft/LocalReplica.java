@@ -6,12 +6,10 @@ import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
@@ -51,6 +49,7 @@ import org.treeplan.node.raft.ReplicaProtocol.LogSummary;
 import org.treeplan.node.raft.ReplicaProtocol.Receipt;
 import org.treeplan.node.raft.ReplicaProtocol.ReplicaReport;
 import org.treeplan.node.raft.ReplicaProtocol.Submission;
+import org.treeplan.node.raft.ReplicaProtocol.TermReport;
 import org.treeplan.node.tls.Credentials;
 import org.treeplan.protocol.runtime.ReplicatedLog;
 
@@ -66,12 +65,13 @@ final class LocalReplica implements Closeable {
 
   private final RaftConfig config;
   private final SyncTracker syncTracker = new SyncTracker(this::getFlushIndex);
-  private final ShutdownWitness shutdownWitness = new ShutdownWitness(this::mayHaveBarrier);
+  private final DurableReplyInterceptor appends =
+      new DurableReplyInterceptor(syncTracker::getSyncedIndex);
+  private final ReplicaClient client;
   private final ReplicaStorage storage;
   private final SnapshotStore snapshots;
   private final LogRepair logRepair;
   private final StateMachineAdapter stateMachine;
-  private final List<RaftPeer> peers;
   private final RaftGroupId groupId;
   private final RaftServer server;
   private final ClientId clientId = ClientId.randomId();
@@ -93,7 +93,9 @@ final class LocalReplica implements Closeable {
       throws IOException {
     this.config = config;
     this.storage = storage;
+    this.client = client;
     storedLog = storage.inspectLog(BootstrapMarker.exists(config.credentialsDirectory()));
+    addPeers(storedLog);
     snapshots = new SnapshotStore(storage);
     logRepair =
         new LogRepair(storage.getLog(), syncTracker::getSyncedIndex, () -> storedLog.history());
@@ -107,7 +109,6 @@ final class LocalReplica implements Closeable {
             flushListener,
             failure::complete);
     groupId = RaftGroupId.valueOf(group);
-    peers = createPeers(config);
     var parameters = new Parameters();
     GrpcConfigKeys.TLS.setConf(parameters, ReplicaClient.createTlsConfig(credentials));
     GrpcConfigKeys.Server.setServicesCustomizer(
@@ -115,10 +116,11 @@ final class LocalReplica implements Closeable {
         (builder, types) ->
             builder
                 .permitKeepAliveTime(ReplicaClient.KEEPALIVE_SECONDS / 2, TimeUnit.SECONDS)
-                .intercept(new DurableReplyInterceptor(syncTracker::getSyncedIndex))
+                .intercept(appends)
+                .intercept(new VoteReplyInterceptor())
                 .intercept(new HeartbeatReplyInterceptor())
                 .intercept(new RecoveryInterceptor(() -> division != null))
-                .addService(ReplicaService.createDefinition(this, storage.getLog())));
+                .addService(ReplicaService.createDefinition(this, client, storage.getLog())));
     RaftProperties properties = RatisSettings.createProperties(config);
     // Ratis starts every group that it finds in its storage directory; this one contains none.
     RaftServerConfigKeys.setStorageDir(properties, List.of(storage.getStaging().root().toFile()));
@@ -140,19 +142,12 @@ final class LocalReplica implements Closeable {
   }
 
   static List<RaftPeer> createPeers(RaftConfig config) {
-    return IntStream.range(0, config.addresses().size())
-        .mapToObj(
-            index ->
-                RaftPeer.newBuilder()
-                    .setId(getPeerId(index))
-                    .setAddress(config.addresses().get(index))
-                    .build())
-        .toList();
+    return config.replicas().stream().map(Voters.Peer::of).map(Voters.Peer::toRaftPeer).toList();
   }
 
   void startListening() throws IOException {
     // The first address of a peer takes effect, so the configuration overrides those in the log.
-    server.getServerRpc().addRaftPeers(peers);
+    server.getServerRpc().addRaftPeers(createPeers(config));
     ExitUtils.disableSystemExit();
     try {
       server.start();
@@ -168,23 +163,67 @@ final class LocalReplica implements Closeable {
   }
 
   /** Joins the Raft group, without the right to vote for another replica in {@code log.term()}. */
-  RaftServer.Division startRaft(LogSummary log) throws IOException {
+  RaftControl startRaft(LogSummary log) throws IOException {
     storage.getLog().writeTerm(log.term(), server.getId());
+    storage.getLog().writeSnapshotConfiguration();
     storage.getLog().syncDirectories();
+    addPeers(log);
+    List<RaftPeer> initialVoters =
+        IntStream.range(0, config.initialReplicaCount())
+            .mapToObj(number -> client.getPeer(number).toRaftPeer())
+            .toList();
     storedLog = log;
     BootstrapMarker.delete(config.credentialsDirectory());
     RaftServerConfigKeys.setStorageDir(
         server.getProperties(), List.of(storage.getGroupParent().toFile()));
-    requireSuccess(
+    RaftControl.requireSuccess(
         server.groupManagement(
             GroupManagementRequest.newAdd(
                 clientId,
                 server.getId(),
                 callIds.incrementAndGet(),
-                RaftGroup.valueOf(groupId, peers),
+                RaftGroup.valueOf(groupId, initialVoters),
                 false)));
-    division = server.getDivision(groupId);
-    return division;
+    var control = new RaftControl(server.getDivision(groupId), appends);
+    Voters voters = control.getVoters();
+    int number = config.replicaIndex();
+    if (voters.isChanging() && voters.isCurrent(number) != voters.isPrevious(number)) {
+      control.enableVoting();
+    }
+    division = control.division();
+    return control;
+  }
+
+  private void addPeers(LogSummary log) {
+    log.voters().stream().flatMap(Voters::streamPeers).forEach(client::addPeer);
+  }
+
+  /** Throws {@link IllegalStateException} until Raft has started. */
+  RaftControl getControl() {
+    RaftServer.Division running = division;
+    if (running == null) {
+      throw new IllegalStateException("replica " + config.replicaIndex() + " is recovering");
+    }
+    return new RaftControl(running, appends);
+  }
+
+  /** Returns the latest voters that this replica knows. */
+  Voters getVoters() {
+    RaftServer.Division running = division;
+    if (running == null) {
+      return storedLog.voters().orElse(Voters.createInitial(config.initialReplicaCount()));
+    }
+    Voters voters = Voters.of(running.getRaftConf());
+    return snapshots
+        .findAppliedVoters()
+        .filter(applied -> applied.index() > voters.index())
+        .orElse(voters);
+  }
+
+  /** Throws {@link IllegalStateException} until Raft has started. */
+  TermReport getTermReport() {
+    long term = getControl().getTerm();
+    return new TermReport(config.replicaIndex(), storedLog.history().restoreId(), term);
   }
 
   /** Appends {@code submission}; the future fails unless this replica leads until it commits. */
@@ -223,18 +262,12 @@ final class LocalReplica implements Closeable {
   }
 
   private static Receipt decodeReceipt(RaftClientReply reply) {
-    requireSuccess(reply);
+    RaftControl.requireSuccess(reply);
     ByteString content = reply.getMessage().getContent();
     if (content.isEmpty()) {
       throw new IllegalStateException("the leader rejected a chunk of the command");
     }
     return StateMachineAdapter.RECEIPT_CODEC.decode(content.toByteArray());
-  }
-
-  private static void requireSuccess(RaftClientReply reply) {
-    if (!reply.isSuccess()) {
-      throw new CompletionException(reply.getException());
-    }
   }
 
   /** Syncs a newly written snapshot, if any, and asks Ratis to purge the log up to it. */
@@ -289,11 +322,13 @@ final class LocalReplica implements Closeable {
     recoveryDetail = detail;
   }
 
-  /** Returns the index of the replica that this one regards as the leader. */
+  /** Returns the number of the replica that this one regards as the leader. */
   OptionalInt findLeader() {
     RaftServer.Division running = division;
     RaftPeerId leader =
-        running == null || failure.isDone() ? null : running.getInfo().getLeaderId();
+        running == null || failure.isDone() || running.getInfo().isCandidate()
+            ? null
+            : running.getInfo().getLeaderId();
     return leader == null ? OptionalInt.empty() : OptionalInt.of(getReplicaIndex(leader));
   }
 
@@ -310,16 +345,21 @@ final class LocalReplica implements Closeable {
       return Role.LEADER;
     }
     RaftPeerId leader = info.getLeaderId();
-    return leader == null || leader.equals(server.getId()) ? Role.CANDIDATE : Role.FOLLOWER;
+    return leader == null || info.isCandidate() || leader.equals(server.getId())
+        ? Role.CANDIDATE
+        : Role.FOLLOWER;
   }
 
   ReplicaHealth getHealth() {
     Role role = getRole();
+    boolean isVoter = getVoters().isCurrent(config.replicaIndex());
     String detail =
         switch (role) {
           case RECOVERING -> recoveryDetail;
           case CANDIDATE ->
-              "no quorum has elected a leader; check that a majority of the replicas is running and connected";
+              !isVoter
+                  ? "it is no voter; unless it was removed, a leader adds it once both are running and connected"
+                  : "no quorum has elected a leader; check that a majority of the replicas is running and connected";
           case FAILED ->
               "stopped after "
                   + JavaUtils.unwrapCompletionException(failure.join())
@@ -332,72 +372,52 @@ final class LocalReplica implements Closeable {
     long term = running == null ? storedLog.term() : running.getInfo().getCurrentTerm();
     return new ReplicaHealth(
         config.replicaIndex(),
-        config.addresses().get(config.replicaIndex()),
+        config.getLocalRecord().raftAddress(),
         role,
         term,
         stateMachine.getAppliedIndex(),
-        detail);
+        detail,
+        isVoter);
   }
 
-  ReplicaProtocol.Boot getBoot() {
-    return new ReplicaProtocol.Boot(config.replicaIndex(), bootNonce);
-  }
-
-  ShutdownWitness getShutdownWitness() {
-    return shutdownWitness;
-  }
-
-  private boolean mayHaveBarrier(long afterIndex, long ignoredBootNonce) {
-    RaftServer.Division running = division;
-    return running == null
-        || RecoveryBarriers.mayHaveBarrier(running.getRaftLog(), afterIndex, ignoredBootNonce);
-  }
-
-  ReplicaReport getReport(ReplicaProtocol.ReportRequest request) {
+  /** See {@link ReplicaProtocol.ReportRequest#minTerm}. */
+  ReplicaReport getReport(long minTerm) {
+    if (minTerm > 0 && !getControl().raiseTerm(minTerm)) {
+      throw new IllegalStateException(
+          "replica " + config.replicaIndex() + " has not entered term " + minTerm);
+    }
     return new ReplicaReport(
-        bootNonce,
-        summarizeLog(),
-        getHealth(),
-        shutdownWitness.getVersion(),
-        request.recoveringBoot().flatMap(shutdownWitness::claimShutdown));
+        bootNonce, summarizeLog(minTerm > 0), getHealth(), Optional.of(config.getLocalRecord()));
   }
 
   LogSummary summarizeLog() {
+    return summarizeLog(false);
+  }
+
+  private LogSummary summarizeLog(boolean includesUnsynced) {
     RaftServer.Division running = division;
     if (running == null) {
       return storedLog;
     }
     boolean isDamaged = logRepair.isDamaged();
     LogPosition last =
-        isDamaged ? LogPosition.EMPTY : findLastPosition(running.getRaftLog(), getRole());
+        isDamaged
+            ? LogPosition.EMPTY
+            : findLastPosition(running.getRaftLog(), includesUnsynced || getRole() == Role.LEADER);
     return new LogSummary(
         isDamaged ? LogCondition.CORRUPT : LogCondition.INTACT,
         running.getInfo().getCurrentTerm(),
         last,
-        storedLog.history());
-  }
-
-  /**
-   * Returns the log on disk after {@link #close}, unless it lacks an entry or a term that this
-   * replica may have acknowledged.
-   */
-  Optional<LogSummary> inspectClosedLog() throws IOException {
-    RaftServer.Division closed = Objects.requireNonNull(division);
-    return Optional.of(storage.inspectLog(/* hasBootstrapMarker= */ false))
-        .filter(
-            log ->
-                log.condition() == LogCondition.INTACT
-                    && log.history().equals(storedLog.history())
-                    && log.term() >= closed.getInfo().getCurrentTerm()
-                    && log.last().index() >= syncTracker.getSyncedIndex());
+        storedLog.history(),
+        Optional.of(getVoters()));
   }
 
   /**
    * A leader may still commit its unsynced entries with the acknowledgment of a replica that has
-   * rebooted since. Other replicas omit theirs, which a stalled disk could never provide.
+   * rebooted since. Other replicas usually omit theirs, which a stalled disk could never provide.
    */
-  private LogPosition findLastPosition(RaftLog log, Role role) {
-    TermIndex synced = role == Role.LEADER ? null : log.getTermIndex(syncTracker.getSyncedIndex());
+  private LogPosition findLastPosition(RaftLog log, boolean includesUnsynced) {
+    TermIndex synced = includesUnsynced ? null : log.getTermIndex(syncTracker.getSyncedIndex());
     return Stream.concat(
             Stream.ofNullable(synced != null ? synced : log.getLastEntryTermIndex()),
             Stream.ofNullable(snapshots.getLatestSnapshot())

@@ -6,14 +6,17 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipException;
 import java.util.zip.ZipFile;
@@ -52,17 +55,18 @@ public final class LogBackup {
    * Downloads the leader's log into {@code archive}, with any replica's credentials. With {@code
    * allowStale} and no quorum, it takes the highest log of the reachable replicas.
    */
-  public static Summary createBackup(
-      List<String> addresses, Path credentialsDirectory, Path archive, boolean allowStale)
+  public static Summary createBackup(RaftConfig config, Path archive, boolean allowStale)
       throws IOException {
-    Credentials credentials = Credentials.read(credentialsDirectory);
-    UUID groupId = ReplicaStorage.deriveGroupId(credentials, addresses.size());
+    Credentials credentials = Credentials.read(config.credentialsDirectory());
+    UUID groupId = ReplicaStorage.deriveGroupId(credentials, config.initialReplicaCount());
     Path parent = Objects.requireNonNull(archive.toAbsolutePath().getParent());
     DurableFiles.createDirectories(parent);
     Path workDirectory = Files.createTempDirectory(parent, ".backup");
-    try (var client = new ReplicaClient(addresses, credentials);
+    try (var client = new ReplicaClient(config.replicas(), Optional.empty(), credentials);
         var storage = ReplicaStorage.open(workDirectory, groupId)) {
-      Summary summary = downloadWithRetries(client, addresses.size(), storage, allowStale);
+      Summary summary =
+          downloadWithRetries(
+              client, Voters.createInitial(config.initialReplicaCount()), storage, allowStale);
       writeArchive(
           storage.getStaging(),
           archive,
@@ -74,22 +78,29 @@ public final class LogBackup {
   }
 
   private static Summary downloadWithRetries(
-      ReplicaClient client, int replicaCount, ReplicaStorage storage, boolean allowStale)
+      ReplicaClient client, Voters initialVoters, ReplicaStorage storage, boolean allowStale)
       throws IOException {
     OptionalLong deadlineNanos = OptionalLong.empty();
     while (true) {
-      Collection<ReplicaReport> reports = client.pollReports(FIRST_REPORT_TIMEOUT).join().values();
-      Optional<LogSource> confirmed = client.commitBarrier(reports, 0);
-      long runningCount =
-          reports.stream().filter(report -> report.health().isRunningRaft()).count();
-      boolean hasQuorum = confirmed.isPresent() || 2 * runningCount > replicaCount;
+      Collection<ReplicaReport> reports = client.discoverReports(FIRST_REPORT_TIMEOUT).values();
+      Optional<LogSource> confirmed = client.commitBarrier(reports);
+      Voters voters = ReplicaReport.findLatestVoters(reports).orElse(initialVoters);
+      Set<Integer> running =
+          reports.stream()
+              .map(ReplicaReport::health)
+              .filter(ReplicaHealth::isRunningRaft)
+              .map(ReplicaHealth::index)
+              .collect(Collectors.toSet());
+      boolean hasQuorum = confirmed.isPresent() || voters.isQuorum(running);
       String failure =
           "No ledger quorum confirmed the backup: "
-              + reports.size()
+              + reports.stream()
+                  .filter(report -> voters.listNumbers().contains(report.health().index()))
+                  .count()
               + " of "
-              + replicaCount
+              + voters.listNumbers().size()
               + " replicas answered, and "
-              + runningCount
+              + running.size()
               + " have recovered. Start or reconnect the others, or pass --allow-stale to accept a backup that may lack committed data";
       boolean isLastAttempt =
           deadlineNanos.isPresent() && System.nanoTime() - deadlineNanos.getAsLong() >= 0;
@@ -135,11 +146,22 @@ public final class LogBackup {
   /**
    * Installs {@code archive} with a pending {@link History} in a data directory without a log.
    * Returns the archive's last index.
+   *
+   * @param replicas the numbers of the restored ledger's replicas; if empty, those of the backup
    */
-  public static long restoreBackup(RaftConfig config, Path archive) throws IOException {
+  public static long restoreBackup(RaftConfig config, Path archive, Set<Integer> replicas)
+      throws IOException {
+    if (!replicas.isEmpty()
+        && (!replicas.contains(config.replicaIndex()) || Collections.min(replicas) < 0)) {
+      throw new IllegalArgumentException(
+          "--replicas is "
+              + replicas
+              + ", expected replica numbers that include this replica's "
+              + config.replicaIndex());
+    }
     UUID groupId =
         ReplicaStorage.deriveGroupId(
-            Credentials.read(config.credentialsDirectory()), config.addresses().size());
+            Credentials.read(config.credentialsDirectory()), config.initialReplicaCount());
     FileOwners.createTraversableParents(config.dataDirectory());
     try (var zip = new ZipFile(archive.toFile());
         var storage = ReplicaStorage.open(config.dataDirectory(), groupId)) {
@@ -155,7 +177,8 @@ public final class LogBackup {
       }
       if (!comment.group(1).equals(groupId.toString())) {
         throw new IllegalArgumentException(
-            archive + " is the backup of a ledger with another cluster CA or replica count");
+            archive
+                + " is the backup of a ledger with another cluster CA or initial replica count");
       }
       LogDirectory staging = storage.getStaging();
       staging.createEmpty();
@@ -167,7 +190,11 @@ public final class LogBackup {
         throw new CorruptLogException(
             "the last index is " + last.index() + ", expected " + comment.group(2));
       }
-      staging.getHistoryFile().writeHistory(new History(0, List.of(new SecureRandom().nextLong())));
+      staging
+          .getHistoryFile()
+          .writeHistory(
+              new History(
+                  0, List.of(new SecureRandom().nextLong()), replicas.stream().sorted().toList()));
       staging.writeTerm(last.term(), LocalReplica.getPeerId(config.replicaIndex()));
       // A replica that is started with another data directory must not format a new ledger.
       BootstrapMarker.delete(config.credentialsDirectory());

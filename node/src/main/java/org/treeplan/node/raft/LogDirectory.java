@@ -1,5 +1,6 @@
 package org.treeplan.node.raft;
 
+import java.io.BufferedInputStream;
 import java.io.File;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -12,11 +13,13 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.RaftPeerId;
@@ -30,6 +33,7 @@ import org.treeplan.node.storage.DurableFiles;
  *
  * <pre>
  * current/raft-meta       term and vote
+ * current/raft-meta.conf  Ratis's copy of a configuration entry, rewritten at each start
  * current/history         the restore that the log continues, if any
  * current/log_*           segments
  * sm/snapshot.TERM_INDEX  state machine snapshot, with its digest in a .md5 file
@@ -106,11 +110,50 @@ record LogDirectory(Path root) {
   }
 
   void writeTerm(long term, RaftPeerId votedFor) throws IOException {
-    // Membership is static. Ratis's cached copy has no checksum and can refer to a truncated entry.
-    Files.deleteIfExists(getSegmentDirectory().resolve("raft-meta.conf"));
     DurableFiles.writeAtomically(
         getMetadataFile(),
         ("term=" + term + "\nvotedFor=" + votedFor + "\n").getBytes(StandardCharsets.UTF_8));
+  }
+
+  /** Gives Ratis the configuration of the snapshot; it reads later ones from the segments. */
+  void writeSnapshotConfiguration() throws IOException {
+    Path file = getSegmentDirectory().resolve("raft-meta.conf");
+    Optional<LogEntryProto> entry = readSnapshotConfiguration();
+    if (entry.isPresent()) {
+      Files.write(file, entry.get().toByteArray());
+    } else {
+      Files.deleteIfExists(file);
+    }
+  }
+
+  /** Returns the voters of a trimmed log, unless it has no configuration entry. */
+  Optional<Voters> readVoters() throws IOException {
+    List<Integer> restoredReplicas = getHistoryFile().readHistory().restoredReplicas();
+    if (!restoredReplicas.isEmpty()) {
+      return Optional.of(Voters.ofNumbers(restoredReplicas));
+    }
+    List<SegmentFile> segments =
+        listDataFiles().stream()
+            .flatMap(name -> SegmentFile.parseName(root.resolve(name)).stream())
+            .sorted(Comparator.comparingLong(SegmentFile::startIndex).reversed())
+            .toList();
+    for (SegmentFile segment : segments) {
+      Optional<LogEntryProto> entry = segment.readPrefix().lastConfigurationEntry();
+      if (entry.isPresent()) {
+        return entry.map(Voters::of);
+      }
+    }
+    return readSnapshotConfiguration().map(Voters::of);
+  }
+
+  private Optional<LogEntryProto> readSnapshotConfiguration() throws IOException {
+    Optional<File> snapshot = findSnapshot(listDataFiles().stream().map(root::resolve).toList());
+    if (snapshot.isEmpty()) {
+      return Optional.empty();
+    }
+    try (var input = new BufferedInputStream(Files.newInputStream(snapshot.get().toPath()))) {
+      return SnapshotHeader.readHeader(input);
+    }
   }
 
   /**
@@ -151,6 +194,29 @@ record LogDirectory(Path root) {
     var envelope =
         new Envelope(
             ReplicaProtocol.EntryKind.COMMAND, 0, last.index(), index, 0, command.length, command);
+    return appendEntry(
+        last,
+        LogEntryProto.newBuilder()
+            .setStateMachineLogEntry(
+                StateMachineLogEntryProto.newBuilder()
+                    .setClientId(ClientId.emptyClientId().toByteString())
+                    .setCallId(index)
+                    .setLogData(envelope.encode())));
+  }
+
+  /** Like {@link #appendCommand}, for a configuration entry. */
+  LogPosition appendVoters(LogPosition last, Voters voters) throws IOException {
+    var configuration = RaftConfigurationProto.newBuilder();
+    voters.current().forEach(peer -> configuration.addPeers(peer.toRaftPeer().getRaftPeerProto()));
+    voters
+        .previous()
+        .forEach(peer -> configuration.addOldPeers(peer.toRaftPeer().getRaftPeerProto()));
+    return appendEntry(last, LogEntryProto.newBuilder().setConfigurationEntry(configuration));
+  }
+
+  private LogPosition appendEntry(LogPosition last, LogEntryProto.Builder entry)
+      throws IOException {
+    long index = last.index() + 1;
     listDataFiles().stream()
         .flatMap(name -> SegmentFile.parseName(root.resolve(name)).stream())
         .filter(segment -> segment.endIndex().isEmpty())
@@ -160,16 +226,7 @@ record LogDirectory(Path root) {
                 getSegmentDirectory().resolve("log_inprogress_" + index),
                 index,
                 OptionalLong.empty()))
-        .appendEntry(
-            LogEntryProto.newBuilder()
-                .setTerm(last.term())
-                .setIndex(index)
-                .setStateMachineLogEntry(
-                    StateMachineLogEntryProto.newBuilder()
-                        .setClientId(ClientId.emptyClientId().toByteString())
-                        .setCallId(index)
-                        .setLogData(envelope.encode()))
-                .build());
+        .appendEntry(entry.setTerm(last.term()).setIndex(index).build());
     return verifyAndTrim();
   }
 
@@ -194,15 +251,16 @@ record LogDirectory(Path root) {
     return verifySegments(files, verifySnapshot(files, retainedLengths), retainedLengths);
   }
 
+  private static Optional<File> findSnapshot(List<Path> files) {
+    return files.stream()
+        .map(Path::toFile)
+        .filter(file -> SimpleStateMachineStorage.SNAPSHOT_REGEX.matcher(file.getName()).matches())
+        .max(Comparator.comparing(SimpleStateMachineStorage::getTermIndexFromSnapshotFile));
+  }
+
   private static LogPosition verifySnapshot(List<Path> files, Map<Path, Long> retainedLengths)
       throws IOException {
-    File snapshot =
-        files.stream()
-            .map(Path::toFile)
-            .filter(
-                file -> SimpleStateMachineStorage.SNAPSHOT_REGEX.matcher(file.getName()).matches())
-            .max(Comparator.comparing(SimpleStateMachineStorage::getTermIndexFromSnapshotFile))
-            .orElse(null);
+    File snapshot = findSnapshot(files).orElse(null);
     if (snapshot == null) {
       return LogPosition.EMPTY;
     }

@@ -5,6 +5,8 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -13,17 +15,17 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
-import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.treeplan.node.raft.ReplicaProtocol.EntryKind;
+import org.treeplan.node.raft.ReplicaProtocol.ReadIndex;
 import org.treeplan.node.raft.ReplicaProtocol.Receipt;
 import org.treeplan.node.raft.ReplicaProtocol.ReplicaReport;
 import org.treeplan.node.raft.ReplicaProtocol.Submission;
 import org.treeplan.node.tls.Credentials;
+import org.treeplan.protocol.registry.ReplicaRecord;
 import org.treeplan.protocol.runtime.RefusedException;
 import org.treeplan.protocol.runtime.ReplicatedLog;
 
@@ -47,13 +49,14 @@ public final class RatisLog implements ReplicatedLog, Closeable {
   private final ReplicaStorage storage;
   private final LocalReplica replica;
   private final ReplicaClient client;
-  private final ShutdownAnnouncer shutdownAnnouncer;
+  private final Supplier<List<ReplicaRecord>> listedReplicas;
   private final LeaderRouter router;
-  private final BarrierBatcher<Receipt> barriers;
+  private final BarrierBatcher<ReadIndex> readBarriers;
+  private final BarrierBatcher<Receipt> writeBarriers;
   private final Executor callbackExecutor = createExecutor("raft-callback", CALLBACK_THREAD_COUNT);
   private final Semaphore pendingBytes = new Semaphore(MAX_PENDING_BYTES);
   private final CompletableFuture<IOException> failure = new CompletableFuture<>();
-  private final Thread supervisor = new Thread(this::superviseReplica, "raft-supervisor");
+  private final Thread supervisor;
   private volatile boolean closed;
 
   private RatisLog(
@@ -61,44 +64,57 @@ public final class RatisLog implements ReplicatedLog, Closeable {
       ReplicaStorage storage,
       LocalReplica replica,
       ReplicaClient client,
-      Credentials credentials) {
-    shutdownAnnouncer = new ShutdownAnnouncer(config, credentials);
+      Supplier<List<ReplicaRecord>> listedReplicas,
+      Duration silenceTimeout) {
+    this.listedReplicas = listedReplicas;
+    supervisor = new Thread(() -> superviseReplica(silenceTimeout), "raft-supervisor");
     this.config = config;
     this.storage = storage;
     this.replica = replica;
     this.client = client;
     ScheduledExecutorService executor = createExecutor("raft-router", 1);
     router = new LeaderRouter(config.replicaIndex(), replica, client, executor);
-    barriers =
-        new BarrierBatcher<>(
-            () -> router.submit(new Submission(EntryKind.BARRIER, new byte[0]), TIMEOUT), executor);
+    readBarriers = new BarrierBatcher<>(() -> router.getReadIndex(TIMEOUT), executor);
+    writeBarriers =
+        new BarrierBatcher<>(() -> router.submit(Submission.BARRIER, TIMEOUT), executor);
   }
 
   /**
    * Locks and verifies the data directory, listens, and recovers in the background. Until recovery
    * ends, requests fail with its status.
+   *
+   * @param listedReplicas returns the replicas in the applied state, or none if they are those of
+   *     {@code config}
    */
-  public static RatisLog start(RaftConfig config, ReplicatedLog.StateMachine stateMachine)
+  public static RatisLog start(
+      RaftConfig config,
+      ReplicatedLog.StateMachine stateMachine,
+      Supplier<List<ReplicaRecord>> listedReplicas)
       throws IOException {
-    return start(config, stateMachine, () -> {});
+    return start(config, stateMachine, listedReplicas, () -> {}, VoterManager.SILENCE_TIMEOUT);
   }
 
   /**
    * The log thread calls {@code flushListener} before each sync; tests block it to stall the disk.
    */
   static RatisLog start(
-      RaftConfig config, ReplicatedLog.StateMachine stateMachine, Runnable flushListener)
+      RaftConfig config,
+      ReplicatedLog.StateMachine stateMachine,
+      Supplier<List<ReplicaRecord>> listedReplicas,
+      Runnable flushListener,
+      Duration silenceTimeout)
       throws IOException {
     Credentials credentials = Credentials.read(config.credentialsDirectory());
-    UUID groupId = ReplicaStorage.deriveGroupId(credentials, config.addresses().size());
+    UUID groupId = ReplicaStorage.deriveGroupId(credentials, config.initialReplicaCount());
     ReplicaStorage storage = ReplicaStorage.open(config.dataDirectory(), groupId);
-    var client = new ReplicaClient(config.addresses(), credentials);
+    var client =
+        new ReplicaClient(config.replicas(), Optional.of(config.getLocalPeer()), credentials);
     try {
       var replica =
           new LocalReplica(
               config, credentials, groupId, storage, client, stateMachine, flushListener);
       replica.startListening();
-      var log = new RatisLog(config, storage, replica, client, credentials);
+      var log = new RatisLog(config, storage, replica, client, listedReplicas, silenceTimeout);
       log.supervisor.setDaemon(true);
       log.supervisor.start();
       return log;
@@ -136,15 +152,25 @@ public final class RatisLog implements ReplicatedLog, Closeable {
         });
   }
 
-  /** The barrier is a log entry: Ratis's read index is stale after a paused leader resumes. */
+  /** Needs no write; see {@link ReadIndexServer}. */
   @Override
   public CompletableFuture<@Nullable Void> awaitReadBarrier() {
+    return awaitBarrier(() -> readBarriers.joinBatch().thenApply(ReadIndex::index));
+  }
+
+  @Override
+  public CompletableFuture<@Nullable Void> awaitWriteBarrier() {
+    return awaitBarrier(
+        () -> writeBarriers.joinBatch().thenApply(receipt -> receipt.position().index()));
+  }
+
+  private CompletableFuture<@Nullable Void> awaitBarrier(
+      Supplier<CompletableFuture<Long>> barrierIndex) {
     return this.<@Nullable Void>executeRequest(
         () ->
-            barriers
-                .joinBatch()
-                .<@Nullable Void>thenCompose(
-                    receipt -> replica.getStateMachine().awaitApplied(receipt.position().index()))
+            barrierIndex
+                .get()
+                .<@Nullable Void>thenCompose(replica.getStateMachine()::awaitApplied)
                 .orTimeout(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS));
   }
 
@@ -162,27 +188,48 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     return replica.getHealth();
   }
 
-  /** Asks every replica for its health. Completes within two seconds, and never fails. */
+  Voters getVoters() {
+    return replica.getVoters();
+  }
+
+  private List<ReplicaRecord> listMembers() {
+    List<ReplicaRecord> listed = listedReplicas.get();
+    return listed.isEmpty() ? config.replicas() : listed;
+  }
+
+  /**
+   * Asks every listed replica, and every removed one that still votes, for its health. Completes
+   * within two seconds, in number order, and never fails.
+   */
   public CompletableFuture<List<ReplicaHealth>> pollHealth() {
+    List<ReplicaRecord> members = listMembers();
     return client
-        .pollReports()
+        .pollMembers(members, replica.getVoters())
         .thenApply(
-            reports ->
-                IntStream.range(0, config.addresses().size())
-                    .mapToObj(
-                        index -> {
-                          ReplicaReport report = reports.get(index);
-                          return report != null
-                              ? report.health()
-                              : new ReplicaHealth(
-                                  index,
-                                  config.addresses().get(index),
-                                  ReplicaHealth.Role.UNREACHABLE,
-                                  0,
-                                  -1,
-                                  "no answer; check the process and the network");
-                        })
-                    .toList());
+            reports -> {
+              Voters voters =
+                  ReplicaReport.findLatestVoters(reports.values()).orElseGet(replica::getVoters);
+              Set<Integer> numbers = voters.listNumbers();
+              members.forEach(member -> numbers.add(member.number()));
+              return numbers.stream()
+                  .map(
+                      number ->
+                          getHealth(number, reports.get(number))
+                              .withVoter(voters.listNumbers().contains(number)))
+                  .toList();
+            });
+  }
+
+  private ReplicaHealth getHealth(int number, @Nullable ReplicaReport report) {
+    return report != null
+        ? report.health()
+        : new ReplicaHealth(
+            number,
+            client.getPeer(number).address(),
+            ReplicaHealth.Role.UNREACHABLE,
+            0,
+            -1,
+            "no answer; check the process and the network");
   }
 
   /** Makes every replica write a snapshot at the same index, so that recovery can reuse it. */
@@ -198,7 +245,9 @@ public final class RatisLog implements ReplicatedLog, Closeable {
       Supplier<CompletableFuture<T>> request) {
     var result = new CompletableFuture<T>();
     ReplicaHealth.Role role = replica.getRole();
-    if (role == ReplicaHealth.Role.RECOVERING || role == ReplicaHealth.Role.FAILED) {
+    if (role == ReplicaHealth.Role.RECOVERING
+        || role == ReplicaHealth.Role.FAILED
+        || (role == ReplicaHealth.Role.CANDIDATE && !getHealth().isVoter())) {
       result.completeExceptionally(createRefusal(getHealth().detail()));
       return result;
     }
@@ -231,24 +280,28 @@ public final class RatisLog implements ReplicatedLog, Closeable {
   }
 
   /** Recovers, starts Raft, and maintains the log until the replica fails or is closed. */
-  private void superviseReplica() {
-    ScheduledExecutorService watchdogExecutor = createExecutor("raft-watchdog", 2);
+  private void superviseReplica(Duration silenceTimeout) {
+    ScheduledExecutorService watchdogExecutor = createExecutor("raft-watchdog", 3);
     try {
-      RaftServer.Division division =
+      RaftControl control =
           replica.startRaft(new Recovery(config, replica, storage, client).recoverLog());
-      var unusedFlushTimer =
-          watchdogExecutor.scheduleWithFixedDelay(
-              new FlushWatchdog(division)::checkFlushIndex,
-              0,
-              FlushWatchdog.CHECK_INTERVAL_MILLIS,
-              TimeUnit.MILLISECONDS);
-      var watchdog = new ConnectionWatchdog(division);
-      var unusedTimer =
-          watchdogExecutor.scheduleWithFixedDelay(
-              watchdog::resetStaleConnections,
-              ConnectionWatchdog.TIMEOUT_MILLIS,
-              ConnectionWatchdog.TIMEOUT_MILLIS,
-              TimeUnit.MILLISECONDS);
+      int number = config.replicaIndex();
+      scheduleTask(
+          watchdogExecutor,
+          new Candidacy(number, replica, control)::updateCandidacy,
+          0,
+          FlushWatchdog.CHECK_INTERVAL_MILLIS);
+      scheduleTask(
+          watchdogExecutor,
+          new VoterManager(number, replica, control, client, this::listMembers, silenceTimeout)
+              ::updateVoters,
+          0,
+          VoterManager.CHECK_INTERVAL_MILLIS);
+      scheduleTask(
+          watchdogExecutor,
+          new ConnectionWatchdog(control.division())::resetStaleConnections,
+          ConnectionWatchdog.TIMEOUT_MILLIS,
+          ConnectionWatchdog.TIMEOUT_MILLIS);
       var policy = new SnapshotPolicy();
       StateMachineAdapter stateMachine = replica.getStateMachine();
       while (!replica.getFailure().isDone()) {
@@ -283,6 +336,25 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     }
   }
 
+  /** An exception would otherwise end the repetition without a message. */
+  private void scheduleTask(
+      ScheduledExecutorService executor, Runnable task, long delayMillis, long intervalMillis) {
+    var unused =
+        executor.scheduleWithFixedDelay(
+            () -> {
+              try {
+                task.run();
+              } catch (RuntimeException e) {
+                if (!closed) {
+                  LOG.warn("A periodic task of the replica failed, and is repeated", e);
+                }
+              }
+            },
+            delayMillis,
+            intervalMillis,
+            TimeUnit.MILLISECONDS);
+  }
+
   /** The threads end when idle, so requests that outlive {@link #close} still time out. */
   private static ScheduledExecutorService createExecutor(String name, int threadCount) {
     var executor =
@@ -295,17 +367,25 @@ public final class RatisLog implements ReplicatedLog, Closeable {
 
   @Override
   public void close() throws IOException {
-    boolean wasRunningRaft = !closed && getHealth().isRunningRaft();
+    try {
+      if (!closed) {
+        new ShutdownPreparer(config.replicaIndex(), replica, client).prepareShutdown();
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    } finally {
+      closeAtOnce();
+    }
+  }
+
+  /** Stops without a message to the other replicas, as a crash does. */
+  void closeAtOnce() throws IOException {
     closed = true;
     client.close();
     supervisor.interrupt();
-    try (storage) {
-      try (replica) {
-        supervisor.join();
-      }
-      if (wasRunningRaft) {
-        shutdownAnnouncer.announceShutdown(replica);
-      }
+    try (storage;
+        replica) {
+      supervisor.join();
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }

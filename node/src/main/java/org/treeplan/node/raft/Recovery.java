@@ -3,14 +3,15 @@ package org.treeplan.node.raft;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.security.SecureRandom;
-import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.ratis.thirdparty.io.grpc.StatusRuntimeException;
 import org.slf4j.Logger;
@@ -21,9 +22,10 @@ import org.treeplan.node.raft.ReplicaProtocol.LogCondition;
 import org.treeplan.node.raft.ReplicaProtocol.LogPosition;
 import org.treeplan.node.raft.ReplicaProtocol.LogSummary;
 import org.treeplan.node.raft.ReplicaProtocol.ReplicaReport;
-import org.treeplan.node.raft.ReplicaProtocol.Shutdown;
 import org.treeplan.protocol.ledger.LedgerFormat;
 import org.treeplan.protocol.message.Command;
+import org.treeplan.protocol.registry.RegistryCommand;
+import org.treeplan.protocol.registry.ReplicaRecord;
 
 /**
  * Brings the stored log up to date before Raft starts. It runs at every boot, because a replica
@@ -34,10 +36,13 @@ final class Recovery {
   private static final long WARNING_DELAY_MILLIS = 5_000;
   private static final long WARNING_INTERVAL_MILLIS = 60_000;
 
+  /** The time for other replicas to call one whose old disk names it as the only voter. */
+  private static final long SOLE_VOTER_DELAY_MILLIS = 2_000;
+
   private enum Mode {
     WARM,
     COLD,
-    WITNESSED
+    FENCED
   }
 
   /** The log that this replica must reach, and the reports from which that follows. */
@@ -60,11 +65,9 @@ final class Recovery {
   LogSummary recoverLog() throws IOException, InterruptedException {
     long nextWarningMillis = WARNING_DELAY_MILLIS;
     while (true) {
-      Map<Integer, ReplicaReport> reports = client.pollReports(replica.getBoot()).join();
+      RecoveryScope scope = pollScope();
       Optional<Target> target =
-          findWarmTarget(reports)
-              .or(() -> findColdTarget(reports))
-              .or(() -> findWitnessedTarget(reports));
+          findWarmTarget(scope).or(() -> findColdTarget(scope)).or(() -> findFencedTarget(scope));
       if (target.isPresent()) {
         try {
           return reachTarget(target.get());
@@ -84,41 +87,58 @@ final class Recovery {
     }
   }
 
-  /** Warm recovery: the other replicas commit a barrier that carries this boot's nonce. */
-  private Optional<Target> findWarmTarget(Map<Integer, ReplicaReport> reports) {
-    // An election in which this replica cast a forgotten vote must have timed out first.
-    if (getElapsedMillis() < RatisSettings.MAX_ELECTION_TIMEOUT_MILLIS) {
-      return Optional.empty();
-    }
-    return client
-        .commitBarrier(reports.values(), replica.getBoot().nonce())
-        .map(source -> new Target(Mode.WARM, source, reports.values()));
+  private RecoveryScope pollScope() {
+    return RecoveryScope.compute(
+        replica.summarizeLog(),
+        client.discoverReports(ReplicaClient.REPORT_TIMEOUT).values(),
+        Voters.createInitial(config.initialReplicaCount()));
   }
 
-  /** Cold recovery: the highest log of all replicas, none of which rebooted between two polls. */
-  private Optional<Target> findColdTarget(Map<Integer, ReplicaReport> firstPoll) {
-    int replicaCount = config.addresses().size();
-    Map<Integer, ReplicaReport> reports =
-        firstPoll.size() < replicaCount ? firstPoll : client.pollReports(replica.getBoot()).join();
-    List<String> absent = new ArrayList<>();
-    for (int index = 0; index < replicaCount; index++) {
-      ReplicaReport first = firstPoll.get(index);
-      ReplicaReport second = reports.get(index);
-      if (first == null || second == null || first.bootNonce() != second.bootNonce()) {
-        absent.add("replica " + index + " at " + config.addresses().get(index));
-      }
-    }
+  /** An election in which this replica cast a forgotten vote must have timed out first. */
+  private boolean mayHaveOpenElection() {
+    return getElapsedMillis() < RatisSettings.MAX_ELECTION_TIMEOUT_MILLIS;
+  }
+
+  /** Warm recovery: the other replicas commit a barrier. */
+  private Optional<Target> findWarmTarget(RecoveryScope scope) {
+    return mayHaveOpenElection()
+        ? Optional.empty()
+        : client
+            .commitBarrier(scope.reports())
+            .map(source -> new Target(Mode.WARM, source, scope.reports()));
+  }
+
+  /** Cold recovery: the highest log of all voters, none of which rebooted between two polls. */
+  private Optional<Target> findColdTarget(RecoveryScope firstPoll) {
+    RecoveryScope scope =
+        firstPoll.listVoterReports().size() < firstPoll.voters().size() ? firstPoll : pollScope();
+    List<ReplicaReport> reports = scope.listVoterReports();
+    Set<Long> firstBoots =
+        firstPoll.reports().stream().map(ReplicaReport::bootNonce).collect(Collectors.toSet());
+    Set<Integer> absent = new TreeSet<>(scope.voters());
+    reports.stream()
+        .filter(report -> firstBoots.contains(report.bootNonce()))
+        .forEach(report -> absent.remove(report.health().index()));
     if (!absent.isEmpty()) {
+      replica.setRecoveryDetail(describeAbsentVoters(absent));
+      return Optional.empty();
+    }
+    if (!scope.voters().contains(config.replicaIndex())) {
       replica.setRecoveryDetail(
-          "no quorum is running, so every replica must answer; start or reconnect "
-              + String.join(", ", absent)
-              + " (with an empty data directory if its disk is lost)");
+          "it is no voter, and waits for a leader among the replicas " + scope.voters());
+      return Optional.empty();
+    }
+    LogSummary stored = replica.summarizeLog();
+    if (reports.size() == 1
+        && stored.condition() == LogCondition.INTACT
+        && !stored.history().isPending()
+        && getElapsedMillis() < SOLE_VOTER_DELAY_MILLIS) {
       return Optional.empty();
     }
     try {
-      LogSource source = ColdRecoveryRule.selectSource(reports.values());
+      LogSource source = ColdRecoveryRule.selectSource(reports);
       if (!source.history().isPending() || source.replica() == config.replicaIndex()) {
-        return Optional.of(new Target(Mode.COLD, source, reports.values()));
+        return Optional.of(new Target(Mode.COLD, source, reports));
       }
       replica.setRecoveryDetail("replica " + source.replica() + " is starting the restored log");
     } catch (ColdRecoveryRule.BlockedException e) {
@@ -128,24 +148,69 @@ final class Recovery {
     return Optional.empty();
   }
 
+  private String describeAbsentVoters(Set<Integer> absent) {
+    return "no quorum is running, so every voter must answer; start or reconnect "
+        + absent.stream()
+            .map(client::getPeer)
+            .map(
+                peer ->
+                    "replica "
+                        + peer.number()
+                        + (peer.address().isEmpty() ? "" : " at " + peer.address()))
+            .collect(Collectors.joining(", "))
+        + (replica.summarizeLog().history().isPending()
+            ? ", or restore with --replicas to continue with others"
+            : " (with an empty data directory if its disk is lost)");
+  }
+
   /**
-   * Witnessed recovery: all witnesses confirm that the stored log is the one of the last shutdown.
+   * Fenced recovery: the highest log of running voters that are no quorum, but intersect every
+   * quorum. They first enter a new term, so that no earlier leader can commit beyond their logs.
+   * See journal/1303-demotion.md.
    */
-  private Optional<Target> findWitnessedTarget(Map<Integer, ReplicaReport> reports) {
-    LogSummary stored = replica.summarizeLog();
-    List<Shutdown> shutdowns =
-        reports.values().stream().flatMap(report -> report.callerShutdown().stream()).toList();
-    return shutdowns.stream()
-        .filter(shutdown -> shutdown.log().equals(stored))
+  private Optional<Target> findFencedTarget(RecoveryScope scope) {
+    if (mayHaveOpenElection()
+        || scope.reports().stream().anyMatch(report -> report.health().isServing())) {
+      return Optional.empty();
+    }
+    return findFencingVoters(scope.listVoterReports())
+        .flatMap(
+            running ->
+                findFencingVoters(
+                    client
+                        .pollReports(
+                            running.stream().map(report -> report.health().index()).toList(),
+                            running.stream()
+                                    .mapToLong(report -> report.log().term())
+                                    .max()
+                                    .orElseThrow()
+                                + 1,
+                            ReplicaClient.REPORT_TIMEOUT)
+                        .join()
+                        .values()))
+        .map(fenced -> new Target(Mode.FENCED, ColdRecoveryRule.selectHighestLog(fenced), fenced));
+  }
+
+  private Optional<List<ReplicaReport>> findFencingVoters(Collection<ReplicaReport> reports) {
+    List<ReplicaReport> running =
+        reports.stream()
+            .filter(report -> report.health().isRunningRaft())
+            .filter(report -> report.log().condition() == LogCondition.INTACT)
+            .toList();
+    Set<Integer> numbers =
+        running.stream().map(report -> report.health().index()).collect(Collectors.toSet());
+    return running.stream()
+        .map(ReplicaReport::log)
+        .max(Comparator.comparing(LogSummary::last))
+        .filter(highest -> !hasOtherHistory(replica.summarizeLog(), highest.history()))
         .filter(
-            shutdown -> Collections.frequency(shutdowns, shutdown) == shutdown.witnesses().size())
-        .findAny()
-        .map(
-            shutdown ->
-                new Target(
-                    Mode.WITNESSED,
-                    new LogSource(config.replicaIndex(), stored.history(), stored.last()),
-                    List.of()));
+            highest ->
+                running.stream()
+                    .allMatch(report -> report.log().history().equals(highest.history())))
+        .flatMap(LogSummary::voters)
+        .filter(voters -> voters.isCurrent(config.replicaIndex()))
+        .filter(voters -> voters.intersectsEveryQuorum(numbers) && !voters.isQuorum(numbers))
+        .map(voters -> running);
   }
 
   private LogSummary reachTarget(Target target) throws IOException {
@@ -182,12 +247,16 @@ final class Recovery {
         term);
     replica.setRecoveryDetail("loading the log");
     return new LogSummary(
-        LogCondition.INTACT, term, last, storage.getLog().getHistoryFile().readHistory());
+        LogCondition.INTACT,
+        term,
+        last,
+        storage.getLog().getHistoryFile().readHistory(),
+        storage.getLog().readVoters());
   }
 
   /**
-   * Stages the restored log under a new restore id, followed by {@link Command.MarkRestored}, and
-   * returns its last position. The other replicas copy it.
+   * Stages the restored log under a new restore id, followed by any new replicas and {@link
+   * Command.MarkRestored}, and returns its last position. The other replicas copy it.
    */
   private LogPosition stageRestoredLog(Target target) throws IOException {
     var history =
@@ -202,9 +271,26 @@ final class Recovery {
       Files.copy(storage.getLog().resolveDataFile(name), staging.resolveDataFile(name));
     }
     staging.getHistoryFile().writeHistory(history);
+    LogPosition last = target.source().position();
+    if (!target.source().history().restoredReplicas().isEmpty()) {
+      List<ReplicaRecord> replicas =
+          target.reports().stream()
+              .map(report -> report.addresses().orElseThrow())
+              .sorted(Comparator.comparingInt(ReplicaRecord::number))
+              .toList();
+      last =
+          staging.appendVoters(
+              last,
+              new Voters(
+                  last.index() + 1, replicas.stream().map(Voters.Peer::of).toList(), List.of()));
+      last =
+          staging.appendCommand(
+              last,
+              LedgerFormat.encodeCommand(
+                  new Command.Administer(new RegistryCommand.ChangeReplicas(List.of(), replicas))));
+    }
     return staging.appendCommand(
-        target.source().position(),
-        LedgerFormat.encodeCommand(new Command.MarkRestored(history.restoreId())));
+        last, LedgerFormat.encodeCommand(new Command.MarkRestored(history.restoreId())));
   }
 
   private void installStaging(long term) throws IOException {

@@ -5,16 +5,18 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.logging.Level;
 import java.util.logging.Logger;
-import java.util.stream.IntStream;
 import org.apache.ratis.grpc.GrpcTlsConfig;
 import org.apache.ratis.grpc.GrpcUtil;
 import org.apache.ratis.thirdparty.io.grpc.CallOptions;
@@ -23,6 +25,7 @@ import org.apache.ratis.thirdparty.io.grpc.ConnectivityState;
 import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
 import org.apache.ratis.thirdparty.io.grpc.MethodDescriptor;
 import org.apache.ratis.thirdparty.io.grpc.Status;
+import org.apache.ratis.thirdparty.io.grpc.StatusRuntimeException;
 import org.apache.ratis.thirdparty.io.grpc.netty.NettyChannelBuilder;
 import org.apache.ratis.thirdparty.io.grpc.stub.ClientCalls;
 import org.apache.ratis.thirdparty.io.netty.handler.ssl.SslContext;
@@ -31,19 +34,22 @@ import org.treeplan.node.raft.ReplicaProtocol.DownloadRequest;
 import org.treeplan.node.raft.ReplicaProtocol.FileChunk;
 import org.treeplan.node.raft.ReplicaProtocol.History;
 import org.treeplan.node.raft.ReplicaProtocol.LogPosition;
+import org.treeplan.node.raft.ReplicaProtocol.ReadIndex;
 import org.treeplan.node.raft.ReplicaProtocol.Receipt;
 import org.treeplan.node.raft.ReplicaProtocol.ReplicaReport;
 import org.treeplan.node.raft.ReplicaProtocol.ReportRequest;
 import org.treeplan.node.raft.ReplicaProtocol.Submission;
+import org.treeplan.node.raft.ReplicaProtocol.TermReport;
 import org.treeplan.node.tls.Certificates;
 import org.treeplan.node.tls.Credentials;
 import org.treeplan.node.tls.Tls;
+import org.treeplan.protocol.registry.ReplicaRecord;
 
 /** Calls the {@link ReplicaProtocol} of every replica. Thread-safe. */
 final class ReplicaClient implements Closeable {
   static final long KEEPALIVE_SECONDS = 10;
 
-  private static final Duration REPORT_TIMEOUT = Duration.ofMillis(1500);
+  static final Duration REPORT_TIMEOUT = Duration.ofMillis(1500);
 
   private static final Duration BARRIER_TIMEOUT = Duration.ofSeconds(2);
 
@@ -57,22 +63,44 @@ final class ReplicaClient implements Closeable {
   /** A replica whose log has reached {@code position} in {@code history}. */
   record LogSource(int replica, History history, LogPosition position) {}
 
-  private final List<ManagedChannel> channels;
+  private record Connection(String address, ManagedChannel channel) {}
 
-  ReplicaClient(List<String> addresses, Credentials credentials) {
-    SslContext context = GrpcUtil.buildSslContextForClient(createTlsConfig(credentials));
-    channels =
-        addresses.stream()
-            .map(
-                address ->
-                    NettyChannelBuilder.forTarget("dns:///" + address)
-                        .sslContext(context)
-                        .proxyDetector(target -> null)
-                        .maxInboundMessageSize(ReplicaProtocol.MAX_MESSAGE_BYTES)
-                        .keepAliveTime(KEEPALIVE_SECONDS, TimeUnit.SECONDS)
-                        .keepAliveTimeout(KEEPALIVE_SECONDS, TimeUnit.SECONDS)
-                        .build())
-            .toList();
+  private final Map<Integer, Connection> connections = new ConcurrentHashMap<>();
+  private final SslContext sslContext;
+  private final Optional<Voters.Peer> caller;
+  private boolean isClosed;
+
+  /** {@code caller} is the replica that this process runs, if any. */
+  ReplicaClient(
+      List<ReplicaRecord> replicas, Optional<Voters.Peer> caller, Credentials credentials) {
+    this.caller = caller;
+    sslContext = GrpcUtil.buildSslContextForClient(createTlsConfig(credentials));
+    replicas.forEach(this::addReplica);
+  }
+
+  private void addReplica(ReplicaRecord replica) {
+    addPeer(Voters.Peer.of(replica));
+  }
+
+  /** Makes {@code peer} callable. The first address of a replica takes effect. */
+  synchronized void addPeer(Voters.Peer peer) {
+    if (!isClosed && !peer.address().isEmpty() && !connections.containsKey(peer.number())) {
+      ManagedChannel channel =
+          NettyChannelBuilder.forTarget("dns:///" + peer.address())
+              .sslContext(sslContext)
+              .proxyDetector(target -> null)
+              .maxInboundMessageSize(ReplicaProtocol.MAX_MESSAGE_BYTES)
+              .keepAliveTime(KEEPALIVE_SECONDS, TimeUnit.SECONDS)
+              .keepAliveTimeout(KEEPALIVE_SECONDS, TimeUnit.SECONDS)
+              .build();
+      connections.put(peer.number(), new Connection(peer.address(), channel));
+    }
+  }
+
+  /** Returns {@code replica} with an empty address if it is unknown. */
+  Voters.Peer getPeer(int replica) {
+    Connection connection = connections.get(replica);
+    return new Voters.Peer(replica, connection == null ? "" : connection.address());
   }
 
   /** Returns mutual TLS settings under which both ends must have a replica certificate. */
@@ -86,38 +114,68 @@ final class ReplicaClient implements Closeable {
         .build();
   }
 
-  CompletableFuture<Map<Integer, ReplicaReport>> pollReports() {
-    return pollReports(REPORT_TIMEOUT);
+  /** Blocks for the reports of every known replica and of every voter that a report names. */
+  Map<Integer, ReplicaReport> discoverReports(Duration timeout) {
+    Map<Integer, ReplicaReport> reports = new HashMap<>();
+    Set<Integer> polled = new HashSet<>();
+    while (true) {
+      List<Integer> numbers =
+          connections.keySet().stream().filter(number -> !polled.contains(number)).toList();
+      if (!polled.addAll(numbers)) {
+        return reports;
+      }
+      reports.putAll(pollReports(numbers, 0, timeout).join());
+      reports.values().stream()
+          .flatMap(report -> report.log().voters().stream())
+          .flatMap(Voters::streamPeers)
+          .forEach(this::addPeer);
+    }
   }
 
-  /** Returns the reports by replica index, without the replicas that did not answer. */
-  CompletableFuture<Map<Integer, ReplicaReport>> pollReports(Duration timeout) {
-    return pollReports(new ReportRequest(Optional.empty()), timeout);
+  CompletableFuture<Map<Integer, ReplicaReport>> pollMembers(
+      List<ReplicaRecord> members, Voters voters) {
+    members.forEach(this::addReplica);
+    voters.streamPeers().forEach(this::addPeer);
+    Set<Integer> numbers = voters.listNumbers();
+    members.forEach(member -> numbers.add(member.number()));
+    return pollReports(numbers, 0, REPORT_TIMEOUT);
   }
 
-  CompletableFuture<Map<Integer, ReplicaReport>> pollReports(ReplicaProtocol.Boot recoveringBoot) {
-    return pollReports(new ReportRequest(Optional.of(recoveringBoot)), REPORT_TIMEOUT);
-  }
-
-  private CompletableFuture<Map<Integer, ReplicaReport>> pollReports(
-      ReportRequest request, Duration timeout) {
+  /** Returns the reports by replica number, without the replicas that did not answer. */
+  CompletableFuture<Map<Integer, ReplicaReport>> pollReports(
+      Collection<Integer> replicas, long minTerm, Duration timeout) {
+    var request = new ReportRequest(caller, minTerm);
     Map<Integer, ReplicaReport> reports = new ConcurrentHashMap<>();
     return CompletableFuture.allOf(
-            IntStream.range(0, channels.size())
-                .mapToObj(
+            replicas.stream()
+                .map(
                     replica ->
                         callUnary(replica, ReplicaProtocol.GET_REPORT, request, timeout)
-                            .thenAccept(report -> reports.put(report.health().index(), report)))
+                            .thenAccept(
+                                report -> {
+                                  // The address of a removed replica may belong to another.
+                                  if (report.health().index() == replica) {
+                                    reports.put(replica, report);
+                                  }
+                                }))
                 .toArray(CompletableFuture<?>[]::new))
         .handle((ignored, failure) -> reports);
   }
 
-  /** Blocks until {@code witness} has the notice, or the call has failed. */
-  void notifyShutdown(int witness, ReplicaProtocol.ShutdownNotice notice, Duration timeout) {
-    var unused =
-        callUnary(witness, ReplicaProtocol.NOTIFY_SHUTDOWN, notice, timeout)
-            .handle((reply, failure) -> failure == null)
-            .join();
+  CompletableFuture<TermReport> getTerm(int replica, TermReport local) {
+    return callUnary(replica, ReplicaProtocol.GET_TERM, local, REPORT_TIMEOUT);
+  }
+
+  CompletableFuture<ReadIndex> getReadIndex(int leader, TermReport local) {
+    return callUnary(leader, ReplicaProtocol.GET_READ_INDEX, local, RatisLog.TIMEOUT);
+  }
+
+  /** Blocks, and returns whether {@code leader} has committed the demotion of {@code replica}. */
+  boolean requestDemotion(int leader, int replica) {
+    return callUnary(
+            leader, ReplicaProtocol.DEMOTE, new ReplicaProtocol.Demotion(replica), BARRIER_TIMEOUT)
+        .handle((reply, failure) -> failure == null)
+        .join();
   }
 
   CompletableFuture<Receipt> submit(int replica, Submission submission, Duration timeout) {
@@ -125,14 +183,13 @@ final class ReplicaClient implements Closeable {
   }
 
   /** Blocks until the leader among {@code reports} has committed a new barrier, if it can. */
-  Optional<LogSource> commitBarrier(Collection<ReplicaReport> reports, long nonce) {
-    Submission barrier = RecoveryBarriers.createBarrier(nonce);
+  Optional<LogSource> commitBarrier(Collection<ReplicaReport> reports) {
     return reports.stream()
         .filter(report -> report.health().role() == ReplicaHealth.Role.LEADER)
         .max(Comparator.comparingLong(report -> report.health().term()))
         .flatMap(
             leader ->
-                submit(leader.health().index(), barrier, BARRIER_TIMEOUT)
+                submit(leader.health().index(), Submission.BARRIER, BARRIER_TIMEOUT)
                     .thenApply(
                         receipt ->
                             Optional.of(
@@ -160,6 +217,9 @@ final class ReplicaClient implements Closeable {
 
   private <Q, R> CompletableFuture<R> callUnary(
       int replica, MethodDescriptor<Q, R> method, Q request, Duration timeout) {
+    if (!connections.containsKey(replica)) {
+      return CompletableFuture.failedFuture(createUnknownAddressError(replica));
+    }
     var response = new CompletableFuture<R>();
     ClientCalls.asyncUnaryCall(
         createCall(
@@ -173,15 +233,26 @@ final class ReplicaClient implements Closeable {
 
   private <Q, R> ClientCall<Q, R> createCall(
       int replica, MethodDescriptor<Q, R> method, CallOptions options) {
-    ManagedChannel channel = channels.get(replica);
+    Connection connection = connections.get(replica);
+    if (connection == null) {
+      throw createUnknownAddressError(replica);
+    }
+    ManagedChannel channel = connection.channel();
     if (channel.getState(false) == ConnectivityState.TRANSIENT_FAILURE) {
       channel.resetConnectBackoff(); // gRPC's backoff grows to 120 s; callers pace their retries.
     }
     return channel.newCall(method, options);
   }
 
+  private static StatusRuntimeException createUnknownAddressError(int replica) {
+    return Status.UNAVAILABLE
+        .withDescription("the address of replica " + replica + " is unknown")
+        .asRuntimeException();
+  }
+
   @Override
-  public void close() {
-    channels.forEach(ManagedChannel::shutdownNow);
+  public synchronized void close() {
+    isClosed = true;
+    connections.values().forEach(connection -> connection.channel().shutdownNow());
   }
 }

@@ -6,7 +6,13 @@ package org.treeplan.node.raft;
  * @param detail why the replica is not serving and what the operator should do; otherwise empty
  */
 public record ReplicaHealth(
-    int index, String address, Role role, long term, long appliedIndex, String detail) {
+    int index,
+    String address,
+    Role role,
+    long term,
+    long appliedIndex,
+    String detail,
+    boolean isVoter) {
   /** {@code CANDIDATE} means that Raft is running and the replica knows no leader. */
   public enum Role {
     LEADER,
@@ -15,6 +21,16 @@ public record ReplicaHealth(
     RECOVERING,
     FAILED,
     UNREACHABLE
+  }
+
+  /** Describes a voter. */
+  public ReplicaHealth(
+      int index, String address, Role role, long term, long appliedIndex, String detail) {
+    this(index, address, role, term, appliedIndex, detail, true);
+  }
+
+  ReplicaHealth withVoter(boolean votes) {
+    return new ReplicaHealth(index, address, role, term, appliedIndex, detail, votes);
   }
 
   public boolean isServing() {

@@ -4,10 +4,13 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.thirdparty.io.grpc.MethodDescriptor;
+import org.treeplan.protocol.registry.ReplicaRecord;
 import org.treeplan.protocol.schema.Codec;
 
 /** The gRPC methods that replicas serve beside Ratis's own, on the same port. */
@@ -19,12 +22,14 @@ public final class ReplicaProtocol {
   static final MethodDescriptor<ReportRequest, ReplicaReport> GET_REPORT =
       defineMethod(
           "GetReport", MethodDescriptor.MethodType.UNARY, ReportRequest.class, ReplicaReport.class);
-  static final MethodDescriptor<ShutdownNotice, ShutdownReply> NOTIFY_SHUTDOWN =
+  static final MethodDescriptor<TermReport, TermReport> GET_TERM =
       defineMethod(
-          "NotifyShutdown",
-          MethodDescriptor.MethodType.UNARY,
-          ShutdownNotice.class,
-          ShutdownReply.class);
+          "GetTerm", MethodDescriptor.MethodType.UNARY, TermReport.class, TermReport.class);
+  static final MethodDescriptor<TermReport, ReadIndex> GET_READ_INDEX =
+      defineMethod(
+          "GetReadIndex", MethodDescriptor.MethodType.UNARY, TermReport.class, ReadIndex.class);
+  static final MethodDescriptor<Demotion, Demotion> DEMOTE =
+      defineMethod("Demote", MethodDescriptor.MethodType.UNARY, Demotion.class, Demotion.class);
   static final MethodDescriptor<Submission, Receipt> SUBMIT =
       defineMethod("Submit", MethodDescriptor.MethodType.UNARY, Submission.class, Receipt.class);
   static final MethodDescriptor<DownloadRequest, FileChunk> DOWNLOAD =
@@ -60,9 +65,15 @@ public final class ReplicaProtocol {
    * Identifies the logs that continue one another. A restore reuses log positions, so it starts a
    * new history in two steps. {@code treeplan restore} gives each replica a pending history, with
    * id 0 and one random nonce. One replica then draws the id, and lists the nonces of all.
+   *
+   * @param restoredReplicas in a pending history, the replicas that replace those of the backup
    */
-  public record History(long restoreId, List<Long> restoreNonces) {
+  public record History(long restoreId, List<Long> restoreNonces, List<Integer> restoredReplicas) {
     static final History ORIGINAL = new History(0, List.of());
+
+    History(long restoreId, List<Long> restoreNonces) {
+      this(restoreId, restoreNonces, List.of());
+    }
 
     boolean isPending() {
       return restoreId == 0 && !restoreNonces.isEmpty();
@@ -74,36 +85,46 @@ public final class ReplicaProtocol {
     }
   }
 
-  /** What a replica has stored. {@code last} is empty unless the log is intact. */
-  public record LogSummary(LogCondition condition, long term, LogPosition last, History history) {}
-
-  /** One start of a replica's process. */
-  public record Boot(int replica, long nonce) {}
-
-  /** Asks for a {@link ReplicaReport}. A replica that may start Raft upon it must name its boot. */
-  public record ReportRequest(Optional<Boot> recoveringBoot) {}
+  /**
+   * What a replica has stored. {@code last} is empty unless the log is intact, and {@code voters}
+   * unless it has a configuration entry.
+   */
+  public record LogSummary(
+      LogCondition condition,
+      long term,
+      LogPosition last,
+      History history,
+      Optional<Voters> voters) {}
 
   /**
-   * A replica's state during the boot that drew {@code bootNonce}.
+   * Asks for a {@link ReplicaReport}.
    *
-   * @param witnessVersion must be repeated in a {@link ShutdownNotice} to this replica
-   * @param callerShutdown the shutdown that directly preceded the request's boot, if known
+   * @param caller makes the calling replica known to one whose log does not name it
+   * @param minTerm if positive, a running replica first enters this term, and then also reports the
+   *     entries that it has not synced yet
    */
+  public record ReportRequest(Optional<Voters.Peer> caller, long minTerm) {}
+
+  /** A replica's state during the boot that drew {@code bootNonce}. */
   public record ReplicaReport(
-      long bootNonce,
-      LogSummary log,
-      ReplicaHealth health,
-      long witnessVersion,
-      Optional<Shutdown> callerShutdown) {}
+      long bootNonce, LogSummary log, ReplicaHealth health, Optional<ReplicaRecord> addresses) {
+    /** Returns the voters of the highest log among {@code reports}. */
+    static Optional<Voters> findLatestVoters(Collection<ReplicaReport> reports) {
+      return reports.stream()
+          .map(ReplicaReport::log)
+          .max(Comparator.comparing(LogSummary::last))
+          .flatMap(LogSummary::voters);
+    }
+  }
 
-  /** What a replica had stored when it left Raft, and the replicas that it has told so. */
-  public record Shutdown(LogSummary log, long appliedIndex, List<Integer> witnesses) {}
+  /** The current term of a replica that has recovered. */
+  public record TermReport(int replica, long restoreId, long term) {}
 
-  /** The last message of {@code replica} to a {@link ShutdownWitness}. */
-  public record ShutdownNotice(int replica, long witnessVersion, Shutdown shutdown) {}
+  /** No command after {@code index} was committed when the read began. */
+  public record ReadIndex(long index) {}
 
-  /** Confirms that a {@link ShutdownNotice} has arrived. */
-  public record ShutdownReply() {}
+  /** Asks the leader to demote a silent voter, and confirms that it has. */
+  public record Demotion(int replica) {}
 
   /** What a log entry does. */
   public enum EntryKind {
@@ -113,7 +134,9 @@ public final class ReplicaProtocol {
   }
 
   /** Asks the leader to append. Only a command's {@code payload} reaches the state machine. */
-  public record Submission(EntryKind kind, byte[] payload) {}
+  public record Submission(EntryKind kind, byte[] payload) {
+    static final Submission BARRIER = new Submission(EntryKind.BARRIER, new byte[0]);
+  }
 
   /** The position and result of a committed {@link Submission}. */
   public record Receipt(LogPosition position, byte[] result) {}

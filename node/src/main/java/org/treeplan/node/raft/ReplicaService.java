@@ -1,8 +1,11 @@
 package org.treeplan.node.raft;
 
 import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 import org.apache.ratis.thirdparty.io.grpc.Context;
+import org.apache.ratis.thirdparty.io.grpc.ServerCallHandler;
 import org.apache.ratis.thirdparty.io.grpc.ServerServiceDefinition;
 import org.apache.ratis.thirdparty.io.grpc.Status;
 import org.apache.ratis.thirdparty.io.grpc.StatusRuntimeException;
@@ -18,31 +21,28 @@ final class ReplicaService {
 
   private ReplicaService() {}
 
-  static ServerServiceDefinition createDefinition(LocalReplica replica, LogDirectory log) {
+  static ServerServiceDefinition createDefinition(
+      LocalReplica replica, ReplicaClient client, LogDirectory log) {
+    var reads = new ReadIndexServer(replica, client);
     return ServerServiceDefinition.builder(ReplicaProtocol.SERVICE_NAME)
         .addMethod(
             ReplicaProtocol.GET_REPORT,
-            ServerCalls.asyncUnaryCall(
-                (request, observer) -> sendResponse(observer, replica.getReport(request))))
-        .addMethod(
-            ReplicaProtocol.NOTIFY_SHUTDOWN,
-            ServerCalls.asyncUnaryCall(
-                (notice, observer) -> {
-                  replica.getShutdownWitness().recordShutdown(notice);
-                  sendResponse(observer, new ReplicaProtocol.ShutdownReply());
+            createHandler(
+                request -> {
+                  request.caller().ifPresent(client::addPeer);
+                  return CompletableFuture.completedFuture(replica.getReport(request.minTerm()));
                 }))
         .addMethod(
-            ReplicaProtocol.SUBMIT,
-            ServerCalls.asyncUnaryCall(
-                (submission, observer) ->
-                    replica
-                        .submit(submission)
-                        .thenAccept(receipt -> sendResponse(observer, receipt))
-                        .exceptionally(
-                            failure -> {
-                              sendFailure(observer, failure);
-                              return null;
-                            })))
+            ReplicaProtocol.GET_TERM,
+            createHandler(caller -> CompletableFuture.completedFuture(replica.getTermReport())))
+        .addMethod(ReplicaProtocol.GET_READ_INDEX, createHandler(reads::confirmReadIndex))
+        .addMethod(
+            ReplicaProtocol.DEMOTE,
+            createHandler(
+                demotion ->
+                    VoterManager.demoteVoter(replica.getControl(), demotion.replica())
+                        .thenApply(done -> demotion)))
+        .addMethod(ReplicaProtocol.SUBMIT, createHandler(replica::submit))
         .addMethod(
             ReplicaProtocol.DOWNLOAD,
             ServerCalls.asyncServerStreamingCall(
@@ -74,9 +74,23 @@ final class ReplicaService {
     }
   }
 
-  private static <T> void sendResponse(StreamObserver<T> observer, T response) {
-    observer.onNext(response);
-    observer.onCompleted();
+  private static <Q, R> ServerCallHandler<Q, R> createHandler(
+      Function<Q, CompletableFuture<R>> method) {
+    return ServerCalls.asyncUnaryCall(
+        (request, observer) -> {
+          var unused =
+              CompletableFuture.completedFuture(request)
+                  .thenCompose(method)
+                  .whenComplete(
+                      (response, failure) -> {
+                        if (failure == null) {
+                          observer.onNext(response);
+                          observer.onCompleted();
+                        } else {
+                          sendFailure(observer, failure);
+                        }
+                      });
+        });
   }
 
   private static void sendFailure(StreamObserver<?> observer, Throwable failure) {

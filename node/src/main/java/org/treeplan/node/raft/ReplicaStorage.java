@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.UUID;
@@ -51,7 +52,7 @@ final class ReplicaStorage implements Closeable {
     verifiedDirectory = dataDirectory.resolve("verified");
   }
 
-  /** Derives the id that binds stored data to its format, cluster CA and replica count. */
+  /** Derives the id that binds stored data to its format, cluster CA and initial replica count. */
   static UUID deriveGroupId(Credentials credentials, int replicaCount) {
     String authority =
         HexFormat.of().formatHex(credentials.authority().getPublicKey().getEncoded());
@@ -68,7 +69,7 @@ final class ReplicaStorage implements Closeable {
         throw new IOException(
             "Data directory "
                 + dataDirectory
-                + " belongs to a ledger with another cluster CA, replica count or format version");
+                + " belongs to a ledger with another cluster CA, initial replica count or format version");
       }
       storage.finishInstallation();
       DurableFiles.deleteRecursively(storage.staging.root());
@@ -100,7 +101,8 @@ final class ReplicaStorage implements Closeable {
           hasBootstrapMarker ? LogCondition.NEW : LogCondition.MISSING,
           0,
           LogPosition.EMPTY,
-          History.ORIGINAL);
+          History.ORIGINAL,
+          Optional.empty());
     }
     try {
       LogPosition last = log.verifyAndTrim();
@@ -108,13 +110,18 @@ final class ReplicaStorage implements Closeable {
           LogCondition.INTACT,
           Math.max(term.orElse(0), last.term()),
           last,
-          log.getHistoryFile().readHistory());
+          log.getHistoryFile().readHistory(),
+          log.readVoters());
     } catch (CorruptLogException e) {
       LOG.warn(
           "{}. The log will be replaced by another replica's copy. Check this disk.",
           e.getMessage());
       return new LogSummary(
-          LogCondition.CORRUPT, term.orElse(0), LogPosition.EMPTY, History.ORIGINAL);
+          LogCondition.CORRUPT,
+          term.orElse(0),
+          LogPosition.EMPTY,
+          History.ORIGINAL,
+          Optional.empty());
     }
   }
 

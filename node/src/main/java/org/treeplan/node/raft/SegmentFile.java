@@ -34,7 +34,8 @@ record SegmentFile(Path path, long startIndex, OptionalLong endIndex) {
   private static final byte TERM_TAG = 8;
 
   /** The valid entries at the start of a segment, and the number of bytes up to their end. */
-  record Prefix(List<LogPosition> positions, int byteCount) {}
+  record Prefix(
+      List<LogPosition> positions, int byteCount, Optional<LogEntryProto> lastConfigurationEntry) {}
 
   static Optional<SegmentFile> parseName(Path path) {
     Matcher matcher = NAME.matcher(String.valueOf(path.getFileName()));
@@ -80,6 +81,7 @@ record SegmentFile(Path path, long startIndex, OptionalLong endIndex) {
     ByteBuffer header = SegmentedRaftLogFormat.getHeaderBytebuffer();
     List<LogPosition> positions = new ArrayList<>();
     int byteCount = 0;
+    LogEntryProto configurationEntry = null;
     if (buffer.remaining() >= header.remaining()
         && buffer.slice(0, header.remaining()).equals(header)) {
       buffer.position(header.remaining());
@@ -88,9 +90,10 @@ record SegmentFile(Path path, long startIndex, OptionalLong endIndex) {
           && entry.getIndex() == startIndex + positions.size()) {
         positions.add(new LogPosition(entry.getTerm(), entry.getIndex()));
         byteCount = buffer.position();
+        configurationEntry = entry.hasConfigurationEntry() ? entry : configurationEntry;
       }
     }
-    return new Prefix(positions, byteCount);
+    return new Prefix(positions, byteCount, Optional.ofNullable(configurationEntry));
   }
 
   /** Returns whether any entry in {@code buffer} was created after {@code index} was committed. */

@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.statemachine.SnapshotRetentionPolicy;
@@ -37,6 +38,9 @@ final class SnapshotStore extends SimpleStateMachineStorage {
   private volatile @Nullable SingleFileSnapshotInfo latestSnapshot;
   private volatile boolean awaitsReload;
 
+  /** The last applied one, which the next snapshot stores. */
+  private volatile @Nullable LogEntryProto configurationEntry;
+
   SnapshotStore(ReplicaStorage storage) {
     log = storage.getLog();
     stagingDirectory = storage.getStaging().root();
@@ -56,6 +60,14 @@ final class SnapshotStore extends SimpleStateMachineStorage {
     return latestSnapshot;
   }
 
+  void applyConfiguration(LogEntryProto entry) {
+    configurationEntry = entry;
+  }
+
+  Optional<Voters> findAppliedVoters() {
+    return Optional.ofNullable(configurationEntry).map(Voters::of);
+  }
+
   long getSnapshotBytes() {
     SingleFileSnapshotInfo latest = getLatestSnapshot();
     return latest == null ? 0 : latest.getFile().getPath().toFile().length();
@@ -66,7 +78,17 @@ final class SnapshotStore extends SimpleStateMachineStorage {
     if (unwrittenCapture != null) {
       return false;
     }
-    unwrittenCapture = new Capture(state.captureSnapshot(), position);
+    ReplicatedLog.Snapshot content = state.captureSnapshot();
+    LogEntryProto header = configurationEntry;
+    unwrittenCapture =
+        new Capture(
+            output -> {
+              if (header != null) {
+                SnapshotHeader.writeHeader(output, header);
+              }
+              content.writeTo(output);
+            },
+            position);
     return true;
   }
 
@@ -150,6 +172,7 @@ final class SnapshotStore extends SimpleStateMachineStorage {
     Path file = latest.getFile().getPath();
 
     try (var input = new BufferedInputStream(Files.newInputStream(file), BUFFER_BYTES)) {
+      configurationEntry = SnapshotHeader.readHeader(input).orElse(null);
       state.readSnapshot(input);
     }
     awaitsReload = false;

@@ -5,13 +5,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.proto.RaftProtos.RoleInfoProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
@@ -50,6 +53,8 @@ final class StateMachineAdapter extends BaseStateMachine {
   private final NavigableMap<Long, CompletableFuture<@Nullable Void>> appliedFutures =
       new TreeMap<>();
   private final AtomicLong bytesSinceSnapshot = new AtomicLong();
+  private final Map<TermIndex, RaftConfigurationProto> announcedConfigurations =
+      new ConcurrentHashMap<>();
   private final List<Envelope> chunks = new ArrayList<>();
   private List<?> syncedDirectoryState = List.of();
 
@@ -130,6 +135,29 @@ final class StateMachineAdapter extends BaseStateMachine {
       // A failed future would make Ratis continue with the next entry.
       throw new IllegalStateException("cannot apply the log entry at " + position, e);
     }
+  }
+
+  /** Ratis also announces a leader's uncommitted configuration when it offers a snapshot. */
+  @Override
+  public void notifyConfigurationChanged(
+      long term, long index, RaftConfigurationProto configuration) {
+    announcedConfigurations.put(TermIndex.valueOf(term, index), configuration);
+  }
+
+  /** Ratis has applied one of its own entries. */
+  @Override
+  public void notifyTermIndexUpdated(long term, long index) {
+    RaftConfigurationProto configuration =
+        announcedConfigurations.remove(TermIndex.valueOf(term, index));
+    if (configuration != null) {
+      snapshots.applyConfiguration(
+          LogEntryProto.newBuilder()
+              .setTerm(term)
+              .setIndex(index)
+              .setConfigurationEntry(configuration)
+              .build());
+    }
+    super.notifyTermIndexUpdated(term, index);
   }
 
   /**
@@ -217,8 +245,9 @@ final class StateMachineAdapter extends BaseStateMachine {
           RaftPeerId.valueOf(role.getFollowerInfo().getLeaderInfo().getId().getId());
       long committedIndex =
           getServer().join().getDivision(getGroupId()).getRaftLog().getLastCommittedIndex();
+      // Ratis offers a snapshot to every new voter, which has usually copied the log already.
       Optional<Path> file =
-          snapshots.isAwaitingReload()
+          snapshots.isAwaitingReload() || firstInLog.getIndex() <= committedIndex
               ? Optional.empty()
               : downloader.pollSnapshot(
                   LocalReplica.getReplicaIndex(leader),

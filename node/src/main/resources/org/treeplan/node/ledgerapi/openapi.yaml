@@ -263,14 +263,52 @@ paths:
       summary: Poll every replica (needs no quorum)
       responses:
         "200":
-          description: The replicas in index order.
+          description: The replicas in number order.
           content:
             application/json:
               schema:
                 type: object
                 properties:
                   replicas: {type: array, items: {$ref: "#/components/schemas/Replica"}}
+                  removed_voters:
+                    description: The numbers of removed replicas that still vote and must keep running.
+                    type: array
+                    items: {type: integer}
                   warnings: {type: array, items: {$ref: "#/components/schemas/Warning"}}
+        default: {$ref: "#/components/responses/Problem"}
+    post:
+      operationId: addReplica
+      summary: Add a replica, which votes once it has caught up (operator only)
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [api_address, transport_address, raft_address]
+              properties:
+                api_address: {type: string, description: "host:port of its HTTP API."}
+                transport_address: {type: string, description: "host:port at which hosts connect."}
+                raft_address: {type: string, description: "host:port at which replicas connect."}
+      responses:
+        "200":
+          description: The replica is listed. One that already has these addresses keeps its number.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  number: {type: integer}
+                  cluster: {type: object, description: The field of that name in the replica's ledger.json.}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/replicas/{number}:
+    parameters: [{name: number, in: path, required: true, schema: {type: integer}}]
+    delete:
+      operationId: removeReplica
+      summary: Remove a replica (operator only)
+      description: Responds 409 if the replica serves and no majority of the others does.
+      responses:
+        "200": {description: The replica can be stopped once removed_voters lacks it., content: {application/json: {}}}
         default: {$ref: "#/components/responses/Problem"}
   /:
     get:
@@ -938,7 +976,12 @@ components:
     Replica:
       type: object
       properties:
+        number: {type: integer, description: Never reused.}
         url: {type: string}
+        api_address: {type: string}
+        transport_address: {type: string}
+        raft_address: {type: string}
         state: {enum: [leader, follower, candidate, recovering, failed, unreachable]}
+        voter: {type: boolean, description: False until a new or a silent replica has caught up.}
         applied_index: {type: integer, format: int64}
         detail: {type: string, description: Why the replica is not serving.}

@@ -74,9 +74,9 @@ class ColdRecoveryRuleTest {
       int replica, History history, long lastIndex, Role role) {
     return new ReplicaReport(
         0,
-        new LogSummary(LogCondition.INTACT, 1, new LogPosition(1, lastIndex), history),
+        new LogSummary(
+            LogCondition.INTACT, 1, new LogPosition(1, lastIndex), history, Optional.empty()),
         new ReplicaHealth(replica, "", role, 1, -1, ""),
-        0,
         Optional.empty());
   }
 }

@@ -50,6 +50,28 @@ class LeaderFaultTest {
   }
 
   @ClusterTest
+  void leaderWithASlowDiskHandsOverWhileReadsSucceed() throws Exception {
+    int leader = cluster.awaitLeader();
+    int follower = (leader + 1) % 3;
+    cluster.slowDownDisk(leader);
+    for (int commandCount = 0; commandCount < 6; commandCount++) {
+      cluster.commitCommands(follower, 1, 100);
+      cluster.getLog(follower).awaitReadBarrier().get();
+    }
+    assertThat(cluster.getLog(leader).isLeader()).isFalse();
+    cluster.assertConfirmedCommands();
+  }
+
+  @ClusterTest
+  void readsNeedNoDiskButTheWriteBarrierDoes() throws Exception {
+    cluster.stallDisks(0, 1, 2);
+    for (int index = 0; index < 3; index++) {
+      cluster.getLog(index).awaitReadBarrier().get();
+    }
+    assertThat(TestCluster.awaitSuccess(cluster.getLog(0).awaitWriteBarrier())).isFalse();
+  }
+
+  @ClusterTest
   void bothFollowersRecoverBesideALeaderWithADamagedSegment() throws Exception {
     int leader = cluster.awaitLeader();
     flipBit(cluster.listFiles(leader, "inprogress").get(0), 100);

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -108,14 +109,14 @@ class PendingTruncationTest {
     Credentials credentials = Credentials.read(config.credentialsDirectory());
     var storage = ReplicaStorage.open(config.dataDirectory(), groupId.getUuid());
     resources.push(storage);
-    var client = new ReplicaClient(config.addresses(), credentials);
+    var client = new ReplicaClient(config.replicas(), Optional.empty(), credentials);
     resources.push(client);
     var replica =
         new LocalReplica(
             config, credentials, groupId.getUuid(), storage, client, new CommandSet(), () -> {});
     resources.push(replica);
     replica.startListening();
-    return replica.startRaft(replica.summarizeLog());
+    return replica.startRaft(replica.summarizeLog()).division();
   }
 
   /** Holds the monitor that Ratis's log thread acquires after its next flush. */

@@ -8,6 +8,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
@@ -57,7 +58,7 @@ class RatisLogTest {
       cluster.stopReplicas();
       var state = new CommandSet();
       state.applyGate = new CompletableFuture<>();
-      try (RatisLog log = RatisLog.start(cluster.getConfig(0), state)) {
+      try (RatisLog log = RatisLog.start(cluster.getConfig(0), state, List::of)) {
         try {
           waitUntil(() -> log.getHealth().role() == ReplicaHealth.Role.LEADER);
           assertThat(log.isLeader()).isFalse();
@@ -247,8 +248,9 @@ class RatisLogTest {
   }
 
   private static int countReports(TestCluster cluster, Credentials credentials) {
-    try (var client = new ReplicaClient(cluster.getConfig(0).addresses(), credentials)) {
-      return client.pollReports().join().size();
+    try (var client =
+        new ReplicaClient(cluster.getConfig(0).replicas(), Optional.empty(), credentials)) {
+      return client.discoverReports(ReplicaClient.REPORT_TIMEOUT).size();
     }
   }
 }

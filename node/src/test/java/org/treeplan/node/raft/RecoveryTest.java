@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -43,7 +44,7 @@ class RecoveryTest {
     cluster.commitCommands(0);
     cluster.stopReplicas();
     deleteData(1);
-    LogBackup.restoreBackup(cluster.getConfig(1), backup);
+    LogBackup.restoreBackup(cluster.getConfig(1), backup, Set.of());
     cluster.startReplica(1);
     cluster.startReplica(2);
     cluster.assertRecoveryBlocks(1, "start or reconnect replica 0");
@@ -106,11 +107,7 @@ class RecoveryTest {
     CompletableFuture.delayedExecutor(3, TimeUnit.SECONDS).execute(cluster::isolateReplicas);
     RaftConfig config = cluster.getConfig(follower);
     LogBackup.Summary summary =
-        LogBackup.createBackup(
-            config.addresses(),
-            config.credentialsDirectory(),
-            directory.resolve("slow.zip"),
-            false);
+        LogBackup.createBackup(config, directory.resolve("slow.zip"), false);
     assertThat(summary.isCurrent()).isTrue();
   }
 
@@ -127,15 +124,15 @@ class RecoveryTest {
         .hasMessageContaining("--allow-stale");
     assertThat(cluster.createBackup(backup, true).isCurrent()).isFalse();
     cluster.stopReplicas();
-    assertThatThrownBy(() -> LogBackup.restoreBackup(cluster.getConfig(2), backup))
+    assertThatThrownBy(() -> LogBackup.restoreBackup(cluster.getConfig(2), backup, Set.of()))
         .hasMessageContaining("contains a log");
     Path corrupt = Files.copy(backup, directory.resolve("corrupt.zip"));
     corruptFile(corrupt);
-    assertThatThrownBy(() -> LogBackup.restoreBackup(cluster.getConfig(0), corrupt))
+    assertThatThrownBy(() -> LogBackup.restoreBackup(cluster.getConfig(0), corrupt, Set.of()))
         .hasMessageContaining("not an intact Treeplan backup");
     for (int index = 0; index < 3; index++) {
       deleteData(index);
-      LogBackup.restoreBackup(cluster.getConfig(index), backup);
+      LogBackup.restoreBackup(cluster.getConfig(index), backup, Set.of());
     }
     cluster.startReplicas();
     cluster.commitCommands(0);
@@ -152,7 +149,7 @@ class RecoveryTest {
     cluster.createBackup(backup, false);
     cluster.stopReplicas();
     deleteData(1);
-    LogBackup.restoreBackup(cluster.getConfig(1), backup);
+    LogBackup.restoreBackup(cluster.getConfig(1), backup, Set.of());
     cluster.startReplicas();
     cluster.assertConfirmedCommands();
     assertThat(cluster.getState(1).isRestored).isFalse();

@@ -87,7 +87,7 @@ final class ReplicaProcess implements AutoCloseable {
             args[2],
             Path.of(args[3]),
             Path.of(args[4]));
-    RatisLog log = RatisLog.start(config, state);
+    RatisLog log = RatisLog.start(config, state, List::of);
     for (var input = new Scanner(System.in, StandardCharsets.UTF_8); input.hasNext(); ) {
       CompletableFuture<String> response =
           switch (input.next()) {

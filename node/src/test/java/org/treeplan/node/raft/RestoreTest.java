@@ -7,6 +7,7 @@ import static org.treeplan.node.raft.TestCluster.waitUntil;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Timeout;
@@ -105,7 +106,7 @@ class RestoreTest {
     for (int index = 0; index < 3; index++) {
       DurableFiles.deleteRecursively(getOldDisk(index));
       Files.move(cluster.getConfig(index).dataDirectory(), getOldDisk(index));
-      LogBackup.restoreBackup(cluster.getConfig(index), getArchive());
+      LogBackup.restoreBackup(cluster.getConfig(index), getArchive(), Set.of());
     }
     cluster.startReplicas();
     cluster.commitCommands(0);

@@ -44,7 +44,13 @@ class StalledFinalEntryTest {
   void finalizedAtDoesNotPrecedeTheCommit(@TempDir Path directory) throws Exception {
     String id = openOverdueRun();
     try (var cluster = new TestCluster(directory, 1);
-        RatisLog log = RatisLog.start(cluster.getConfig(0), state, this::stallIfRequested)) {
+        RatisLog log =
+            RatisLog.start(
+                cluster.getConfig(0),
+                state,
+                List::of,
+                this::stallIfRequested,
+                VoterManager.SILENCE_TIMEOUT)) {
       byte[] finalEntry = LedgerFormat.encodeCommand(new Command.FinalizeIfDue(RUN_KEY));
       byte[] otherEntry = LedgerFormat.encodeCommand(new Command.EraseRemovedAgents());
       TestCluster.waitUntil(() -> TestCluster.awaitSuccess(log.append(otherEntry)));

@@ -10,6 +10,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -23,8 +24,13 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.treeplan.node.storage.DurableFiles;
 import org.treeplan.node.tls.CertificateAuthority;
 import org.treeplan.node.tls.Certificates;
+import org.treeplan.protocol.ledger.LedgerFormat;
+import org.treeplan.protocol.message.Command;
+import org.treeplan.protocol.registry.RegistryCommand;
+import org.treeplan.protocol.registry.ReplicaRecord;
 
 /** Replicas in this JVM, with real files and TLS, and a {@link TcpProxy} on every link. */
 final class TestCluster implements Closeable {
@@ -41,10 +47,14 @@ final class TestCluster implements Closeable {
   private final Map<Integer, CommandSet> states = new ConcurrentHashMap<>();
   private final List<Integer> confirmedIds = new ArrayList<>();
   private volatile Set<Integer> isolated = Set.of();
+  private final Path directory;
+  private volatile Duration silenceTimeout = VoterManager.SILENCE_TIMEOUT;
+  private volatile int slowDisk = -1;
   private volatile int slowReplica = -1;
   private volatile Set<Integer> stalled = Set.of();
 
   TestCluster(Path directory, int replicaCount) throws IOException {
+    this.directory = directory;
     int[] ports = IntStream.generate(TestCluster::allocatePort).limit(replicaCount).toArray();
     for (int index = 0; index < replicaCount; index++) {
       List<String> addresses = new ArrayList<>();
@@ -132,7 +142,11 @@ final class TestCluster implements Closeable {
 
   void startReplica(int index) throws IOException {
     states.put(index, new CommandSet());
-    logs.put(index, RatisLog.start(configs.get(index), states.get(index), () -> awaitDisk(index)));
+    CommandSet state = getState(index);
+    logs.put(
+        index,
+        RatisLog.start(
+            getConfig(index), state, state::listReplicas, () -> awaitDisk(index), silenceTimeout));
   }
 
   /** Starts the replicas that are not running. */
@@ -144,9 +158,15 @@ final class TestCluster implements Closeable {
     }
   }
 
+  /** Stops a replica as SIGTERM does. */
+  void terminateReplica(int index) throws IOException {
+    logs.remove(index).close();
+  }
+
+  /** Stops a replica without a message to the others. */
   void stopReplica(int index) {
     try {
-      logs.remove(index).close();
+      logs.remove(index).closeAtOnce();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -173,16 +193,96 @@ final class TestCluster implements Closeable {
     stalled = Set.of(indexes);
   }
 
+  /** Adds one second to each log sync of {@code index}. */
+  void slowDownDisk(int index) {
+    slowDisk = index;
+  }
+
   private void awaitDisk(int index) {
+    if (index == slowDisk) {
+      LockSupport.parkNanos(1_000_000_000);
+    }
     while (stalled.contains(index)) {
       LockSupport.parkNanos(10_000_000);
     }
   }
 
   LogBackup.Summary createBackup(Path archive, boolean allowStale) throws IOException {
-    RaftConfig config = getConfig(0);
-    return LogBackup.createBackup(
-        config.addresses(), config.credentialsDirectory(), archive, allowStale);
+    return LogBackup.createBackup(getConfig(0), archive, allowStale);
+  }
+
+  /** Applies to the replicas that start later. */
+  void setSilenceTimeout(Duration timeout) {
+    silenceTimeout = timeout;
+  }
+
+  /** Lists and configures another replica, whose links have no proxy. Returns its number. */
+  int addReplica() throws Exception {
+    int number = configs.size();
+    List<ReplicaRecord> replicas = new ArrayList<>(listReplicas());
+    replicas.add(new ReplicaRecord(number, "", "", LOOPBACK + ":" + allocatePort()));
+    Path credentials = directory.resolve("config-" + number);
+    authority.issueCredentials(Certificates.getReplicaPeer(number), List.of()).write(credentials);
+    configs.add(
+        new RaftConfig(
+            number,
+            getConfig(0).initialReplicaCount(),
+            replicas,
+            LOOPBACK,
+            directory.resolve("data-" + number),
+            credentials));
+    changeReplicas(replicas);
+    return number;
+  }
+
+  void removeReplica(int number) throws Exception {
+    changeReplicas(listReplicas().stream().filter(replica -> replica.number() != number).toList());
+  }
+
+  private List<ReplicaRecord> listReplicas() throws Exception {
+    int leader = awaitLeader();
+    waitUntil(() -> awaitSuccess(getLog(leader).awaitReadBarrier()));
+    List<ReplicaRecord> listed = getState(leader).listReplicas();
+    return listed.isEmpty() ? configs.stream().map(RaftConfig::getLocalRecord).toList() : listed;
+  }
+
+  private void changeReplicas(List<ReplicaRecord> next) throws Exception {
+    byte[] command =
+        LedgerFormat.encodeCommand(
+            new Command.Administer(new RegistryCommand.ChangeReplicas(List.of(), next)));
+    waitUntil(() -> awaitSuccess(getLog(awaitLeader()).append(command)));
+  }
+
+  /** Waits until the leader reports exactly {@code numbers} as voters, and has committed that. */
+  void awaitVoters(Integer... numbers) throws Exception {
+    waitUntil(
+        () -> {
+          RatisLog leader = getLog(awaitLeader());
+          Voters voters = leader.getVoters();
+          return !voters.isChanging()
+              && voters.listNumbers().equals(Set.of(numbers))
+              && awaitSuccess(leader.awaitWriteBarrier());
+        });
+  }
+
+  /** Copies the data directory of a stopped replica. */
+  void copyDisk(int index) throws IOException {
+    Path data = getConfig(index).dataDirectory();
+    try (Stream<Path> files = Files.walk(data)) {
+      for (Path file : files.toList()) {
+        Files.copy(file, directory.resolve("copy-" + index).resolve(data.relativize(file)));
+      }
+    }
+  }
+
+  /** Replaces the data directory of a stopped replica by that of {@link #copyDisk}. */
+  void rollBackDisk(int index) throws IOException {
+    deleteDisk(index);
+    Files.move(directory.resolve("copy-" + index), getConfig(index).dataDirectory());
+  }
+
+  void deleteDisk(int index) throws IOException {
+    DurableFiles.deleteRecursively(getConfig(index).dataDirectory());
   }
 
   void assertRecoveryBlocks(int index, String expectedDetail) throws Exception {
@@ -255,6 +355,7 @@ final class TestCluster implements Closeable {
   @Override
   public void close() throws IOException {
     stallDisks();
+    slowDownDisk(-1);
     for (TcpProxy proxy : proxies) {
       proxy.close();
     }

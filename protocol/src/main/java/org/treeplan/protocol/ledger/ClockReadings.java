@@ -2,12 +2,14 @@ package org.treeplan.protocol.ledger;
 
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import org.treeplan.protocol.message.Command;
+import org.treeplan.protocol.registry.ReplicaRecord;
 
 /**
- * The latest time that each replica has reported, or 0. Data is deleted by these, so that a
- * minority of fast clocks, the leader's included, deletes nothing. A single replica has no second
- * clock, so a step of its clock counts only once it has lasted.
+ * The latest time that each replica has reported, or 0, by replica number. Data is deleted by
+ * these, so that a minority of fast clocks, the leader's included, deletes nothing. A single
+ * replica has no second clock, so a step of its clock counts only once it has lasted.
  *
  * @param ignoredReportCount the consecutive reports of a single replica since such a step, of which
  *     at most one per hour counts, because a replica also reports at each start
@@ -23,10 +25,11 @@ record ClockReadings(long[] millisByReplica, int ignoredReportCount, long ignore
   private static final int MAX_IGNORED_REPORT_COUNT = 72;
 
   ClockReadings addReport(Command.ReportClock report) {
-    long[] millis = Arrays.copyOf(millisByReplica, report.replicaCount());
+    int length = Math.max(report.replicaCount(), report.replica() + 1);
+    long[] millis = Arrays.copyOf(millisByReplica, Math.max(millisByReplica.length, length));
     if (report.replicaCount() == 1
-        && millis[0] != 0
-        && report.millis() - millis[0] > MAX_STEP_MILLIS
+        && millis[report.replica()] != 0
+        && report.millis() - millis[report.replica()] > MAX_STEP_MILLIS
         && ignoredReportCount < MAX_IGNORED_REPORT_COUNT) {
       return Math.abs(report.millis() - ignoredMillis) < REPORT_INTERVAL_MILLIS
           ? this
@@ -36,11 +39,24 @@ record ClockReadings(long[] millisByReplica, int ignoredReportCount, long ignore
     return new ClockReadings(millis, 0, 0);
   }
 
-  /** Caps {@code leaderMillis} at the time that a majority has reported, once any replica has. */
-  long computeConfirmedMillis(long leaderMillis) {
-    return Arrays.stream(millisByReplica)
+  /**
+   * Caps {@code leaderMillis} at the time that a majority of {@code replicas} has reported, once
+   * any replica has. If {@code replicas} is empty, they have never changed.
+   */
+  long computeConfirmedMillis(long leaderMillis, List<ReplicaRecord> replicas) {
+    long[] millis =
+        replicas.isEmpty() || millisByReplica.length == 0
+            ? millisByReplica
+            : replicas.stream()
+                .mapToLong(
+                    replica ->
+                        replica.number() < millisByReplica.length
+                            ? millisByReplica[replica.number()]
+                            : 0)
+                .toArray();
+    return Arrays.stream(millis)
         .sorted()
-        .skip(Math.max(0, millisByReplica.length - 1) / 2)
+        .skip(Math.max(0, millis.length - 1) / 2)
         .reduce(leaderMillis, Math::min);
   }
 }

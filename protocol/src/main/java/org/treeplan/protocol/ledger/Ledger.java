@@ -57,6 +57,17 @@ public final class Ledger {
             });
   }
 
+  /** Completes once a quorum has synced an empty entry, and this replica has applied it. */
+  public CompletableFuture<?> checkWritable() {
+    return log.awaitWriteBarrier()
+        .handle(
+            (unused, failure) -> {
+              requireQuorum(failure);
+              hasCaughtUp = true;
+              return true;
+            });
+  }
+
   /** Returns this replica's state, which may be behind the log. */
   public LedgerState getLocalState() {
     return state;

@@ -326,7 +326,7 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
 
   /** Returns the time by which data may be deleted when one clock reads {@code nowMillis}. */
   public synchronized long getConfirmedMillis(long nowMillis) {
-    return clocks.computeConfirmedMillis(nowMillis);
+    return clocks.computeConfirmedMillis(nowMillis, registry.getReplicaSet().replicas());
   }
 
   /** Returns {@link RunSpec#omittedHomeCount} of run {@code id}. */

@@ -8,9 +8,8 @@ import org.treeplan.protocol.runtime.Scheduler;
 import org.treeplan.protocol.timing.Timeouts;
 
 /**
- * Shares read barriers among the hosts' queries, and paces them. A barrier is a log entry that
- * every replica syncs, so a steady stream of queries would otherwise keep the log fully busy. Not
- * thread-safe.
+ * Shares read barriers among the hosts' queries, and paces them. A barrier is a round trip to a
+ * quorum, which a steady stream of queries would otherwise repeat without a pause. Not thread-safe.
  */
 final class QueryBarrier {
   /**

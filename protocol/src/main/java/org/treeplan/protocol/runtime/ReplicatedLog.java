@@ -38,6 +38,11 @@ public interface ReplicatedLog {
    */
   CompletableFuture<@Nullable Void> awaitReadBarrier();
 
+  /** Like {@link #awaitReadBarrier}, but also fails if a quorum cannot write to its disks. */
+  default CompletableFuture<@Nullable Void> awaitWriteBarrier() {
+    return awaitReadBarrier();
+  }
+
   /**
    * Returns whether this replica believes that it leads, and has applied every command that earlier
    * leaders committed. A hint, never a basis for safety.

@@ -1,0 +1,179 @@
+package org.treeplan.node.raft;
+
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.treeplan.node.raft.ReplicaProtocol.ReplicaReport;
+import org.treeplan.protocol.registry.ReplicaRecord;
+
+/**
+ * Makes the voters follow the replicas that the ledger lists. The leader takes the first step that
+ * applies, one at a time. See journal/1302-membership.md. Called from one thread.
+ *
+ * <ol>
+ *   <li>Remove a voter that is not listed, if the other running voters are a quorum without it. A
+ *       leader first hands over to one of them.
+ *   <li>Promote a listed replica that has recovered its log.
+ *   <li>Demote a voter that has been silent, if a quorum keeps its size.
+ * </ol>
+ */
+final class VoterManager {
+  static final long CHECK_INTERVAL_MILLIS = 500;
+  static final Duration SILENCE_TIMEOUT = Duration.ofMinutes(1);
+
+  private static final Logger LOG = LoggerFactory.getLogger(VoterManager.class);
+
+  private final int localIndex;
+  private final LocalReplica replica;
+  private final RaftControl control;
+  private final ReplicaClient client;
+  private final Supplier<List<ReplicaRecord>> members;
+  private final Duration silenceTimeout;
+  private final Map<Integer, Long> silentSinceNanos = new HashMap<>();
+  private CompletableFuture<?> step = CompletableFuture.completedFuture(true);
+
+  VoterManager(
+      int localIndex,
+      LocalReplica replica,
+      RaftControl control,
+      ReplicaClient client,
+      Supplier<List<ReplicaRecord>> members,
+      Duration silenceTimeout) {
+    this.localIndex = localIndex;
+    this.replica = replica;
+    this.control = control;
+    this.client = client;
+    this.members = members;
+    this.silenceTimeout = silenceTimeout;
+  }
+
+  void updateVoters() {
+    if (replica.getRole() == ReplicaHealth.Role.FOLLOWER) {
+      replica.getVoters().streamPeers().forEach(client::addPeer);
+      silentSinceNanos.clear();
+      return;
+    }
+    // A replica without a leader polls too: that gives its address to one with an old disk.
+    Map<Integer, ReplicaReport> reports =
+        client.pollMembers(members.get(), replica.getVoters()).join();
+    Voters voters = control.getVoters();
+    Set<Integer> running = listRunning(reports.values(), replica.summarizeLog().history());
+    silentSinceNanos
+        .keySet()
+        .removeIf(number -> running.contains(number) || !voters.isCurrent(number));
+    voters.listNumbers().stream()
+        .filter(number -> !running.contains(number))
+        .forEach(number -> silentSinceNanos.putIfAbsent(number, System.nanoTime()));
+    if (!replica.isLeaderReady() || voters.isChanging() || !step.isDone()) {
+      return;
+    }
+    List<ReplicaRecord> listed = members.get();
+    try {
+      removeUnlisted(voters, listed, running)
+          .or(() -> promoteRecovered(voters, listed, running, reports))
+          .or(() -> demoteSilent(voters))
+          .ifPresent(next -> step = next.whenComplete((done, failure) -> logFailure(failure)));
+    } catch (CompletionException e) {
+      logFailure(e);
+    }
+  }
+
+  /** Returns the numbers of the replicas that run Raft on {@code history}. */
+  static Set<Integer> listRunning(
+      Collection<ReplicaReport> reports, ReplicaProtocol.History history) {
+    return reports.stream()
+        .filter(report -> report.health().isRunningRaft() && report.log().history().equals(history))
+        .map(report -> report.health().index())
+        .collect(Collectors.toSet());
+  }
+
+  private Optional<CompletableFuture<?>> removeUnlisted(
+      Voters voters, List<ReplicaRecord> listed, Set<Integer> running) {
+    Set<Integer> listedNumbers =
+        listed.stream().map(ReplicaRecord::number).collect(Collectors.toSet());
+    for (int number : voters.listNumbers()) {
+      if (!listedNumbers.contains(number)
+          && number != localIndex
+          && voters.withoutVoter(number).isQuorum(running)) {
+        LOG.info("Removing replica {} from the voters {}", number, voters.listNumbers());
+        return Optional.of(control.changeVoters(voters, voters.withoutVoter(number)));
+      }
+    }
+    return voters.listNumbers().stream()
+        .filter(number -> !listedNumbers.contains(localIndex))
+        .filter(number -> listedNumbers.contains(number) && running.contains(number))
+        .findFirst()
+        .map(
+            successor -> {
+              LOG.info("This leader was removed, and hands over to replica {}", successor);
+              return control.transferLeadership(LocalReplica.getPeerId(successor));
+            });
+  }
+
+  private Optional<CompletableFuture<?>> promoteRecovered(
+      Voters voters,
+      List<ReplicaRecord> listed,
+      Set<Integer> running,
+      Map<Integer, ReplicaReport> reports) {
+    for (ReplicaRecord member : listed) {
+      ReplicaReport report = reports.get(member.number());
+      if (report != null
+          && running.contains(member.number())
+          && !voters.isCurrent(member.number())) {
+        if (report.log().term() > control.getTerm()) {
+          // It would reject this leader's entries, and Ratis ignores the term of a non-voter.
+          return Optional.of(
+              CompletableFuture.completedFuture(control.raiseTerm(report.log().term())));
+        }
+        LOG.info(
+            "Replica {} joins the voters {} once it has caught up",
+            member.number(),
+            voters.listNumbers());
+        return Optional.of(control.changeVoters(voters, voters.withVoter(Voters.Peer.of(member))));
+      }
+    }
+    return Optional.empty();
+  }
+
+  private Optional<CompletableFuture<?>> demoteSilent(Voters voters) {
+    return silentSinceNanos.entrySet().stream()
+        .filter(entry -> voters.allowsDemotion() && entry.getKey() != localIndex)
+        .filter(entry -> System.nanoTime() - entry.getValue() >= silenceTimeout.toNanos())
+        .findFirst()
+        .map(entry -> demoteVoter(control, entry.getKey()));
+  }
+
+  /** Fails unless this replica leads, and a quorum keeps its size without {@code number}. */
+  static CompletableFuture<?> demoteVoter(RaftControl control, int number) {
+    Voters voters = control.getVoters();
+    if (!voters.allowsDemotion()
+        || LocalReplica.getPeerId(number).equals(control.division().getId())) {
+      return CompletableFuture.failedFuture(
+          new IllegalStateException(
+              "the voters " + voters.listNumbers() + " need replica " + number));
+    }
+    return control
+        .changeVoters(voters, voters.withoutVoter(number))
+        .thenRun(
+            () ->
+                LOG.warn(
+                    "Replica {} is silent, and is no voter until it has caught up again", number));
+  }
+
+  private static void logFailure(@Nullable Throwable failure) {
+    if (failure != null) {
+      LOG.info("A change of the voters is repeated after {}", failure.getMessage());
+    }
+  }
+}

@@ -1,0 +1,160 @@
+package org.treeplan.node.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.treeplan.node.raft.TestCluster.waitUntil;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Restarts replicas beside silent ones. */
+@Timeout(120)
+class DemotionTest {
+  private static final Duration SHORT_SILENCE_TIMEOUT = Duration.ofSeconds(2);
+
+  /** Longer than a recovery's first polls, so that a wrong decision would show. */
+  private static final long OBSERVATION_MILLIS = 4000;
+
+  @TempDir Path directory;
+  private TestCluster cluster;
+
+  @AfterEach
+  void stopCluster() throws IOException {
+    cluster.close();
+  }
+
+  @ClusterTest
+  void remainingReplicasRestartInTurnBeforeTheTimeout() throws Exception {
+    startCluster(3, VoterManager.SILENCE_TIMEOUT);
+    cluster.stopReplica(2);
+    for (int index : new int[] {1, 0, 1}) {
+      cluster.terminateReplica(index);
+      restartAndCommit(index);
+    }
+    restartAndCommit(2);
+    cluster.awaitVoters(0, 1, 2);
+  }
+
+  @ClusterTest
+  void crashedReplicaRecoversBesideADeadOne() throws Exception {
+    startCluster(3, SHORT_SILENCE_TIMEOUT);
+    cluster.stopReplica(2);
+    cluster.awaitVoters(0, 1);
+    cluster.stopReplica(1);
+    try (var process = new ReplicaProcess(cluster.getConfig(1), "unlimited")) {
+      process.retryRequest("read");
+    }
+    restartAndCommit(1);
+  }
+
+  /** The other voter is the only replica with the last commands. */
+  @ClusterTest
+  void diskFromBeforeTheDemotionLosesNothing() throws Exception {
+    startCluster(3, SHORT_SILENCE_TIMEOUT);
+    copyDiskAndRestart(1);
+    cluster.stopReplica(2);
+    cluster.awaitVoters(0, 1);
+    cluster.commitCommands(0);
+    cluster.stopReplicas();
+    cluster.rollBackDisk(1);
+    cluster.startReplica(1);
+    cluster.startReplica(2);
+    assertStillRecovering(1, "start or reconnect replica 0");
+    cluster.stopReplica(2);
+    restartAndCommit(0);
+  }
+
+  @ClusterTest
+  void crashBeforeTheDemotionWaitsForEveryVoter() throws Exception {
+    startCluster(3, VoterManager.SILENCE_TIMEOUT);
+    copyDiskAndRestart(1);
+    cluster.isolateReplicas(0);
+    cluster.commitCommands(1);
+    cluster.stopReplica(1);
+    cluster.stopReplica(2);
+    cluster.isolateReplicas();
+    cluster.rollBackDisk(1);
+    cluster.startReplica(1);
+    assertStillRecovering(1, "replica 2 at");
+    restartAndCommit(2);
+  }
+
+  @ClusterTest
+  void fiveVotersShrinkOnlyToFourAndSurviveOldAndEmptyDisks() throws Exception {
+    startCluster(5, SHORT_SILENCE_TIMEOUT);
+    copyDiskAndRestart(1);
+    cluster.stopReplica(4);
+    cluster.awaitVoters(0, 1, 2, 3);
+    cluster.stopReplica(3);
+    Thread.sleep(OBSERVATION_MILLIS);
+    cluster.awaitVoters(0, 1, 2, 3);
+    cluster.commitCommands(0);
+    cluster.stopReplica(1);
+    cluster.rollBackDisk(1);
+    restartAndCommit(1);
+    int leader = cluster.awaitLeader();
+    cluster.stopReplica(leader);
+    cluster.deleteDisk(leader);
+    restartAndCommit(leader);
+  }
+
+  @ClusterTest
+  void oneRunningVoterOfFourIsNotEnough() throws Exception {
+    startCluster(4, VoterManager.SILENCE_TIMEOUT);
+    cluster.isolateReplicas(0);
+    cluster.commitCommands(1);
+    for (int index : new int[] {1, 2, 3}) {
+      cluster.stopReplica(index);
+    }
+    cluster.isolateReplicas();
+    cluster.deleteDisk(1);
+    cluster.startReplica(1);
+    assertStillRecovering(1, "replica 2 at");
+    cluster.startReplicas();
+    cluster.assertConfirmedCommands();
+  }
+
+  @ClusterTest
+  void partitionedReplicaIsPromotedWithoutARestartAfterASnapshot() throws Exception {
+    startCluster(3, SHORT_SILENCE_TIMEOUT);
+    cluster.isolateReplicas(2);
+    waitUntil(() -> !cluster.getLog(2).isLeader());
+    cluster.awaitVoters(0, 1);
+    cluster.commitCommands(0, 300, 60_000);
+    cluster.createSnapshot(0);
+    cluster.isolateReplicas();
+    cluster.awaitVoters(0, 1, 2);
+    cluster.stopReplica(0);
+    cluster.commitCommands(2);
+    cluster.assertConfirmedCommands();
+  }
+
+  private void startCluster(int replicaCount, Duration silenceTimeout) throws Exception {
+    cluster = new TestCluster(directory, replicaCount);
+    cluster.setSilenceTimeout(silenceTimeout);
+    cluster.startReplicas();
+    cluster.commitCommands(0);
+    cluster.assertConfirmedCommands();
+  }
+
+  private void copyDiskAndRestart(int index) throws Exception {
+    cluster.stopReplica(index);
+    cluster.copyDisk(index);
+    restartAndCommit(index);
+  }
+
+  private void restartAndCommit(int index) throws Exception {
+    cluster.startReplica(index);
+    cluster.assertConfirmedCommands();
+    cluster.commitCommands(index);
+  }
+
+  private void assertStillRecovering(int index, String expectedDetail) throws Exception {
+    Thread.sleep(OBSERVATION_MILLIS);
+    assertThat(cluster.getLog(index).getHealth().role()).isEqualTo(ReplicaHealth.Role.RECOVERING);
+    cluster.assertRecoveryBlocks(index, expectedDetail);
+  }
+}

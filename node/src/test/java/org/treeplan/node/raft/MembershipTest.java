@@ -1,0 +1,174 @@
+package org.treeplan.node.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.treeplan.node.raft.TestCluster.waitUntil;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.treeplan.protocol.registry.ReplicaRecord;
+
+@Timeout(120)
+class MembershipTest {
+  @TempDir Path directory;
+  private TestCluster cluster;
+
+  @AfterEach
+  void stopCluster() throws IOException {
+    cluster.close();
+  }
+
+  @ClusterTest
+  void newReplicaVotesOnlyOnceItRunsAndTheOnlyReplicaCanMove() throws Exception {
+    startSingleReplica();
+    cluster.addReplica();
+    cluster.commitCommands(0);
+    cluster.awaitVoters(0);
+    cluster.startReplica(1);
+    cluster.awaitVoters(0, 1);
+    cluster.removeReplica(0);
+    cluster.awaitVoters(1);
+    waitUntil(() -> !cluster.getLog(0).getHealth().isServing());
+    assertThat(cluster.getLog(0).getHealth().detail()).contains("no voter");
+    cluster.stopReplicas();
+    cluster.startReplica(1);
+    cluster.assertConfirmedCommands();
+  }
+
+  /** No configuration file names all three replicas, and the snapshot has replaced the changes. */
+  @ClusterTest
+  void movedReplicasFindEachOtherWithAnEmptyDiskAfterASnapshot() throws Exception {
+    cluster = TestCluster.startWithCommands(directory);
+    moveEveryReplica();
+    cluster.commitCommands(3, 300, 60_000);
+    cluster.createSnapshot(4);
+    cluster.stopReplicas();
+    cluster.deleteDisk(3);
+    startReplicas(3, 4, 5);
+    cluster.assertConfirmedCommands();
+    cluster.awaitVoters(3, 4, 5);
+  }
+
+  @ClusterTest
+  void diskFromBeforeAChangeLeadsToTheNewVoters() throws Exception {
+    cluster = TestCluster.startWithCommands(directory);
+    cluster.stopReplica(0);
+    cluster.copyDisk(0);
+    cluster.startReplica(0);
+    startReplicas(cluster.addReplica(), cluster.addReplica());
+    cluster.awaitVoters(0, 1, 2, 3, 4);
+    cluster.stopReplica(1);
+    cluster.stopReplica(2);
+    cluster.commitCommands(0);
+    cluster.stopReplicas();
+    cluster.rollBackDisk(0);
+    startReplicas(0, 1, 2);
+    cluster.assertRecoveryBlocks(0, "replica 3 at");
+    startReplicas(3, 4);
+    cluster.assertConfirmedCommands();
+  }
+
+  @ClusterTest
+  void diskOfTheFormerOnlyReplicaYieldsToRunningVoters() throws Exception {
+    startSingleReplica();
+    cluster.stopReplica(0);
+    cluster.copyDisk(0);
+    cluster.startReplica(0);
+    startReplicas(cluster.addReplica(), cluster.addReplica());
+    cluster.awaitVoters(0, 1, 2);
+    cluster.commitCommands(0);
+    cluster.stopReplica(0);
+    cluster.rollBackDisk(0);
+    cluster.startReplica(0);
+    cluster.assertConfirmedCommands();
+  }
+
+  /** The removed replica's vote is needed to finish the change. */
+  @ClusterTest
+  void restartDuringAChangeFromTwoVotersToOneElectsALeader() throws Exception {
+    cluster = new TestCluster(directory, 2);
+    cluster.startReplicas();
+    cluster.commitCommands(0);
+    cluster.stopReplicas();
+    List<Voters.Peer> peers =
+        List.of(cluster.getConfig(0).getLocalPeer(), cluster.getConfig(1).getLocalPeer());
+    for (int index = 0; index < 2; index++) {
+      var log = new LogDirectory(cluster.listFiles(index, "log_").get(0).getParent().getParent());
+      log.appendVoters(log.verifyAndTrim(), new Voters(0, peers.subList(0, 1), peers));
+    }
+    cluster.startReplicas();
+    cluster.assertConfirmedCommands();
+  }
+
+  @ClusterTest
+  void restoreContinuesWithFewerReplicasAndGrowsAgain() throws Exception {
+    cluster = TestCluster.startWithCommands(directory);
+    Path archive = createBackupAndStop();
+    assertThatThrownBy(() -> restoreBackup(archive, 0, Set.of(1)))
+        .hasMessageContaining("include this replica's 0");
+    restoreBackup(archive, 1, Set.of(1));
+    cluster.startReplica(1);
+    cluster.assertConfirmedCommands();
+    assertThat(cluster.getState(1).listReplicas())
+        .extracting(ReplicaRecord::number)
+        .containsExactly(1);
+    startReplicas(cluster.addReplica());
+    cluster.awaitVoters(1, 3);
+    cluster.assertConfirmedCommands();
+  }
+
+  @ClusterTest
+  void backupOfOneReplicaIsRestoredAtThree() throws Exception {
+    startSingleReplica();
+    Path archive = directory.resolve("backup.zip");
+    cluster.createBackup(archive, false);
+    int[] added = {cluster.addReplica(), cluster.addReplica(), cluster.addReplica()};
+    cluster.stopReplicas();
+    for (int number : added) {
+      restoreBackup(archive, number, Set.of(1, 2, 3));
+    }
+    startReplicas(added);
+    cluster.awaitVoters(1, 2, 3);
+    cluster.assertConfirmedCommands();
+    assertThat(cluster.getState(2).isRestored).isTrue();
+  }
+
+  private void startSingleReplica() throws Exception {
+    cluster = new TestCluster(directory, 1);
+    cluster.startReplicas();
+    cluster.commitCommands(0);
+  }
+
+  private void moveEveryReplica() throws Exception {
+    for (int number = 0; number < 3; number++) {
+      startReplicas(cluster.addReplica());
+      cluster.awaitVoters(number, number + 1, number + 2, number + 3);
+      cluster.removeReplica(number);
+      cluster.awaitVoters(number + 1, number + 2, number + 3);
+      cluster.stopReplica(number);
+    }
+  }
+
+  private void startReplicas(int... numbers) throws IOException {
+    for (int number : numbers) {
+      cluster.startReplica(number);
+    }
+  }
+
+  private Path createBackupAndStop() throws IOException {
+    Path archive = directory.resolve("backup.zip");
+    cluster.createBackup(archive, false);
+    cluster.stopReplicas();
+    return archive;
+  }
+
+  private void restoreBackup(Path archive, int number, Set<Integer> replicas) throws IOException {
+    cluster.deleteDisk(number);
+    LogBackup.restoreBackup(cluster.getConfig(number), archive, replicas);
+  }
+}
