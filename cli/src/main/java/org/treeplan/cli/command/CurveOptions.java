@@ -1,5 +1,6 @@
 package org.treeplan.cli.command;
 
+import org.treeplan.node.series.DateOrder;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -94,6 +95,28 @@ final class CurveOptions {
       description = "Time zone of their timestamps, if they state none (default: the ledger's).")
   private @Nullable ZoneId timeZone;
 
+  @Option(
+      names = "--date-order",
+      paramLabel = "dmy|mdy",
+      description = "Order of day and month, if dates such as 03/04/2027 are ambiguous.")
+  private @Nullable DateOrder dateOrder;
+
+  @Option(
+      names = "--timestamps",
+      paramLabel = "start|end",
+      description = "Whether a time is the start or the end of its step, if its header names neither.")
+  private Notation.@Nullable StepBoundary stepBoundary;
+
+  @Option(
+      names = "--ignore-title",
+      description = "Skip the text above the header, even if it names another date, zone, unit or direction.")
+  private boolean ignoresTitle;
+
+  @Option(
+      names = "--all-rows",
+      description = "Apply each row of a limit, whatever its other columns say.")
+  private boolean appliesAllRows;
+
   /** The units are those of {@link Curve#parseWatts}. */
   void applyTo(
       DailyInputs options,
@@ -101,7 +124,7 @@ final class CurveOptions {
       Optional<SeriesUnit> defaultUnit,
       CurveAligner aligner)
       throws IOException {
-    var notation = new Notation(Optional.ofNullable(timeZone), Optional.ofNullable(decimal));
+    var notation = new Notation(Optional.ofNullable(timeZone), Optional.ofNullable(decimal), Optional.ofNullable(dateOrder), Optional.ofNullable(stepBoundary), ignoresTitle, appliesAllRows);
     var reader =
         new CurveReader(notation, requestedUnit, defaultUnit, aligner, spec.commandLine().getErr());
     options.prices =

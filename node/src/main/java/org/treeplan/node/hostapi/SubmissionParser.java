@@ -1,5 +1,7 @@
 package org.treeplan.node.hostapi;
 
+import org.treeplan.node.plans.CsvOptions;
+import java.util.stream.Stream;
 import io.javalin.http.Context;
 import java.util.List;
 import java.util.Locale;
@@ -14,7 +16,7 @@ import org.treeplan.protocol.host.HostQueries;
 /** Reads the plans of a request, as JSON or CSV. */
 final class SubmissionParser {
   private static final List<String> CSV_PARAMETERS =
-      List.of("unit", "time_zone", "decimal", "next_run");
+      Stream.concat(CsvOptions.PARAMETER_NAMES.stream(), Stream.of("next_run")).toList();
 
   private final HostQueries host;
 
@@ -31,11 +33,7 @@ final class SubmissionParser {
       return new JsonPlans(horizon, followed, maxWatts).parseSubmission(body);
     }
     QueryParameters.requireKnownNames(context, CSV_PARAMETERS);
-    var options =
-        new CsvPlans.Options(
-            Optional.ofNullable(context.queryParam("unit")),
-            Optional.ofNullable(context.queryParam("time_zone")),
-            Optional.ofNullable(context.queryParam("decimal")));
+    var options = CsvOptions.parse(context::queryParam);
     return new CsvPlans(horizon, followed, maxWatts, options).parseSubmission(body);
   }
 }

@@ -1,5 +1,6 @@
 package org.treeplan.node.plans;
 
+import org.treeplan.node.series.StatedDates;
 import java.time.DateTimeException;
 import java.time.ZoneId;
 import java.util.ArrayList;
@@ -27,24 +28,15 @@ public final class CsvPlans {
   /** Bounds the heap, of which a row needs about 600 bytes. */
   private static final int MAX_ROW_COUNT = 40_000;
 
-  /**
-   * What a spreadsheet may leave unstated.
-   *
-   * @param unit for columns whose header names none
-   * @param timeZone for timestamps without an offset
-   * @param decimal {@code point} or {@code comma}
-   */
-  public record Options(
-      Optional<String> unit, Optional<String> timeZone, Optional<String> decimal) {}
 
   private final Horizon horizon;
   private final FollowedPlan followed;
   private final DeliveryDay day;
   private final long maxWatts;
-  private final Options options;
+  private final CsvOptions options;
 
   /** {@code maxWatts} is the largest magnitude that a value may have. */
-  public CsvPlans(Horizon horizon, FollowedPlan followed, long maxWatts, Options options) {
+  public CsvPlans(Horizon horizon, FollowedPlan followed, long maxWatts, CsvOptions options) {
     this.horizon = horizon;
     this.followed = followed;
     day = horizon.day();
@@ -55,17 +47,13 @@ public final class CsvPlans {
   /** Throws a {@link RefusedException} that names the plan, the slot or line, and the cause. */
   public Submission parseSubmission(byte[] body) {
     ValueBudget.checkCsvSize(body);
-    var notation =
-        new Notation(
-            options.timeZone().map(CsvPlans::parseTimeZone),
-            options.decimal().map(DecimalSeparator::parse));
     String text = InputText.decodeText(body);
     long rowCount = text.lines().filter(line -> !line.isBlank()).count();
     if (rowCount > MAX_ROW_COUNT) {
       throw InputErrors.createError(
           "found " + rowCount + " rows, expected at most " + MAX_ROW_COUNT);
     }
-    List<SeriesTable> tables = TimedTableParser.parseTables(text, notation);
+    List<SeriesTable> tables = TimedTableParser.parseTables(text, options.notation());
     if (tables.isEmpty()) {
       throw InputErrors.createError(
           "found no row with a time, such as 00:15 or 2027-01-12T00:15+01:00; expected UTF-8 CSV"
@@ -89,7 +77,7 @@ public final class CsvPlans {
       throw InputErrors.createError(
           "an EMHASS file takes no cost row; submit JSON with a cost field");
     }
-    EmhassPlan plan = EmhassPlan.fromTable(table, day, options.unit().map(SeriesUnit::parse));
+    EmhassPlan plan = EmhassPlan.fromTable(table, day, options.unit());
     return new Candidate(
         plan.readColumn(EmhassPlan.GRID_COLUMN, followed, maxWatts),
         0,
@@ -98,42 +86,40 @@ public final class CsvPlans {
   }
 
   private void addSpreadsheetPlans(SeriesTable table, List<Candidate> candidates) {
-    List<Column> columns = PlanColumns.selectColumns(table);
+    List<Column> columns = PlanColumns.selectColumns(table, isDeclared(table));
     PlanValues.checkPlanCount(candidates.size() + columns.size());
     Timeline timeline = table.createTimeline(day);
     DecimalSeparator decimal = table.resolveDecimalSeparator(columns);
-    var parsedColumns = new ArrayList<MeterColumns.Series>();
     for (Column column : columns) {
       candidates.add(
           InputErrors.parseAt(
               Candidate.describePlan(candidates.size(), column.header()),
-              () -> parseColumn(table, column, timeline, decimal, parsedColumns)));
-    }
-    if (table.costRow().isEmpty()) {
-      MeterColumns.checkAlternatives(parsedColumns);
+              () -> parseColumn(table, column, timeline, decimal)));
     }
   }
 
-  /** Also adds the values of the day to {@code parsedColumns}. */
+  private boolean isDeclared(SeriesTable table) {
+    return options.declaresPlans() || table.costRow().isPresent();
+  }
+
   private Candidate parseColumn(
       SeriesTable table,
       Column column,
       Timeline timeline,
-      DecimalSeparator decimal,
-      List<MeterColumns.Series> parsedColumns) {
+      DecimalSeparator decimal) {
+    StatedDates.checkDate(table, column, day.date());
     if (column.header().contains("\uFFFD")) {
       throw InputErrors.createError("the header is not valid UTF-8; save the file as CSV UTF-8");
     }
     SeriesUnit unit =
         table
-            .resolveUnit(column, options.unit().map(SeriesUnit::parse), Optional.empty())
+            .resolveUnit(column, options.unit(), Optional.empty())
             .orElseThrow(
                 () ->
                     InputErrors.createError(
                         "unit is missing; add (kW) for mean power or (kWh) for energy per step to the"
                             + " header, or set the parameter unit"));
     var values = new ArrayList<Double>();
-    var stepWatts = new ArrayList<Double>();
     PlanSeries series =
         PlanSeries.create(
             followed,
@@ -147,17 +133,12 @@ public final class CsvPlans {
                     double value = decimal.parseNumber(row.getCell(column.index()));
                     double watts = unit.convertToWatts(value, stepSeconds);
                     values.add(value);
-                    stepWatts.add(watts);
                     return PlanValues.checkWatts(watts, maxWatts);
                   });
             });
-    if (unit.isEnergy()) {
-      MeterColumns.checkNotCumulative(
-          values.stream().mapToDouble(Double::doubleValue).toArray(), table.costRow().isPresent());
+    if (unit.isEnergy() && !isDeclared(table)) {
+      PlanColumns.refuseCumulativeEnergy(values);
     }
-    parsedColumns.add(
-        new MeterColumns.Series(
-            column, stepWatts.stream().mapToDouble(Double::doubleValue).toArray()));
     String cost =
         table
             .costRow()
@@ -173,16 +154,5 @@ public final class CsvPlans {
         PlanValues.parseLocalCost(cost),
         false,
         new Submission.Annotation(id, Optional.empty()));
-  }
-
-  private static ZoneId parseTimeZone(String name) {
-    try {
-      return ZoneId.of(name);
-    } catch (DateTimeException e) {
-      throw InputErrors.createError(
-          "time_zone is "
-              + InputErrors.quoteText(name)
-              + ", expected an IANA time zone, such as Europe/Amsterdam");
-    }
   }
 }

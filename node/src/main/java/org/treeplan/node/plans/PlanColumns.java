@@ -12,25 +12,39 @@ import org.treeplan.node.series.SeriesTable;
 
 /** Decides which columns of a spreadsheet are plans. A home cannot follow any other column. */
 final class PlanColumns {
+  private static final String DECLARATION_STEP =
+      "if each column is a plan, add a cost row or set the parameter columns=plans";
+
   private PlanColumns() {}
 
-  static List<Column> selectColumns(SeriesTable table) {
+  /** {@code isDeclared} says that each column of power or energy is one plan. */
+  static List<Column> selectColumns(SeriesTable table, boolean isDeclared) {
     boolean hasUnits =
         table.columns().stream().anyMatch(column -> column.getQuantity() == Quantity.POWER);
     List<Column> plans =
         table.columns().stream().filter(column -> isPlan(column, table.rows(), hasUnits)).toList();
-    Optional<Column> component =
-        findColumn(plans, FlowDirection.IMPORT::isNamedBy)
-            .flatMap(unused -> findColumn(plans, FlowDirection.EXPORT::isNamedBy))
-            .or(() -> findColumn(plans, CsvRow.SUM_LABEL.asMatchPredicate()));
-    if (plans.size() > 1 && component.isPresent()) {
+    if (plans.size() > 1 && !isDeclared) {
       throw InputErrors.createError(
-          "the column "
-              + InputErrors.quoteText(component.get().header())
-              + " indicates that the columns are parts of one plan; expected one column of net"
-              + " power per alternative plan");
+          "the columns %s may be alternative plans or parts of one, such as phases or circuits; add up the parts, or %s"
+              .formatted(Column.quoteHeaders(plans), DECLARATION_STEP));
     }
     return plans;
+  }
+
+  /** A meter's register falls only to 0 during a dropout, and once a day at its reset. */
+  static void refuseCumulativeEnergy(List<Double> energies) {
+    int riseCount = 0;
+    int fallCount = 0;
+    for (int step = 1; step < energies.size(); step++) {
+      double energy = energies.get(step);
+      riseCount += energy > energies.get(step - 1) ? 1 : 0;
+      fallCount += energy < energies.get(step - 1) && energy != 0 ? 1 : 0;
+    }
+    if (riseCount > 0 && fallCount <= 1) {
+      throw InputErrors.createError(
+          "the values may be cumulative meter readings or the energy per step; send the differences of readings, or "
+              + DECLARATION_STEP);
+    }
   }
 
   private static boolean isPlan(Column column, List<CsvRow> rows, boolean tableHasUnits) {
@@ -51,9 +65,5 @@ final class PlanColumns {
               + " is ambiguous; add its unit to the header, such as (kW) for a plan or (EUR/kWh)");
     }
     return true;
-  }
-
-  private static Optional<Column> findColumn(List<Column> columns, Predicate<String> isName) {
-    return columns.stream().filter(column -> isName.test(column.getName())).findFirst();
   }
 }

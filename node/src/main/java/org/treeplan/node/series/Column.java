@@ -32,7 +32,7 @@ public record Column(int index, String header, boolean hasSharedUnit) {
    * Includes units that {@link SeriesUnit} refuses, so that they are not taken for a name, and
    * spellings such as "k Wh" and "kW h", so that no part of them is taken for the unit.
    */
-  private static final String UNIT = "((?:[kmg][ _]?)?w(?:[ _·-]?h)?(?:/\\w+)?|[km]va|watts?)";
+  private static final String UNIT = "((?:[kmg][ _]?)?w(?:[ _·-]?h)?(?:/\\w+)?|[km]va|watts?|amps|amp[eè]res?|(?-i:(?<=in |limit[ _]|current[ _])k?A))";
 
   private static final String WORD_START = "(?<![\\p{L}\\d])";
   private static final String WORD_END = "(?![\\p{L}\\d])";
@@ -40,8 +40,6 @@ public record Column(int index, String header, boolean hasSharedUnit) {
   private static final String PRICE_NAME = "\\p{L}*(?:prices?|preise?|prijs|prix|tarie?ff?)";
   private static final String OTHER_NAME = "temperatu+re?|soc|co2|voltage|irradiance";
 
-  /** The headers of columns that say whether or where a row applies. */
-  static final String LABEL_NAME = "status|ean(.?code)?|meter.?(id|nr)";
 
   /** By precedence: in brackets, at the end, or anywhere but in a rating such as "11 kW". */
   private static final List<Pattern> UNIT_POSITIONS =
@@ -81,7 +79,7 @@ public record Column(int index, String header, boolean hasSharedUnit) {
       Pattern.compile(
           "(?i)notes?|comments?|remarks?|reasons?|descriptions?|opmerking(en)?|bemerkung(en)?");
   private static final Pattern OTHER_HEADER =
-      Pattern.compile(NOTE_HEADER + "|quality|" + LABEL_NAME + "|" + OTHER_NAME);
+      Pattern.compile(NOTE_HEADER + "|quality|status|ean(.?code)?|meter.?(id|nr)|" + OTHER_NAME);
   private static final Pattern OTHER_WORD =
       Pattern.compile(
           "(?i)%s(?:%s|%s|temp|costs?|kosten)%s"
@@ -172,6 +170,12 @@ public record Column(int index, String header, boolean hasSharedUnit) {
         || TimeColumns.isTimeHeader(header)
         || listValues(rows).stream()
             .anyMatch(cell -> TimeColumns.isTime(cell) || TimeColumns.isDate(cell));
+  }
+
+  boolean hasOwnUnit() {
+    return !hasSharedUnit
+        && (List.of(Quantity.POWER, Quantity.PRICE).contains(getQuantity())
+            || OTHER_UNIT.matcher(header).find());
   }
 
   public boolean hasContent(List<CsvRow> rows) {

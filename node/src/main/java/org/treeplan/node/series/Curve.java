@@ -35,7 +35,7 @@ public final class Curve {
     this.column = column;
     this.resampling = resampling;
     unreadColumns = UnreadColumns.find(table, column.column(), selection);
-    if (resampling.isLimit()) {
+    if (resampling.isLimit() && !table.notation().appliesAllRows()) {
       unreadColumns.refuseRowLabels(column);
     }
   }
@@ -83,7 +83,7 @@ public final class Curve {
 
   /**
    * Returns the dates in the zone of {@code expectedDay} from the first row to the last, or an
-   * empty list for a file without dates. Only {@code expectedDay} can resolve a lone 01/02/2027.
+   * empty list for a file without dates.
    */
   public List<LocalDate> listDates(DeliveryDay expectedDay) {
     ZoneId zone = expectedDay.timeZone();
@@ -172,7 +172,7 @@ public final class Curve {
         new DeliveryDay(day.date(), ZoneOffset.UTC, day.slotSeconds()),
         () ->
             PeriodResolver.createTimeline(
-                table.periods(), day.date(), ZoneOffset.UTC, ZoneOffset.UTC));
+                table, day.date(), ZoneOffset.UTC, ZoneOffset.UTC));
   }
 
   /** Returns {@code slotCount} values for plans without a calendar, which span one day. */
@@ -214,7 +214,7 @@ public final class Curve {
   }
 
   private LocalDate getOnlyDate(ZoneId zone) {
-    List<LocalDate> dates = table.createTimeline(table.guessFirstDate(), zone).listDates(zone);
+    List<LocalDate> dates = table.createTimeline(LocalDate.EPOCH, zone).listDates(zone);
     if (dates.size() > 1) {
       throw InputErrors.createError(
           "the rows are dated %s to %s in the zone %s, expected one day; remove the other rows, or set --curve-time-zone"

@@ -71,27 +71,30 @@ record CurveColumn(
     var name = new LimitHeader(column.getName());
     if (isExport) {
       checkSameSign(column, table.rows());
-    } else if (resampling == Resampling.MAXIMUM
-        && !FlowDirection.IMPORT.isMentionedIn(readHeader(table, column).text())
-        && (name.namesUnknownFlow() || name.mayBeExportBelow(table.title()))
+    } else if (resampling.isLimit()
+        && !readHeader(table, column).statesSide()
         && listSigns(column, table.rows()).equals(List.of(1))) {
-      throw InputErrors.createError(
-          "the positive values of %s may be the largest export or the lowest import; name the column export limit or lower limit"
-              .formatted(InputErrors.quoteText(column.header())));
-    } else if (resampling.isLimit() && listSigns(column, table.rows()).equals(List.of(1))) {
-      checkTitleSide(table, column, resampling);
+      checkTitleSide(table, resampling);
+      if (resampling == Resampling.MAXIMUM && name.namesUnknownFlow()) {
+        throw InputErrors.createError(
+            "the positive values of %s may be the largest export or the lowest import; name the column export limit or lower limit"
+                .formatted(InputErrors.quoteText(column.header())));
+      }
     }
     return new CurveColumn(column, table.resolveDecimalSeparator(List.of(column)), unit, isExport);
   }
 
-  private static void checkTitleSide(SeriesTable table, Column column, Resampling side) {
-    LimitHeader name = readHeader(table, new Column(column.index(), column.getName()));
+  /** A title never sets the sign, so it may mention only the direction of {@code side}. */
+  private static void checkTitleSide(SeriesTable table, Resampling side) {
     for (String cell : table.title().split(" ; ", -1)) {
+      boolean mayNameOtherSide =
+          !new LimitHeader(cell).permitsSide(side)
+              || (side == Resampling.MAXIMUM && FlowDirection.EXPORT.isMentionedIn(cell));
       // The title of a table without times includes its headers.
-      if (table.columns().stream().noneMatch(other -> other.header().startsWith(cell))
-          && name.mayBeOtherSideBelow(cell, side)) {
+      if (mayNameOtherSide
+          && table.columns().stream().noneMatch(other -> other.header().startsWith(cell))) {
         throw InputErrors.createError(
-            "the title %s may name the limit of the other direction; name the column import limit, export limit, upper limit or lower limit"
+            "the title %s may name the limit of the other direction; name the column import limit, upper limit, export limit or lower limit, or set --ignore-title"
                 .formatted(InputErrors.quoteText(cell)));
       }
     }

@@ -8,49 +8,37 @@ import java.util.LongSummaryStatistics;
 import java.util.Optional;
 
 /** The order of day and month in dates that end with the year. */
-enum DateOrder {
-  DAY_FIRST,
-  MONTH_FIRST;
+public enum DateOrder {
+  DMY,
+  MDY;
 
-  /**
-   * Returns the only order in which all {@code dates} are valid; else the one in which they are
-   * closer together; else the one in which they include {@code expectedDate}.
-   */
-  static DateOrder inferFrom(List<String> dates, LocalDate expectedDate) {
-    List<LocalDate> dayFirst = DAY_FIRST.parseValidDates(dates);
-    List<LocalDate> monthFirst = MONTH_FIRST.parseValidDates(dates);
-    if (Math.min(dayFirst.size(), monthFirst.size()) < dates.size()) {
-      DateOrder order = dayFirst.size() >= monthFirst.size() ? DAY_FIRST : MONTH_FIRST;
-      for (String date : dates) {
-        if (order.parseDate(date).isEmpty()) {
+  /** Returns {@code stated}, or else the only reading in which all {@code dates} are valid. */
+  static DateOrder resolve(List<String> dates, Optional<DateOrder> stated) {
+    List<LocalDate> dayFirst = DMY.parseValidDates(dates);
+    List<LocalDate> monthFirst = MDY.parseValidDates(dates);
+    DateOrder order = stated.orElse(dayFirst.size() >= monthFirst.size() ? DMY : MDY);
+    for (String date : dates) {
+      if (order.parseDate(date).isEmpty()) {
+        throw InputErrors.createError(
+            InputErrors.quoteText(date)
+                + " is not a date"
+                + stated.map(name -> " in the order " + name).orElse("")
+                + ", such as 2027-01-12");
+      }
+    }
+    if (stated.isEmpty() && dayFirst.size() == monthFirst.size()) {
+      for (int index = 0; index < dates.size(); index++) {
+        if (!dayFirst.get(index).equals(monthFirst.get(index))) {
           throw InputErrors.createError(
-              InputErrors.quoteText(date) + " is not a date, such as 2027-01-12");
+              "%s is either %s or %s; set the parameter date_order or the option --date-order to dmy or mdy"
+                  .formatted(
+                      InputErrors.quoteText(dates.get(index)),
+                      dayFirst.get(index),
+                      monthFirst.get(index)));
         }
       }
-      return order;
     }
-    if (computeSpanDays(dayFirst) != computeSpanDays(monthFirst)) {
-      return computeSpanDays(dayFirst) < computeSpanDays(monthFirst) ? DAY_FIRST : MONTH_FIRST;
-    }
-    if (dayFirst.equals(monthFirst) || dayFirst.contains(expectedDate)) {
-      return DAY_FIRST;
-    }
-    if (monthFirst.contains(expectedDate)) {
-      return MONTH_FIRST;
-    }
-    throw InputErrors.createError(
-        "%s is either %s or %s, and is not on %s; write dates as YYYY-MM-DD"
-            .formatted(
-                InputErrors.quoteText(dates.get(0)),
-                dayFirst.get(0),
-                monthFirst.get(0),
-                expectedDate));
-  }
-
-  /** Returns the other order, if all {@code dates} are valid in it. */
-  Optional<DateOrder> findAlternative(List<String> dates) {
-    return Optional.of(this == DAY_FIRST ? MONTH_FIRST : DAY_FIRST)
-        .filter(other -> other.parseValidDates(dates).size() == dates.size());
+    return order;
   }
 
   static boolean isYearFirst(String date) {
@@ -69,7 +57,7 @@ enum DateOrder {
         return Optional.of(LocalDate.of(fields[0], fields[1], fields[2]));
       }
       return Optional.of(
-          this == DAY_FIRST || text.contains(".")
+          this == DMY || text.contains(".")
               ? LocalDate.of(year, fields[1], fields[0])
               : LocalDate.of(year, fields[0], fields[1]));
     } catch (DateTimeException e) {
@@ -79,11 +67,5 @@ enum DateOrder {
 
   private List<LocalDate> parseValidDates(List<String> dates) {
     return dates.stream().map(this::parseDate).flatMap(Optional::stream).toList();
-  }
-
-  private static long computeSpanDays(List<LocalDate> dates) {
-    LongSummaryStatistics days =
-        dates.stream().mapToLong(LocalDate::toEpochDay).summaryStatistics();
-    return dates.isEmpty() ? 0 : days.getMax() - days.getMin();
   }
 }

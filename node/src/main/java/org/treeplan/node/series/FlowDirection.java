@@ -22,14 +22,6 @@ public enum FlowDirection {
     return name.matcher(text).matches();
   }
 
-  /**
-   * Returns {@code text} in lower case without this direction, or empty if it does not mention it.
-   */
-  public Optional<String> removeFrom(String text) {
-    return Optional.of(text)
-        .filter(this::isMentionedIn)
-        .map(header -> word.matcher(header).replaceAll("").toLowerCase(Locale.ROOT));
-  }
 
   boolean isMentionedIn(String text) {
     return word.matcher(text).find();

@@ -23,50 +23,14 @@ record LimitHeader(String text) {
           "(?iu)(leistungs|vermogens)?(limi|gren[sz])\\p{L}*|power|total|load|demand|net|value"
               + "|grid|feeder|site|low(est)?|floor|bottom|inférieure?|min|in");
 
-  private static final Pattern PARTICIPLE = Pattern.compile("(?i)(im|ex)port(ed|iert|eerd)");
-
-  /**
-   * The phrases in which "export" is known to describe the file. Elsewhere it may be a direction.
-   */
-  private static final Pattern PROVENANCE_WORD =
-      Pattern.compile(
-          "(?i)(?<!(power|energy|max|maximum) )"
-              + PARTICIPLE
-              + "(?=:|\\W+(\\d|(from|for|by|on|at|with|via|data|to excel|to csv|von|vom|am|aus|op|uit|door)\\b))"
-              + "|(data|daten|csv|excel|scada).?export|^export(?= (from|aus|uit) (excel|scada)$)|^export(?= of( \\w+)* limits$)|export.?dat(e|um)|^export(?=\\W+\\d+[-./]\\d+[-./])");
-
   /** Distinguishes a title above the header "kW" from a header such as "export limit". */
   boolean mayBeTitle() {
-    int wordCount = countWords();
-    boolean mayDescribeFile =
-        PARTICIPLE.matcher(text).find() || PROVENANCE_WORD.matcher(text).find();
-    return namesBound()
-        ? wordCount > 2 && mayDescribeFile
-        : wordCount > (mentionsDirection() ? 1 : 2) || mayDescribeFile;
+    return countWords() > (mentionsDirection() && !namesBound() ? 1 : 2);
   }
 
-  /** Returns whether {@code title} may give a direction that this header leaves open. */
-  boolean mayBeExportBelow(String title) {
-    return !namesLowerBound() && FlowDirection.EXPORT.isMentionedIn(parseTitle(title).text);
-  }
-
-  /**
-   * Returns whether {@code titleCell} may name the values in place of this header, and would be
-   * refused for {@code side} as their header.
-   */
-  boolean mayBeOtherSideBelow(String titleCell, Resampling side) {
-    LimitHeader title = parseTitle(titleCell);
-    boolean statesSide =
-        mentionsDirection() || LOWER.matcher(text).find() || UPPER.matcher(text).find();
-    boolean mayNameValues =
-        text.isEmpty()
-            || title.namesBound()
-            || (title.countWords() <= 2 && FlowDirection.EXPORT.isNamedBy(title.text));
-    return !statesSide && mayNameValues && title.mentionsDirection() && !title.permitsSide(side);
-  }
-
-  private static LimitHeader parseTitle(String title) {
-    return new LimitHeader(PROVENANCE_WORD.matcher(title).replaceAll(""));
+  /** Returns whether this header says which side of the total it limits, whatever the title. */
+  boolean statesSide() {
+    return mentionsDirection() || namesLowerBound() || UPPER.matcher(text).find();
   }
 
   private int countWords() {

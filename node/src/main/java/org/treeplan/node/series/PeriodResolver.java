@@ -32,15 +32,16 @@ final class PeriodResolver {
    * date} in {@code dayZone}.
    */
   static Timeline createTimeline(
-      List<Period> periods, LocalDate date, ZoneId zone, ZoneId dayZone) {
+      SeriesTable table, LocalDate date, ZoneId zone, ZoneId dayZone) {
+    List<Period> periods = table.periods();
     List<String> dates =
         periods.stream()
             .flatMap(period -> Stream.concat(period.start().stream(), period.end().stream()))
             .flatMap(timestamp -> timestamp.date().stream())
             .distinct()
             .toList();
-    DateOrder order = DateOrder.inferFrom(dates, date);
-    new TimeAmbiguities(periods, date, order).checkPeriods(dates, zone);
+    DateOrder order = DateOrder.resolve(dates, table.notation().dateOrder());
+    new TimeAmbiguities(periods, date, order).checkPeriods(zone);
     var resolver = new PeriodResolver(date, zone, order);
     List<Optional<ZoneOffset>> offsets =
         periods.stream().map(period -> period.getFirstTimestamp().offset()).distinct().toList();

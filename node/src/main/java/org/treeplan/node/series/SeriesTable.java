@@ -62,6 +62,10 @@ public record SeriesTable(
           "(?im)(?:^|; )(?:# ?)?(?:all )?(?:values|figures|consumption|waarden|verbruik|werte|verbrauch|angaben)"
               + "(?: are)? in [km]?wh p(?:er|ro) [\\w -]{1,20}\\.?(?=$| ;)");
 
+  public SeriesTable {
+    title = notation.ignoresTitle() ? "" : title;
+  }
+
   /** Returns the stated decimal separator, or infers it from the cells of {@code valueColumns}. */
   public DecimalSeparator resolveDecimalSeparator(List<Column> valueColumns) {
     return notation
@@ -82,6 +86,7 @@ public record SeriesTable(
   public Optional<SeriesUnit> resolveUnit(
       Column column, Optional<SeriesUnit> requested, Optional<SeriesUnit> defaultUnit) {
     Optional<SeriesUnit> stated = column.findHeaderUnit();
+    SeriesUnit.refuseOtherUnit(column.header(), stated.isPresent(), joinNotes());
     if (stated.isPresent()) {
       stated.get().checkAgreement("the header", requested);
       return stated.map(
@@ -215,23 +220,6 @@ public record SeriesTable(
     return listTimestamps().anyMatch(timestamp -> timestamp.date().isPresent());
   }
 
-  /** Returns whether each time of day is in exactly one period. */
-  boolean partitionsDay() {
-    List<Period> sorted =
-        periods.stream()
-            .sorted(Comparator.comparing(period -> period.getFirstTimestamp().time()))
-            .toList();
-    for (int index = 0; index < sorted.size(); index++) {
-      Duration start = sorted.get(index).getFirstTimestamp().time();
-      Duration nextStart = sorted.get((index + 1) % sorted.size()).getFirstTimestamp().time();
-      Duration gap =
-          sorted.get(index).end().map(Timestamp::time).orElse(nextStart).minus(nextStart);
-      if (start.equals(nextStart) || !(gap.isZero() || gap.equals(Duration.ofDays(1)))) {
-        return false;
-      }
-    }
-    return true;
-  }
 
   /** Returns whether two rows with the same timestamps differ in {@code column}. */
   boolean separatesDuplicates(Column column) {
@@ -247,20 +235,13 @@ public record SeriesTable(
 
   Timeline createTimeline(LocalDate date, ZoneId defaultZone) {
     return PeriodResolver.createTimeline(
-        periods, date, findStatedZone().orElse(defaultZone), defaultZone);
+        this, date, findStatedZone().orElse(defaultZone), defaultZone);
   }
 
   Optional<ZoneId> findStatedZone() {
     return periods.stream().findFirst().flatMap(Period::zone).or(notation::timeZone);
   }
 
-  /** Returns a valid reading of the first date, for callers to which the date is irrelevant. */
-  LocalDate guessFirstDate() {
-    return listTimestamps()
-        .flatMap(timestamp -> timestamp.date().flatMap(DateOrder.DAY_FIRST::parseDate).stream())
-        .findFirst()
-        .orElse(LocalDate.EPOCH);
-  }
 
   /** Returns the first timestamp of each row. */
   Stream<Timestamp> listTimestamps() {

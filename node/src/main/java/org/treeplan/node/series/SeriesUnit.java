@@ -1,5 +1,6 @@
 package org.treeplan.node.series;
 
+import java.util.stream.Stream;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.OptionalDouble;
@@ -22,6 +23,19 @@ public record SeriesUnit(double watts, boolean isEnergy, OptionalDouble periodSe
               + "|(?<quarter>quarter|kwartier|viertelstunde)|(?<half>half[ _-]?(?:hour|uur)|halbe stunde)"
               + "|(?:1 ?)?(?:h|hr|hour|uur|stunde)(?!\\p{L}))");
 
+  /** Text in brackets, which is a unit unless the header has another. */
+  private static final Pattern BRACKETS = Pattern.compile("[(\\[][^)\\]]+[)\\]]");
+
+  private static final Pattern PER_PHASE =
+      Pattern.compile("(?i)(?:(?<!\\p{L})(?:per|pro|je)|/)[ _-]?(?:ph|f)ase");
+
+  /** A value per anything but a step is not the total. */
+  private static final Pattern PER_ITEM =
+      Pattern.compile(
+          PER_PHASE
+              + "|(?<!\\p{L})(?:per|pro|je)[ _-](?!(?:hr?|hour|uur|stunde|quarter|kwartier|viertelstunde"
+              + "|half|halbe|step|slot|interval|period|ptu|isp|time)(?:hour|uur|step|slot)?(?!\\p{L}))\\p{L}+");
+
   public SeriesUnit(double watts, boolean isEnergy) {
     this(watts, isEnergy, OptionalDouble.empty());
   }
@@ -36,6 +50,19 @@ public record SeriesUnit(double watts, boolean isEnergy, OptionalDouble periodSe
                     "unit is "
                         + InputErrors.quoteText(symbol)
                         + ", expected W, kW, MW, Wh, kWh or MWh"));
+  }
+
+  /** Refuses values that no requested or default unit converts to the total power. */
+  static void refuseOtherUnit(String header, boolean hasKnownUnit, String notes) {
+    Stream.of(PER_ITEM.matcher(header), PER_PHASE.matcher(notes), BRACKETS.matcher(hasKnownUnit ? "" : header))
+        .filter(Matcher::find)
+        .findFirst()
+        .ifPresent(
+            unit -> {
+              throw InputErrors.createError(
+                  "the file gives the values the unit %s; convert them to a total in W, kW, MW, Wh, kWh or MWh, and name only that unit, as in (kW)"
+                      .formatted(InputErrors.quoteText(unit.group())));
+            });
   }
 
   public double convertToWatts(double value, double stepSeconds) {

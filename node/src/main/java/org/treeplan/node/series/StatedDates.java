@@ -1,5 +1,6 @@
 package org.treeplan.node.series;
 
+import java.util.regex.MatchResult;
 import java.time.LocalDate;
 import java.time.Month;
 import java.time.format.TextStyle;
@@ -10,21 +11,25 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
-/** The dates that a table states outside its timestamps: as a header, or with a month's name. */
-final class StatedDates {
+/** The dates that a table states outside its timestamps: in its title, as a header, or with a month's name. */
+public final class StatedDates {
   private static final Pattern DATE_HEADER = Pattern.compile("(?i)(delivery ?)?(date|day)|dag|tag");
 
   private static final Pattern NAMED_MONTH_DATE =
       Pattern.compile(
           "(?<before>\\d\\d?)?[-. ]*(?<month>\\p{L}{3,})[-. ]*(?:(?<after>\\d\\d?),? )?(?<year>\\d{4})");
 
+  private static final Pattern TITLE_DATE =
+      Pattern.compile(
+          "(?<![\\d.])(?:\\d{4}[-./]\\d\\d?[-./]\\d\\d?|\\d\\d?[-./]\\d\\d?[-./]\\d{4}|\\d\\d?[-. ]+\\p{L}{3,9}[-. ]+\\d{4}"
+              + "|\\p{L}{3,9}\\.? \\d\\d?,? \\d{4})(?!\\d)");
   private static final List<Locale> LANGUAGES =
       Stream.of("en", "nl", "de").map(Locale::forLanguageTag).toList();
 
   private StatedDates() {}
 
-  /** Refuses undated rows if {@code valueColumn} or a date column names another date. */
-  static void checkDate(SeriesTable table, Column valueColumn, LocalDate expectedDate) {
+  /** Refuses undated rows if the title, {@code valueColumn} or a date column names another date. */
+  public static void checkDate(SeriesTable table, Column valueColumn, LocalDate expectedDate) {
     if (table.hasDates()) {
       return;
     }
@@ -39,6 +44,15 @@ final class StatedDates {
             "the file names the date %s, expected %s; remove that date to apply the rows anyway"
                 .formatted(InputErrors.quoteText(text), expectedDate));
       }
+    }
+    List<String> titleDates =
+        TITLE_DATE.matcher(table.title()).results().map(MatchResult::group)
+            .filter(text -> !listReadings(text).isEmpty()).toList();
+    if (!titleDates.isEmpty()
+        && titleDates.stream().noneMatch(text -> listReadings(text).contains(expectedDate))) {
+      throw InputErrors.createError(
+          "the title names the date %s, expected %s; to apply the rows anyway, set the parameter title=ignore or the option --ignore-title"
+              .formatted(InputErrors.quoteItems(titleDates), expectedDate));
     }
   }
 

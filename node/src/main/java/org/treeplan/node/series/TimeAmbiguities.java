@@ -16,28 +16,20 @@ final class TimeAmbiguities {
   private static final Duration DAY = Duration.ofDays(1);
 
   private final List<Period> periods;
-  private final LocalDate date;
-  private final DateOrder order;
 
   /** The first timestamp of each period. */
   private final List<LocalDateTime> times;
 
   TimeAmbiguities(List<Period> periods, LocalDate date, DateOrder order) {
     this.periods = periods;
-    this.date = date;
-    this.order = order;
     times =
         periods.stream()
             .map(period -> period.getFirstTimestamp().toLocalDateTime(order, date))
             .toList();
   }
 
-  /** {@code dates} are the distinct dates of the table, as it spells them. */
-  void checkPeriods(List<String> dates, ZoneId zone) {
-    if (periods.stream()
-        .allMatch(period -> period.start().isPresent() && period.end().isPresent())) {
-      order.findAlternative(dates).ifPresent(this::checkDateOrder);
-    } else {
+  void checkPeriods(ZoneId zone) {
+    if (periods.stream().anyMatch(period -> period.start().isEmpty() || period.end().isEmpty())) {
       checkUnnamedEnds();
       checkMidnightDates();
     }
@@ -48,43 +40,6 @@ final class TimeAmbiguities {
     return InputErrors.createError(
         "%s occurs twice in %s; sort the rows by ascending time, or add UTC offsets"
             .formatted(local, zone));
-  }
-
-  /**
-   * Adjacent dates identify the order for short steps, but a period of days may be one of months.
-   */
-  private void checkDateOrder(DateOrder alternative) {
-    for (Period period : periods) {
-      if (Duration.between(getStart(period, order), getEnd(period, order)).compareTo(DAY) >= 0
-          && computeOverlapSeconds(period, order) != computeOverlapSeconds(period, alternative)
-          && periods.stream().anyMatch(other -> computeOverlapSeconds(other, alternative) > 0)) {
-        throw InputErrors.createError(
-            "%s: the period is either %s to %s or %s to %s; write dates as YYYY-MM-DD"
-                .formatted(
-                    period.row().describeLine(),
-                    getStart(period, order),
-                    getEnd(period, order),
-                    getStart(period, alternative),
-                    getEnd(period, alternative)));
-      }
-    }
-  }
-
-  private long computeOverlapSeconds(Period period, DateOrder dateOrder) {
-    long start = Duration.between(date.atStartOfDay(), getStart(period, dateOrder)).toSeconds();
-    long end = Duration.between(date.atStartOfDay(), getEnd(period, dateOrder)).toSeconds();
-    return Math.max(0, Math.min(end, DAY.toSeconds()) - Math.max(start, 0));
-  }
-
-  private LocalDateTime getStart(Period period, DateOrder dateOrder) {
-    return period.getFirstTimestamp().toLocalDateTime(dateOrder, date);
-  }
-
-  private LocalDateTime getEnd(Period period, DateOrder dateOrder) {
-    return period
-        .end()
-        .orElseThrow()
-        .toLocalDateTime(dateOrder, getStart(period, dateOrder).toLocalDate());
   }
 
   /** Times that include 24:00 but not 00:00 are unlikely to be starts. */

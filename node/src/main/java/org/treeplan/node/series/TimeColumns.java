@@ -1,5 +1,7 @@
 package org.treeplan.node.series;
 
+import org.treeplan.node.series.Notation.StepBoundary;
+import java.time.Duration;
 import java.time.LocalTime;
 import java.time.ZoneId;
 import java.util.List;
@@ -35,8 +37,16 @@ final class TimeColumns {
               + WORD_BOUNDARY
               + "(end(e|ing|time|date|zeit|datum){0,2}|eind\\p{L}*|to|till|until|stop|bis|tot|fin)"
               + WORD_BOUNDARY);
+  private static final Pattern START_WORD =
+      Pattern.compile("(?iu)start|begin|début|(?<!\\p{L})(from|von|van)(?!\\p{L})");
   private static final Pattern START_HEADER =
-      Pattern.compile("(?iu)start|begin|début|(?<!\\p{L})(from|von|van)(?!\\p{L})|^time(stamp)?$");
+      Pattern.compile(START_WORD + "|^time(stamp)?$");
+
+  /** A header of only these words, and of a zone, is that of the steps' starts. */
+  private static final Pattern NEUTRAL_HEADER =
+      Pattern.compile(
+          "(?i)(?:\\P{L}|date|time|stamp|datum|uhr|zeit|punkt|stempel|tijd|stip|hour|uur|stunde|of|day"
+              + "|lo[ck]a+le?|mtu|ts|slot|period|interval|unnamed|utc|gmt|ces?t|(?:africa|america|asia|australia|europe)/\\w++)*+");
   private static final Pattern DATE_HEADER = Pattern.compile("(?i)date|datum");
   private static final Pattern TIME_HEADER = Pattern.compile("(?i)time|date|datum|zeit|tijd|mtu");
   private static final Pattern RANGE_SEPARATOR = Pattern.compile(" ?[-\u2013/] ?");
@@ -48,10 +58,11 @@ final class TimeColumns {
   private final Optional<Column> startDate;
   private final Optional<Column> endDate;
   private final List<String> headers;
+  private final Optional<String> unknownHeader;
   private final Optional<ZoneId> timeZone;
 
   /** Finds the time columns among {@code allColumns} by the cells of {@code firstRow}. */
-  TimeColumns(List<Column> allColumns, CsvRow firstRow) {
+  TimeColumns(List<Column> allColumns, CsvRow firstRow, Optional<StepBoundary> boundary) {
     Predicate<Column> isTime = column -> isTime(firstRow.getCell(column.index()));
     Predicate<Column> isDate =
         column ->
@@ -62,8 +73,21 @@ final class TimeColumns {
             END_HEADER.matcher(column.header()).find()
                 && !START_HEADER.matcher(column.header()).find();
     columns = allColumns.stream().filter(isTime.or(isDate)).toList();
-    startTime = selectColumn(isTime.and(isEnd.negate()));
-    endTime = selectColumn(isTime.and(isEnd));
+    Optional<Column> start = selectColumn(isTime.and(isEnd.negate()));
+    Optional<Column> end = selectColumn(isTime.and(isEnd));
+    Optional<Column> unmarked =
+        start.filter(
+            column ->
+                end.isEmpty()
+                    && !START_WORD.matcher(column.header()).find()
+                    && splitRange(firstRow.getCell(column.index())).size() == 1);
+    boolean marksEnds = unmarked.isPresent() && boundary.equals(Optional.of(StepBoundary.END));
+    startTime = marksEnds ? Optional.empty() : start;
+    endTime = marksEnds ? start : end;
+    unknownHeader =
+        unmarked
+            .map(Column::header)
+            .filter(header -> boundary.isEmpty() && !NEUTRAL_HEADER.matcher(header).matches());
     startDate = selectColumn(isTime.negate().and(isEnd.negate()));
     endDate = selectColumn(isTime.negate().and(isEnd));
     String firstTime = firstRow.getCell(startTime.or(() -> endTime).orElseThrow().index());
@@ -114,7 +138,27 @@ final class TimeColumns {
     return zones.stream().findFirst();
   }
 
-  Period parsePeriod(CsvRow row) {
+  /** An unknown header may name the end, unless the rows ascend from 00:00 to the last step. */
+  List<Period> parsePeriods(List<CsvRow> rows) {
+    List<Period> periods =
+        rows.stream()
+            .map(row -> InputErrors.parseAt(row.describeLine(), () -> parsePeriod(row)))
+            .toList();
+    List<Duration> times = periods.stream().map(period -> period.getFirstTimestamp().time()).toList();
+    boolean spansWholeDays =
+        times.size() > 1
+            && times.get(0).isZero()
+            && times.get(1).plus(times.get(times.size() - 1)).equals(Duration.ofDays(1))
+            && times.get(1).toHours() <= 1;
+    if (unknownHeader.isPresent() && !spansWholeDays) {
+      throw InputErrors.createError(
+          "the column %s may hold the starts or the ends of the steps; set the parameter timestamps or the option --timestamps to start or end"
+              .formatted(InputErrors.quoteText(unknownHeader.get())));
+    }
+    return periods;
+  }
+
+  private Period parsePeriod(CsvRow row) {
     Optional<String> endCell = endTime.map(column -> row.getCell(column.index()));
     if (startTime.isEmpty()) {
       return new Period(

@@ -122,7 +122,7 @@ public final class TimedTableParser {
             .filter(TimedTableParser::hasTime)
             .findFirst()
             .orElseThrow(() -> InputErrors.createError("found a header without rows below it"));
-    var timeColumns = new TimeColumns(columns, firstRow);
+    var timeColumns = new TimeColumns(columns, firstRow, notation.stepBoundary());
     return new SeriesTable(
         document.delimiter(),
         notation,
@@ -133,9 +133,7 @@ public final class TimedTableParser {
             columns.stream().filter(column -> !timeColumns.containsColumn(column)).toList(),
             dataRows),
         dataRows,
-        dataRows.stream()
-            .map(row -> InputErrors.parseAt(row.describeLine(), () -> timeColumns.parsePeriod(row)))
-            .toList(),
+        timeColumns.parsePeriods(dataRows),
         costRow);
   }
 

@@ -39,7 +39,7 @@ public record Timestamp(Optional<String> date, Duration time, Optional<ZoneOffse
           InputErrors.quoteText(text)
               + " is not a timestamp with a UTC offset, such as 2027-01-12T00:00:00+01:00");
     }
-    return DateOrder.DAY_FIRST
+    return DateOrder.DMY
         .parseDate(timestamp.date.get())
         .orElseThrow(() -> createSyntaxError(text))
         .atStartOfDay()

@@ -1,16 +1,22 @@
 package org.treeplan.node.series;
 
+import java.util.regex.Pattern;
 import java.util.List;
 
 /** Moves the units in a row or a column of their own into the headers. */
 final class UnitCells {
+  private static final Pattern UNIT_HEADER = Pattern.compile("(?i)unit|einheit|eenheid");
+
   private UnitCells() {}
 
   /** Replaces a column that repeats a unit in every row by that unit in the other headers. */
   static List<Column> applyUnitColumn(List<Column> columns, List<CsvRow> dataRows) {
     for (Column unitColumn : columns) {
       String unit = dataRows.get(0).getCell(unitColumn.index());
-      if (!Column.isUnit(unit) || unitColumn.getQuantity() == Column.Quantity.OTHER) {
+      boolean holdsUnits =
+          Column.isUnit(unit)
+              || (UNIT_HEADER.matcher(unitColumn.header()).matches() && unit.matches("\\D+"));
+      if (!holdsUnits || unitColumn.getQuantity() == Column.Quantity.OTHER) {
         continue;
       }
       for (CsvRow row : dataRows) {
@@ -40,7 +46,7 @@ final class UnitCells {
     return row.cells().stream()
             .anyMatch(
                 cell ->
-                    Column.isUnit(cell) || Column.isCurrency(cell) || cell.equals(Column.NO_UNIT))
+                    Column.isUnit(cell) || cell.matches("[(\\[]?k?A[)\\]]?") || Column.isCurrency(cell) || cell.equals(Column.NO_UNIT))
         && !row.hasNumber()
         && row.cells().stream().noneMatch(TimeColumns::isTimeHeader);
   }

@@ -8,14 +8,6 @@ import org.treeplan.protocol.runtime.RefusedException;
 
 /** The non-empty columns of {@code table} that give a {@link Curve} neither values nor times. */
 record UnreadColumns(SeriesTable table, List<Column> columns) {
-  /** Below these headers, a number is a label too. */
-  private static final Pattern LABEL_HEADER =
-      Pattern.compile("(?i)" + Column.LABEL_NAME + "|node(.?id)?");
-
-  private static final Pattern CALENDAR_HEADER =
-      Pattern.compile("(?i)period|(week)?day|month|season");
-  private static final Pattern TIME_OF_DAY =
-      Pattern.compile("(?i)((morning|(after)?noon|(mid)?day|evening|night|off|peak)\\P{L}*){1,3}");
   private static final Pattern CANCELLATION =
       Pattern.compile("(?i)cancell?ed|withdrawn|revoked|storniert|geannuleerd");
   private static final Pattern ACTIVE_HEADER =
@@ -24,9 +16,6 @@ record UnreadColumns(SeriesTable table, List<Column> columns) {
       Pattern.compile("(?i)0([.,]0+)?|f(alse)?|no?|falsch|nein|onwaar|nee");
   private static final Pattern NULL = Pattern.compile("(?i)|-|null|none|nan|n/?a|\\\\N");
 
-  private static final Pattern FLAG = Pattern.compile("(-?[01]([.,]0+)?)?");
-  private static final Pattern ROW_ID_HEADER =
-      Pattern.compile("(?i)(row.?)?(id|idx|no\\.?|number)|row|unnamed: 0");
 
   static UnreadColumns find(SeriesTable table, Column valueColumn, CurveSelection selection) {
     return new UnreadColumns(
@@ -60,9 +49,9 @@ record UnreadColumns(SeriesTable table, List<Column> columns) {
       }
       List<String> values = column.listValues(isStatus(column) ? limitRows : table.rows());
       if (values.stream().anyMatch(value -> !value.equalsIgnoreCase(values.get(0)))
-          && (isLabel(column, values) || isFlag(column, values, limit.column()))) {
+          && mayLabelRows(column, limit.column())) {
         throw InputErrors.createError(
-            describeLabels(column) + ", or name the column notes to apply every row");
+            describeLabels(column) + ", or set --all-rows");
       }
       for (CsvRow row : limitRows) {
         String cell = row.getCell(column.index());
@@ -83,35 +72,16 @@ record UnreadColumns(SeriesTable table, List<Column> columns) {
             || (!NULL.matcher(cell).matches() && CANCELLATION.matcher(name).matches());
   }
 
-  /** Returns whether {@code values} may restrict a row in a way that its times do not state. */
-  private boolean isLabel(Column column, List<String> values) {
-    boolean isUnspecified = column.getQuantity() == Quantity.UNSPECIFIED;
-    if (isUnspecified && !column.hasNumber(table.rows())) {
+  /** Only a measurement with its unit, another limit and an index of the rows exclude no row. */
+  private boolean mayLabelRows(Column column, Column limit) {
+    if (!column.hasNumber(table.rows())) {
       return true;
     }
-    if (!table.hasIntervals()) {
-      return false;
+    if (column.isIndex()) {
+      return column.findIndexViolation(table.rows()).isPresent() && (!table.hasDates() || table.separatesDuplicates(column));
     }
-    boolean countsRows = column.findIndexViolation(table.rows()).isEmpty();
-    if (CALENDAR_HEADER.matcher(column.header()).matches()) {
-      return (table.hasDates() ? table.separatesDuplicates(column) : !table.partitionsDay())
-          && !(column.isIndex() && countsRows)
-          && !values.stream().allMatch(TIME_OF_DAY.asMatchPredicate());
-    }
-    return LABEL_HEADER.matcher(column.header()).matches();
-  }
-
-  /** Returns whether {@code values} are booleans, unless the header gives them another meaning. */
-  private static boolean isFlag(Column column, List<String> values, Column limit) {
-    boolean isOtherLimit = lacksOwnUnit(limit) && new LimitHeader(column.header()).namesLimit();
-    return (lacksOwnUnit(column) || isStatus(column))
-        && !isOtherLimit
-        && !ROW_ID_HEADER.matcher(column.getName()).matches()
-        && values.stream().allMatch(FLAG.asMatchPredicate());
-  }
-
-  private static boolean lacksOwnUnit(Column column) {
-    return column.getQuantity() == Quantity.UNSPECIFIED || column.hasSharedUnit();
+    return !column.hasOwnUnit()
+        && (limit.hasOwnUnit() || !new LimitHeader(column.header()).namesLimit());
   }
 
   /** A status says whether its own row applies, which is irrelevant for a blank limit. */

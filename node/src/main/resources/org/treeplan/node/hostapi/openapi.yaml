@@ -60,6 +60,22 @@ paths:
           in: query
           description: CSV only. The decimal separator, if the values leave it ambiguous.
           schema: {type: string, enum: [point, comma]}
+        - name: date_order
+          in: query
+          description: CSV only. The order of day and month, if a date such as 03/04/2027 leaves it ambiguous.
+          schema: {type: string, enum: [dmy, mdy]}
+        - name: timestamps
+          in: query
+          description: CSV only. Whether a time is the start or the end of its step, if the header names neither.
+          schema: {type: string, enum: [start, end]}
+        - name: title
+          in: query
+          description: CSV only. The text above the header, such as the date of an export, says nothing about the values.
+          schema: {type: string, enum: [ignore]}
+        - name: columns
+          in: query
+          description: CSV only. Each column of power or energy is one plan with values per step, as a cost row declares too.
+          schema: {type: string, enum: [plans]}
       requestBody:
         required: true
         content:

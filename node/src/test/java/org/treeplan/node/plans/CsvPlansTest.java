@@ -1,5 +1,6 @@
 package org.treeplan.node.plans;
 
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.treeplan.node.plans.TestDays.AUTUMN;
@@ -26,10 +27,10 @@ import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.runtime.RefusedException;
 
 class CsvPlansTest {
-  private static final CsvPlans.Options NO_OPTIONS =
-      new CsvPlans.Options(Optional.empty(), Optional.empty(), Optional.empty());
-  private static final CsvPlans.Options ALL_OPTIONS =
-      new CsvPlans.Options(Optional.of("W"), Optional.of("Europe/Amsterdam"), Optional.of("comma"));
+  private static final CsvOptions NO_OPTIONS =
+      CsvOptions.NONE;
+  private static final CsvOptions ALL_OPTIONS =
+      CsvOptions.parse(Map.of("unit", "W", "time_zone", "Europe/Amsterdam", "decimal", "comma", "date_order", "mdy", "columns", "plans")::get);
   private static final String SHEET =
       "time,usual (kW),late (W)\ncost,0,0.5\n"
           + formatRows(WINTER, "HH:mm", slot -> ",1.25," + slot / 4);
@@ -41,7 +42,7 @@ class CsvPlansTest {
         SHEET.replace("cost,", "-,-,-\ncost,"),
         SHEET.replace("time", "Uhrzeit"),
         SHEET.replace("time", ""),
-        "Exported,2027-01-11 14:00\n" + SHEET + "Source: my meter",
+        "Exported,2027-01-12 00:00\n" + SHEET + "Source: my meter",
         SHEET.replace("usual (kW),late (W)", "usual,late\n,kW,W"),
         SHEET + "Total,120,1104",
         SHEET.replace("\n", ",Remarks\n"),
@@ -110,7 +111,6 @@ class CsvPlansTest {
       cost       | discomfort       | line 2: "discomfort" is neither
       :          | h                | found no row with a time
       late (W)   | low price        | the column "low price" is ambiguous
-      late (W)   | total (W)        | parts of one plan
       """)
   void namesTheCauseOfARefusal(String target, String replacement, String cause) {
     assertThatThrownBy(() -> parseSheet(WINTER, SHEET.replace(target, replacement), NO_OPTIONS))
@@ -122,9 +122,9 @@ class CsvPlansTest {
   void readsEnergyAndRefusesAContradictingUnit() {
     String sheet =
         "Start;Bezug (kWh) - Haus\n"
-            + formatRows(WINTER, "dd.MM.yyyy HH:mm:ss", slot -> slot == 72 ? ";0,9" : ";0,1");
+            + formatRows(WINTER, "dd.MM.yyyy HH:mm:ss", slot -> slot == 72 || slot == 30 ? ";0,9" : ";0,1");
     var kilowatts =
-        new CsvPlans.Options(Optional.of("kW"), Optional.of("Europe/Amsterdam"), Optional.empty());
+        CsvOptions.parse(Map.of("unit", "kW", "time_zone", "Europe/Amsterdam")::get);
     assertThatThrownBy(() -> parseSheet(WINTER, sheet, kilowatts))
         .hasMessageContaining("the unit kWh in the header contradicts the requested unit kW");
     assertThatThrownBy(
@@ -153,7 +153,7 @@ class CsvPlansTest {
                 "dd.MM.yyyy;HH:mm:ss;",
                 slot ->
                     LocalTime.MIDNIGHT.plusMinutes(15L * slot + 15)
-                        + (slot == 76 ? ";0,75" : ";0,08")
+                        + (slot == 76 || slot == 30 ? ";0,75" : ";0,08")
                         + extraCells);
     PlanSet plans = parseSheet(WINTER, sheet, NO_OPTIONS).plans();
     assertThat(plans.getPlanCount()).isEqualTo(1);
@@ -183,7 +183,7 @@ class CsvPlansTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"Bezug (kW);Einspeisung (kW),parts of one plan", "a (kW);meter (Wh),cumulative"})
+  @CsvSource({"Bezug (kW);Einspeisung (kW),parts of one", "a (kW);total (W),parts of one", "SoC (%);meter (Wh),cumulative"})
   void refusesMeterColumnsThatAreNoPlans(String header, String cause) {
     String sheet = "time;" + header + "\n" + formatRows(WINTER, "HH:mm", slot -> ";1;" + slot);
     assertThatThrownBy(() -> parseSheet(WINTER, sheet, NO_OPTIONS)).hasMessageContaining(cause);
@@ -267,7 +267,7 @@ class CsvPlansTest {
     }
   }
 
-  private static Submission parseSheet(DeliveryDay day, String sheet, CsvPlans.Options options) {
+  private static Submission parseSheet(DeliveryDay day, String sheet, CsvOptions options) {
     return new CsvPlans(Horizon.ofHours(day, 12), FollowedPlan.createEmpty(day), 100_000, options)
         .parseSubmission(sheet.getBytes(StandardCharsets.UTF_8));
   }

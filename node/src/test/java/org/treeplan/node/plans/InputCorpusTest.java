@@ -1,5 +1,7 @@
 package org.treeplan.node.plans;
 
+import java.util.List;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -51,23 +53,92 @@ class InputCorpusTest {
   }
 
   @Test
-  @ExpectedToFail("The legs of a split-phase supply have the same headers")
-  void readsPlansThatAreNamedLikePhases() {
+  void readsDeclaredPlansThatAreNamedLikePhases() {
     String text =
         IntStream.range(0, 24)
             .mapToObj(hour -> "%02d:00,%d,%d\n".formatted(hour, hour < 8 ? 1 : 0, hour < 2 ? 4 : 0))
             .collect(Collectors.joining("", "time,L1 charging (kW),L2 charging (kW)\n", ""));
-    assertThat(new Input(text, "plans", TestDays.createDay("2027-02-17"), "-").summarizeValues())
+    assertThat(new Input(text, "plans", TestDays.createDay("2027-02-17"), "columns=plans").summarizeValues())
         .isEqualTo("00:00=1000 08:00=0; 00:00=4000 02:00=0");
   }
 
   @Test
-  @ExpectedToFail("A flag that excludes rows has the same cells")
-  void readsALimitBesideAnInformativeFlag() {
+  void readsALimitBesideAnInformativeFlagWithAllRows() {
     String text = "from,to,limit (kW),reviewed\n08:00,09:00,120,0\n17:00,20:00,150,1\n";
-    var input = new Input(text, "upper-limit", TestDays.createDay("2027-02-17"), "column=limit");
+    var input = new Input(text, "upper-limit", TestDays.createDay("2027-02-17"), "column=limit all_rows=true");
     assertThat(input.summarizeValues())
         .isEqualTo("00:00=none 08:00=120000 09:00=none 17:00=150000 20:00=none");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "from,to,limit (A)\n17:00,20:00,250",
+        "from,to,limit [%]\n17:00,20:00,250",
+        "from,to,limit (hp)\n17:00,20:00,250",
+        "from,to,limit_A\n17:00,20:00,250",
+        "from,to,Ampere\n17:00,20:00,250",
+        "from,to,limit\n,,A\n17:00,20:00,250",
+        "from,to,limit,unit\n17:00,20:00,250,A",
+        "Limits in A\nfrom,to,limit\n17:00,20:00,250",
+        "from,to,limit (kW per phase)\n17:00,20:00,250",
+        "from,to,limit (kW/phase)\n17:00,20:00,250",
+        "from,to,limit per home (kW)\n17:00,20:00,250",
+        "from,to,per-phase limit\n17:00,20:00,250",
+        "Limiet per fase\nfrom,to,limit (kW)\n17:00,20:00,250"
+      })
+  void refusesAnotherUnitDespiteTheRequestedOne(String text) {
+    var input = new Input(text, "upper-limit", TestDays.createDay("2027-02-17"), "unit=kW");
+    assertThatThrownBy(input::summarizeValues)
+        .isInstanceOf(RefusedException.class)
+        .hasMessageMatching(".*(unit|0 power columns).*");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Ablesezeitpunkt", "koniec", "interval close"})
+  void requiresTheStepBoundaryForAnUnknownTimeHeader(String header) {
+    DeliveryDay day = TestDays.createDay("2027-02-17");
+    String text =
+        IntStream.range(0, 48)
+            .mapToObj(hour -> day.getStart().plusSeconds(3600L * hour) + (hour == 18 ? ",7" : ",1"))
+            .collect(Collectors.joining("\n", header + ",load (kW)\n", ""));
+    for (String kind : List.of("plans", "target")) {
+      assertThatThrownBy(new Input(text, kind, day, "-")::summarizeValues)
+          .hasMessageContaining("--timestamps");
+      assertThat(new Input(text, kind, day, "timestamps=start").summarizeValues())
+          .isEqualTo("00:00=1000 18:00=7000 19:00=1000");
+      assertThat(new Input(text, kind, day, "timestamps=end").summarizeValues())
+          .isEqualTo("00:00=1000 17:00=7000 18:00=1000");
+    }
+  }
+
+  @Test
+  void readsRowsFromMidnightBelowAnyTimeHeader() {
+    String text = "Heure,load (kW)\n" + TestDays.joinItems(24, "\n", hour -> hour + ":00,1");
+    assertThat(new Input(text, "plans", TestDays.createDay("2027-02-17"), "-").summarizeValues())
+        .isEqualTo("00:00=1000");
+  }
+
+  @Test
+  void appliesNoFileToTheDateWithDayAndMonthSwapped() {
+    String text = "from,to,limit (kW)\n03/04/2027 17:00,03/04/2027 20:00,150";
+    var input = new Input(text, "upper-limit", TestDays.createDay("2027-03-04"), "-");
+    assertThatThrownBy(input::summarizeValues).hasMessageContaining("--date-order");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Exported,2027-02-16 14:00", "Plan for 16.02.2027", "16 February 2027"})
+  void readsUndatedRowsBelowAnotherDateOnlyIfTheTitleIsIgnored(String title) {
+    String text = title + "\ntime,kW\n" + TestDays.joinItems(24, "\n", hour -> hour + ":00,1");
+    DeliveryDay day = TestDays.createDay("2027-02-17");
+    for (String kind : List.of("plans", "target")) {
+      assertThatThrownBy(new Input(text, kind, day, "-")::summarizeValues)
+          .hasMessageContaining("--ignore-title");
+      assertThat(new Input(text, kind, day, "title=ignore").summarizeValues())
+          .isEqualTo("00:00=1000");
+      assertThat(new Input(text.replaceFirst("16", "17"), kind, day, "-").summarizeValues())
+          .isEqualTo("00:00=1000");
+    }
   }
 
   private record Input(String text, String kind, DeliveryDay day, String options) {
@@ -79,7 +150,7 @@ class InputCorpusTest {
 
     private Stream<double[]> parsePlans() {
       var planOptions =
-          new CsvPlans.Options(findOption("unit"), findOption("time_zone"), findOption("decimal"));
+          CsvOptions.parse(name -> findOption(name).orElse(null));
       PlanSet plans =
           new CsvPlans(new Horizon(day, 0), FollowedPlan.createEmpty(day), 100_000, planOptions)
               .parseSubmission(text.getBytes(StandardCharsets.UTF_8))
@@ -89,10 +160,15 @@ class InputCorpusTest {
     }
 
     private Curve parseCurve() {
+      Notation stated = CsvOptions.parse(name -> findOption(name).orElse(null)).notation();
       var notation =
           new Notation(
-              findOption("time_zone").map(ZoneId::of),
-              findOption("decimal").map(DecimalSeparator::parse));
+              stated.timeZone(),
+              stated.decimal(),
+              stated.dateOrder(),
+              stated.stepBoundary(),
+              stated.ignoresTitle(),
+              findOption("all_rows").isPresent());
       var selection =
           new CurveSelection(
               findOption("column"),

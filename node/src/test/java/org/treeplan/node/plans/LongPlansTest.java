@@ -55,7 +55,7 @@ class LongPlansTest {
                         OptionalInt.of(12),
                         false),
                     100_000,
-                    new CsvPlans.Options(Optional.empty(), Optional.empty(), Optional.empty()))
+                    CsvOptions.NONE)
                 .parseSubmission(csv.getBytes(StandardCharsets.UTF_8))
                 .plans()
                 .getWatts(0))

@@ -1,5 +1,7 @@
 package org.treeplan.node.plans;
 
+import org.treeplan.node.series.Notation;
+import org.treeplan.node.series.SeriesUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
@@ -31,6 +33,7 @@ class MeterColumnsTest {
         createCase("PowerL1 (W),PowerL2 (W),PowerL3 (W)", hour -> "300,301,302"),
         createCase("a_power (W),b_power (W),c_power (W)", hour -> "300,200,420"),
         createCase("import (kWh)", hour -> Math.min((hour + 18) % 24, 7)),
+        createCase("usage (kWh),register (kWh)", hour -> "0.5,1"),
         createCase("Duration,Consumption,Unit", hour -> "60,0.5,kWh"),
         createCase("import today (kWh)", hour -> Math.min(hour, 7)),
         createCase("import today (kWh)", hour -> hour == 0 ? 9 : Math.min(hour, 7)));
@@ -65,9 +68,10 @@ class MeterColumnsTest {
 
   @ParameterizedTest
   @MethodSource("listAlternatives")
-  void readsAlternativesWithoutACostRow(String header, String rows) {
-    assertThat(parsePlans("time," + header + "\n" + rows, Optional.of("kW")).getPlanCount())
-        .isEqualTo(3);
+  void readsAlternativesOnlyIfTheyAreDeclared(String header, String rows) {
+    String text = "time," + header + "\n" + rows;
+    assertThatThrownBy(() -> parsePlans(text, Optional.of("kW"))).hasMessageContaining("columns=plans");
+    assertThat(parsePlans(text, Optional.of("kW"), true).getPlanCount()).isEqualTo(3);
   }
 
   @ParameterizedTest
@@ -102,9 +106,16 @@ class MeterColumnsTest {
 
   @ParameterizedTest
   @MethodSource("listRisingPlans")
-  void readsRisingEnergyWithoutACostRow(String header, String rows) {
-    assertThat(parsePlans("time," + header + "\n" + rows, Optional.empty()).getWatts(0))
-        .contains(7000);
+  void readsRisingEnergyOnlyIfItIsDeclared(String header, String rows) {
+    String text = "time," + header + "\n" + rows;
+    assertThatThrownBy(() -> parsePlans(text, Optional.empty())).hasMessageContaining("columns=plans");
+    assertThat(parsePlans(text, Optional.empty(), true).getWatts(0)).contains(7000);
+  }
+
+  @Test
+  void readsEnergyThatFallsTwiceWithoutADeclaration() {
+    String text = "time,usage (kWh)\n" + joinItems(24, "\n", hour -> hour + ":00," + (1 + hour % 8));
+    assertThat(parsePlans(text, Optional.empty()).getWatts(0)).startsWith(1000).endsWith(8000);
   }
 
   @ParameterizedTest
@@ -124,9 +135,6 @@ class MeterColumnsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a counter with two rises has the values of a charge that starts within a step",
-      withExceptions = AssertionError.class)
   void refusesACounterWithTwoRises() {
     String text =
         "time,charger (kWh)\n"
@@ -141,9 +149,6 @@ class MeterColumnsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "circuits without a column of their sum are read as alternative plans",
-      withExceptions = AssertionError.class)
   void refusesCircuitsWithoutTheirSum() {
     String text =
         "time,house (W),heat pump (W)\n"
@@ -185,7 +190,11 @@ class MeterColumnsTest {
   }
 
   private static PlanSet parsePlans(String text, Optional<String> unit) {
-    var options = new CsvPlans.Options(unit, Optional.empty(), Optional.empty());
+ return parsePlans(text, unit, false);
+}
+
+private static PlanSet parsePlans(String text, Optional<String> unit, boolean declaresPlans) {
+    var options = new CsvOptions(unit.map(SeriesUnit::parse), Notation.UNSPECIFIED, declaresPlans);
     return new CsvPlans(new Horizon(WINTER, 0), FollowedPlan.createEmpty(WINTER), 100_000, options)
         .parseSubmission(text.getBytes(StandardCharsets.UTF_8))
         .plans();

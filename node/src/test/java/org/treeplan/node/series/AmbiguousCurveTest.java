@@ -34,10 +34,6 @@ class AmbiguousCurveTest {
         arguments(LOWER, "from,to,min (kW),max (kW)\n17:00,20:00,,150", "17:00,20:00,"),
         arguments(
             UPPER, "from,to,lower bound (kW),upper bound (kW)\n17:00,20:00,50,", "17:00,20:00,"),
-        arguments(
-            LOWER,
-            "Exported from the planning sheet\nkW\n" + "150\n".repeat(24),
-            "00:00,24:00,150"),
         arguments(UPPER, "START_AT_UTC,END_AT_UTC,LIMIT_KW\n16:00,19:00,150", "17:00,20:00,150"),
         arguments(
             UPPER,
@@ -64,16 +60,9 @@ class AmbiguousCurveTest {
             UPPER,
             "ToU time,kW\n" + joinItems(24, "\n", hour -> hour + (hour == 17 ? ":00,150" : ":00,")),
             "17:00,18:00,150"),
-        arguments(LOWER, "Data export\nkW\n" + "150\n".repeat(24), "00:00,24:00,150"),
         arguments(LOWER, "from,to,feeder limit (kW)\n17:00,20:00,150", "17:00,20:00,150"),
         arguments(UPPER, "from,to,name,value\n17:00,20:00,,150", "17:00,20:00,150"),
         arguments(UPPER, "from,to,kW,limit reason\n17:00,20:00,150,", "17:00,20:00,150"),
-        arguments(
-            UPPER, "period,from (CET),to,kW\nNT,22:00,06:00,9\nHT,06:00,22:00,9", "00:00,24:00,9"),
-        arguments(
-            UPPER,
-            "period,date,from (CET),to,kW\nwinter,2027-01-12,17:00,20:00,9\nsummer,2027-07-14,11:00,14:00,8",
-            "17:00,20:00,9"),
         arguments(
             UPPER,
             "status,from,to,kW\nactive,17:00,20:00,9\ninactive,20:00,22:00,",
@@ -152,25 +141,25 @@ class AmbiguousCurveTest {
     "node,17,18",
     "period,4,2",
     "period,winter peak,summer peak",
-    "status,cancelled,cancelled"
-  })
-  void refusesPeriodsThatMayNotAllApply(String header, String first, String second) {
-    assertThatThrownBy(() -> parseLabelledLimit(header, first, second))
-        .hasMessageContainingAll(header, first);
-  }
-
-  @ParameterizedTest
-  @CsvSource({
-    "period,1,2",
     "period,morning peak,evening peak",
+    "period,NT,HT",
     "nr,A1,A2",
     "id,0,1",
     "forecast,90,80",
     "quality,measured,estimated",
-    "status,active,Active"
+    "status,cancelled,cancelled"
   })
+  void refusesPeriodsThatMayNotAllApply(String header, String first, String second) {
+    assertThatThrownBy(() -> parseLabelledLimit(header, first, second, LOCAL))
+        .hasMessageContainingAll(header, first);
+    var allRows = new Notation(LOCAL.timeZone(), Optional.empty(), Optional.empty(), Optional.empty(), false, true);
+    assertThat(parseLabelledLimit(header, first, second, allRows).alignToDay(WINTER)).contains(100, 150);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"period,1,2", "forecast (kW),90,80", "status,active,Active", "notes,a,b"})
   void appliesPeriodsWithDescriptiveLabels(String header, String first, String second) {
-    assertThat(parseLabelledLimit(header, first, second).alignToDay(WINTER)).contains(100, 150);
+    assertThat(parseLabelledLimit(header, first, second, LOCAL).alignToDay(WINTER)).contains(100, 150);
   }
 
   @Test
@@ -179,7 +168,7 @@ class AmbiguousCurveTest {
         "time,kW,status\n"
             + joinItems(24, "\n", hour -> hour + ":00,150," + (hour == 17 ? "cancelled" : "ok"));
     assertThatThrownBy(() -> parseLimit(text, LOCAL, UPPER))
-        .hasMessageContainingAll("line 19", "leave its limit blank");
+        .hasMessageContainingAll("cancelled", "status=ok");
   }
 
   @Test
@@ -251,7 +240,7 @@ class AmbiguousCurveTest {
   void refusesAPeriodOfADayOrAMonth() {
     Curve curve = parseLimit("from,to,kW\n03/03/2027 17:00,03/04/2027 17:00,150", LOCAL, UPPER);
     assertThatThrownBy(() -> curve.alignToDay(createDay("2027-03-04")))
-        .hasMessageContaining("YYYY-MM-DD");
+        .hasMessageContaining("--date-order");
   }
 
   @Test
@@ -263,12 +252,12 @@ class AmbiguousCurveTest {
         .hasMessageContaining("sort the rows");
   }
 
-  private static Curve parseLabelledLimit(String header, String first, String second) {
+  private static Curve parseLabelledLimit(String header, String first, String second, Notation notation) {
     String text =
         "%s,from,to,limit (W)\n%s,07:00,09:00,100\n%s,17:00,20:00,150"
             .formatted(header, first, second);
     var selection = new CurveSelection(Optional.of("limit"), Map.of());
-    return Curve.parseWatts(text, LOCAL, selection, Optional.empty(), Optional.empty(), UPPER);
+    return Curve.parseWatts(text, notation, selection, Optional.empty(), Optional.empty(), UPPER);
   }
 
   private static String formatIndexedRows(int rowCount, String cells) {

@@ -22,7 +22,7 @@ class CurveSelectionTest {
               48,
               "\n",
               row ->
-                  "12/01/2027 %02d:00 - 12/01/2027 %02d:00,DE-LU,Sequence %s,%s"
+                  "12.01.2027 %02d:00 - 12.01.2027 %02d:00,DE-LU,Sequence %s,%s"
                       .formatted(row / 2, row / 2 + 1, row % 2 + 1, 50 * (row % 2 + 1) + row / 2));
   private static final String DIRECTIONS =
       "from,to,direction,limit (kW)\n10:00,14:00,export,100\n17:00,20:00,import,150";

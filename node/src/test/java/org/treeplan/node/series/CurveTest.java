@@ -37,7 +37,7 @@ class CurveTest {
   private static final String HOURLY = joinItems(24, "", hour -> PRICES[4 * hour] + "\n");
   private static final String TIMED = formatRows(WINTER, "HH:mm,", slot -> PRICES[slot] + "");
   private static final String DATED =
-      formatRows(WINTER, "dd/MM/yyyy HH:mm,", slot -> PRICES[slot] + "");
+      formatRows(WINTER, "dd.MM.yyyy HH:mm,", slot -> PRICES[slot] + "");
   private static final String LIMITS = "\n".repeat(68) + "150\n".repeat(12) + "\n".repeat(16);
 
   static Stream<String> listEquivalentPrices() {
@@ -153,7 +153,7 @@ class CurveTest {
 
   @Test
   void appliesADatedFileOnlyToItsDates() {
-    Curve curve = parsePrices(DATED.replace('/', '.'));
+    Curve curve = parsePrices(DATED);
     assertThat(curve.listDates(SPRING)).containsExactly(WINTER.date());
     assertThatThrownBy(() -> curve.alignToDay(createDay("2027-12-01"))).hasMessageContaining("gap");
     assertThatThrownBy(() -> curve.alignToWallClock(WINTER))
@@ -162,7 +162,7 @@ class CurveTest {
 
   @Test
   void requiresTheZoneOfTimestampsThatMayBeUtc() {
-    String text = formatRows(createDay("2027-01-11"), "dd/MM/yyyy HH:mm,", slot -> "1") + DATED;
+    String text = formatRows(createDay("2027-01-11"), "dd.MM.yyyy HH:mm,", slot -> "1") + DATED;
     assertThatThrownBy(() -> parsePrices(text).alignToDay(WINTER))
         .hasMessageContaining("may be in UTC");
     assertThatThrownBy(() -> parsePrices(text).alignToSlots(96))

@@ -118,9 +118,6 @@ class StatedContextTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a title's date can also be that of the export, or the start of a tariff",
-      withExceptions = AssertionError.class)
   void refusesATitleWithAnotherDate() {
     assertThatThrownBy(() -> readLimit("Limits 2027-01-11\n" + LIMIT))
         .hasMessageContaining("2027-01-11");

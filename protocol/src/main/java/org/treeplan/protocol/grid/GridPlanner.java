@@ -57,11 +57,11 @@ public final class GridPlanner {
     return selector.countHomes(node);
   }
 
-  /** Returns the roster's agents that the definition connects to no node. */
   public int getMinHomeCount() {
     return minHomeCount;
   }
 
+  /** Returns the roster's agents that the definition connects to no node. */
   public int countUnassignedAgents() {
     return (int) Arrays.stream(agentNodes).filter(node -> node == NO_NODE).count();
   }
