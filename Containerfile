@@ -1,4 +1,4 @@
-# A home's host. docs/household.md shows how to enroll and run it.
+# Runs a home's host by default (docs/household.md), and replicas and gateways with other arguments.
 FROM docker.io/library/debian:bookworm-slim AS runtime
 RUN apt-get update \
   && apt-get install -y --no-install-recommends default-jre-headless \

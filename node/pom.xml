@@ -128,6 +128,12 @@
       <version>2.1.49</version>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.kubernetes</groupId>
+      <artifactId>client-java-api</artifactId>
+      <version>24.0.0</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>

@@ -20,6 +20,10 @@
       <outputDirectory>systemd</outputDirectory>
     </fileSet>
     <fileSet>
+      <directory>${project.basedir}/../packaging/kubernetes</directory>
+      <outputDirectory>kubernetes</outputDirectory>
+    </fileSet>
+    <fileSet>
       <directory>${project.basedir}/..</directory>
       <outputDirectory/>
       <includes>

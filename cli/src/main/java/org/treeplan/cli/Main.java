@@ -1,5 +1,6 @@
 package org.treeplan.cli;
 
+import org.treeplan.cli.command.BootstrapCommand;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
@@ -77,6 +78,7 @@ public final class Main {
           HostCommand.class,
           EnrollCommand.class,
           ReplicaCommand.class,
+          BootstrapCommand.class,
           BackupCommand.class,
           RestoreCommand.class,
           GenerateCommand.class,

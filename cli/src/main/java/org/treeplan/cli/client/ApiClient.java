@@ -1,5 +1,6 @@
 package org.treeplan.cli.client;
 
+import java.util.Optional;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
@@ -41,11 +42,15 @@ public final class ApiClient {
   private static final long RETRY_DELAY_MILLIS = 100;
 
   private final HttpClient http;
-  private final List<Endpoint> servers;
+  private final ServerList servers;
   private final String token;
   private volatile int preferredIndex;
 
   public ApiClient(SSLContext tls, List<Endpoint> servers, String token) {
+    this(tls, new ServerList(servers, Optional.empty()), token);
+  }
+
+  private ApiClient(SSLContext tls, ServerList servers, String token) {
     this(
         HttpClient.newBuilder()
             .sslContext(tls)
@@ -56,9 +61,9 @@ public final class ApiClient {
         token);
   }
 
-  private ApiClient(HttpClient http, List<Endpoint> servers, String token) {
+  private ApiClient(HttpClient http, ServerList servers, String token) {
     this.http = http;
-    this.servers = List.copyOf(servers);
+    this.servers = servers;
     this.token = token;
   }
 
@@ -69,18 +74,35 @@ public final class ApiClient {
         Tls.createClientContext(authority, Certificates.REPLICAS), replicas, token);
   }
 
-  /** Returns a ledger client for a directory with {@code client.json} and {@code ca.pem}. */
+  /**
+   * Returns a ledger client for a directory with {@code client.json} and {@code ca.pem}. It follows
+   * changes of the replicas, and stores them in that file.
+   */
   public static ApiClient createForLedger(Path credentialsDirectory) throws IOException {
     ClientConfig config = ClientConfig.read(credentialsDirectory);
-    return createForLedger(
-        Pem.readCertificate(credentialsDirectory.resolve(Credentials.AUTHORITY_FILE)),
-        config.replicas(),
+    X509Certificate authority =
+        Pem.readCertificate(credentialsDirectory.resolve(Credentials.AUTHORITY_FILE));
+    return new ApiClient(
+        Tls.createClientContext(authority, Certificates.REPLICAS),
+        new ServerList(
+            config.replicas(),
+            Optional.of(current -> storeReplicas(config, credentialsDirectory, current))),
         config.token());
+  }
+
+  private static void storeReplicas(ClientConfig config, Path directory, List<Endpoint> current) {
+    try {
+      config.storeReplicas(directory, current);
+    } catch (IOException e) {
+      System.err.printf(
+          "treeplan: cannot write %s; set its replicas to %s%n",
+          directory.resolve(ClientConfig.FILE_NAME), current);
+    }
   }
 
   /** Returns a client of {@code server} that shares this client's threads and connection pool. */
   public ApiClient withServer(Endpoint server, String serverToken) {
-    return new ApiClient(http, List.of(server), serverToken);
+    return new ApiClient(http, new ServerList(List.of(server), Optional.empty()), serverToken);
   }
 
   /**
@@ -125,8 +147,9 @@ public final class ApiClient {
                     : HttpRequest.BodyPublishers.ofString(Json.format(body)));
     long deadlineNanos = System.nanoTime() + RETRY_TIMEOUT.toNanos();
     Map<Integer, String> failures = new TreeMap<>();
-    for (int index = preferredIndex; ; index = (index + 1) % servers.size()) {
-      Endpoint server = servers.get(index);
+    List<Endpoint> addresses = servers.getAddresses();
+    for (int index = preferredIndex % addresses.size(); ; index = (index + 1) % addresses.size()) {
+      Endpoint server = addresses.get(index);
       try {
         HttpResponse<byte[]> response =
             http.send(
@@ -134,6 +157,7 @@ public final class ApiClient {
                 HttpResponse.BodyHandlers.ofByteArray());
         if (response.statusCode() / 100 == 2) {
           preferredIndex = index;
+          response.headers().firstValue(ClientConfig.REPLICAS_HEADER).ifPresent(servers::applyHeader);
           return response.body();
         }
         if (response.statusCode() != 503) {
@@ -145,7 +169,7 @@ public final class ApiClient {
             index, server + ": " + Objects.requireNonNullElse(e.getMessage(), "cannot connect"));
       }
       request.setHeader(Requests.IDEMPOTENCY_RETRY_HEADER, "true");
-      if (failures.size() == servers.size()) {
+      if (failures.size() == addresses.size()) {
         if (System.nanoTime() - deadlineNanos > 0) {
           throw new IOException(
               method

@@ -9,7 +9,7 @@ import picocli.CommandLine.Mixin;
 
 @Command(
     name = "gateway",
-    description = "Run a standalone gateway in the foreground. It stores no data.")
+    description = "Run a standalone gateway in the foreground.")
 public final class GatewayCommand implements Callable<Integer> {
   @Mixin private ProcessOptions options = new ProcessOptions();
   @Mixin private ExtraConfigOptions extraConfigs = new ExtraConfigOptions();

@@ -1,5 +1,6 @@
 package org.treeplan.cli.command;
 
+import org.treeplan.cli.client.DirectoryOptions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;

@@ -1,5 +1,7 @@
 package org.treeplan.cli.enroll;
 
+import picocli.CommandLine.Mixin;
+import org.treeplan.cli.client.DirectoryOptions;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
@@ -54,12 +56,7 @@ final class JoinCommand implements Callable<Integer> {
       description = "The token from the operator; - reads it from standard input.")
   private String tokenText = "";
 
-  @Option(
-      names = "--config",
-      required = true,
-      paramLabel = "DIR",
-      description = "The configuration directory to create.")
-  private Path configDirectory = Path.of("");
+  @Mixin private DirectoryOptions directories = new DirectoryOptions();
 
   @Option(
       names = "--restore",
@@ -122,6 +119,7 @@ final class JoinCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    Path configDirectory = directories.getConfigDirectory();
     if (!PendingKeys.exists(configDirectory)) {
       PendingKeys.requireUnconfigured(configDirectory);
     }
@@ -154,15 +152,15 @@ final class JoinCommand implements Callable<Integer> {
             ConfigFiles.VERSION,
             Fingerprints.hashToken(token.secret()),
             Instant.now().plus(Duration.ofDays(EnrollmentToken.DEFAULT_VALID_DAYS)))
-        .write(configDirectory);
+        .write(directories.getDataDirectory());
     HostConfig config = enrollment.joinCluster(ledger, token.authority(), configDirectory);
     printNextSteps(config, backup);
     return 0;
   }
 
   private boolean isConfiguredWith(EnrollmentToken token) throws IOException {
-    return Files.exists(configDirectory.resolve(HostConfig.FILE_NAME))
-        && SignInConfig.readIfPresent(configDirectory)
+    return Files.exists(directories.getConfigDirectory().resolve(HostConfig.FILE_NAME))
+        && SignInConfig.readIfPresent(directories.getDataDirectory())
             .filter(signIn -> signIn.tokenHash().equals(Fingerprints.hashToken(token.secret())))
             .isPresent();
   }
@@ -199,6 +197,7 @@ final class JoinCommand implements Callable<Integer> {
   }
 
   private void printNextSteps(HostConfig config, Optional<ConfigBackup> backup) throws IOException {
+    Path configDirectory = directories.getConfigDirectory();
     PrintWriter output = spec.commandLine().getOut();
     AgentConfig agent = config.agents().get(0);
     output.printf("Enrolled %s as agent number %d.%n", agent.id(), agent.number());
@@ -212,7 +211,7 @@ final class JoinCommand implements Callable<Integer> {
                         + restored.mqttFiles().keySet().stream()
                             .map(Path::toString)
                             .collect(Collectors.joining(" and "))));
-    output.printf("Start it with: treeplan host --config %s%n%n", configDirectory);
+    output.printf("Start it with: treeplan host %s%n%n", directories.formatOptions());
     PageAddress.find(config.apiAddress()).printInstructions(output, configDirectory, "");
     output.printf(
         "Sign in with the enrollment token, which works there once. For further devices: treeplan enroll link --config %s%n%n"

@@ -1,5 +1,8 @@
 package org.treeplan.cli.enroll;
 
+import picocli.CommandLine.Mixin;
+import org.treeplan.node.config.ReplicaStore;
+import org.treeplan.cli.client.DirectoryOptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,15 +25,11 @@ import picocli.CommandLine.Spec;
 final class RenewCommand implements Callable<Integer> {
   @Spec private CommandSpec spec = CommandSpec.create();
 
-  @Option(
-      names = "--config",
-      required = true,
-      paramLabel = "DIR",
-      description = "The configuration directory of the host or replica.")
-  private Path configDirectory = Path.of("");
+  @Mixin private DirectoryOptions directories = new DirectoryOptions();
 
   @Override
   public Integer call() throws IOException, InterruptedException, GeneralSecurityException {
+    Path configDirectory = directories.getConfigDirectory();
     if (Files.exists(configDirectory.resolve(LedgerConfig.FILE_NAME))) {
       LedgerConfig.read(configDirectory)
           .issueCredentials(CertificateAuthority.read(configDirectory))
@@ -44,6 +43,7 @@ final class RenewCommand implements Callable<Integer> {
 
   private void renewHost(HostConfig config, Credentials current)
       throws IOException, InterruptedException, GeneralSecurityException {
+    Path configDirectory = directories.getConfigDirectory();
     PendingKeys.deleteIfInstalled(configDirectory);
     PendingKeys keys = PendingKeys.readOrCreate(configDirectory);
     RenewRequest request =
@@ -51,9 +51,10 @@ final class RenewCommand implements Callable<Integer> {
             current.certificate().getPublicKey().getEncoded(),
             keys.tlsPublicKey(),
             RenewalSignature.signKey(current.privateKey(), keys.tlsPublicKey()));
+    var store = new ReplicaStore(config.cluster(), configDirectory, directories.getDataDirectory());
     RenewResponse response =
         ApiClient.createForLedger(
-                current.authority(), config.cluster().listApiAddresses(), /* token= */ "")
+                current.authority(), config.cluster().withReplicas(store.readReplicas()).listApiAddresses(), /* token= */ "")
             .sendJson("POST", "/v1/renewals", request, RenewResponse.class);
     keys.toCredentials(current.authority(), response.certificate()).write(configDirectory);
     PendingKeys.deleteFile(configDirectory);

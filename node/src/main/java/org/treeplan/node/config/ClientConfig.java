@@ -17,6 +17,9 @@ import org.treeplan.node.tls.Pem;
 public record ClientConfig(int version, List<Endpoint> replicas, String token) {
   public static final String FILE_NAME = "client.json";
 
+  /** The response header with the replicas' API addresses, once they have changed. */
+  public static final String REPLICAS_HEADER = "Treeplan-Replicas";
+
   public ClientConfig {
     Arguments.requirePresent("token", token);
     Arguments.requirePresent("replicas", replicas);
@@ -32,6 +35,12 @@ public record ClientConfig(int version, List<Endpoint> replicas, String token) {
         directory.resolve(Credentials.AUTHORITY_FILE),
         Pem.encode(authority).getBytes(StandardCharsets.US_ASCII));
     ConfigFiles.writeFile(directory.resolve(FILE_NAME), this);
+  }
+
+  /** Replaces the replicas in the file in {@code directory}, which keeps its owner. */
+  public void storeReplicas(Path directory, List<Endpoint> current) throws IOException {
+    DurableFiles.writeKeepingOwnership(
+        directory.resolve(FILE_NAME), ConfigFiles.formatFile(new ClientConfig(version, current, token)));
   }
 
   /** Omits the token. */

@@ -41,8 +41,11 @@ public final class ConfigFiles {
   }
 
   public static void writeFile(Path file, Object config) throws IOException {
-    DurableFiles.writeAtomically(
-        file, Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(config));
+    DurableFiles.writeAtomically(file, formatFile(config));
+  }
+
+  static byte[] formatFile(Object config) throws IOException {
+    return Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(config);
   }
 
   private static void requireVersion(Path file, int version) {

@@ -7,8 +7,8 @@ import java.util.Optional;
 import org.treeplan.core.validation.Arguments;
 
 /**
- * The optional file {@code sign-in.json} in a home's configuration directory. It lets the
- * enrollment token sign in to the household's page once.
+ * The optional file {@code sign-in.json} in a home's data directory. It lets the
+ * enrollment token sign in to the household's page once, and is lost together with the record of that use.
  *
  * @param tokenHash the hash of the enrollment token's secret
  */
@@ -20,11 +20,11 @@ public record SignInConfig(int version, String tokenHash, Instant expiresAt) {
     Arguments.requirePresent("expires_at", expiresAt);
   }
 
-  public static Optional<SignInConfig> readIfPresent(Path configDirectory) throws IOException {
-    return ConfigFiles.readFileIfPresent(configDirectory.resolve(FILE_NAME), SignInConfig.class);
+  public static Optional<SignInConfig> readIfPresent(Path dataDirectory) throws IOException {
+    return ConfigFiles.readFileIfPresent(dataDirectory.resolve(FILE_NAME), SignInConfig.class);
   }
 
-  public void write(Path configDirectory) throws IOException {
-    ConfigFiles.writeFile(configDirectory.resolve(FILE_NAME), this);
+  public void write(Path dataDirectory) throws IOException {
+    ConfigFiles.writeFile(dataDirectory.resolve(FILE_NAME), this);
   }
 }

@@ -1,5 +1,7 @@
 package org.treeplan.node.enrollment;
 
+import org.treeplan.protocol.message.Reply;
+import org.treeplan.node.config.ReplicaStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -182,8 +184,8 @@ public final class Provisioner {
       config.write(directory.getConfigDirectory());
       if (!registry.listGateways().isEmpty()) {
         DurableFiles.createDirectories(directory.getDataDirectory());
-        new HostDirectory(cluster, directory.getDataDirectory())
-            .replaceGateways(registry.listGateways());
+        new HostDirectory(new ReplicaStore(cluster, directory.getConfigDirectory(), directory.getDataDirectory()))
+            .replaceGateways(Reply.Gateways.read(registry));
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);

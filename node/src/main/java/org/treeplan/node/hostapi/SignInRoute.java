@@ -34,14 +34,11 @@ public final class SignInRoute {
   record Credential(String apiToken) {}
 
   private final String apiToken;
-  private final Path configDirectory;
   private final Path dataDirectory;
 
-  public SignInRoute(String apiToken, Path configDirectory, Path dataDirectory) {
+  public SignInRoute(String apiToken, Path dataDirectory) {
     this.apiToken = apiToken;
-    this.configDirectory = configDirectory;
     this.dataDirectory = dataDirectory;
-    copyMarkers();
   }
 
   void signIn(Context context) throws IOException {
@@ -69,7 +66,7 @@ public final class SignInRoute {
     }
     String tokenHash = hashToken(tokenText);
     SignInConfig signIn =
-        SignInConfig.readIfPresent(configDirectory)
+        SignInConfig.readIfPresent(dataDirectory)
             .filter(stored -> stored.tokenHash().equals(tokenHash))
             .orElseThrow(
                 () ->
@@ -77,14 +74,12 @@ public final class SignInRoute {
                         "this host does not know the enrollment token" + REMEDY));
     String markerName = MARKER_PREFIX + tokenHash;
     String keyHash = requestKey.isEmpty() ? "" : Fingerprints.hashToken(requestKey);
-    requireUnused(configDirectory.resolve(markerName), keyHash);
     requireUnused(dataDirectory.resolve(markerName), keyHash);
     if (now.isAfter(signIn.expiresAt())) {
       throw new UnauthorizedResponse("the enrollment token has expired" + REMEDY);
     }
     DurableFiles.writeAtomically(
         dataDirectory.resolve(markerName), keyHash.getBytes(StandardCharsets.UTF_8));
-    copyMarkers();
     LOG.info("{} signed in with the enrollment token", client.getHostAddress());
     return new Credential(apiToken);
   }
@@ -99,28 +94,6 @@ public final class SignInRoute {
     }
   }
 
-  /**
-   * Stores the markers of used tokens beside {@code sign-in.json} too, so that they outlast the
-   * data directory. The configuration directory may be read-only.
-   */
-  private void copyMarkers() {
-    try (var markers = Files.newDirectoryStream(dataDirectory, MARKER_PREFIX + "*")) {
-      for (Path marker : markers) {
-        Path copy = configDirectory.resolve(String.valueOf(marker.getFileName()));
-        if (Files.notExists(copy)) {
-          DurableFiles.writeAtomically(copy, Files.readAllBytes(marker));
-        }
-      }
-    } catch (NoSuchFileException e) {
-      // A data directory that does not exist yet has no marker.
-    } catch (IOException e) {
-      LOG.warn(
-          "Cannot record the used enrollment token in {} ({}). Delete {} there, or the token signs in again if the data directory is lost.",
-          configDirectory,
-          e.toString(),
-          SignInConfig.FILE_NAME);
-    }
-  }
 
   private static String hashToken(String tokenText) {
     try {

@@ -1,5 +1,6 @@
 package org.treeplan.node.ledgerapi;
 
+import java.util.function.Supplier;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import java.time.InstantSource;
@@ -33,13 +34,13 @@ import org.treeplan.protocol.runtime.RefusedException.Reason;
  */
 final class DeviceRoutes {
   private final RegistryAccess access;
-  private final ClusterConfig cluster;
+  private final Supplier<ClusterConfig> cluster;
   private final CertificateAuthority authority;
   private final InstantSource clock;
 
   DeviceRoutes(
       RegistryAccess access,
-      ClusterConfig cluster,
+      Supplier<ClusterConfig> cluster,
       CertificateAuthority authority,
       InstantSource clock) {
     this.access = access;
@@ -108,7 +109,7 @@ final class DeviceRoutes {
         agent.number(),
         agent.host(),
         issueCertificate(agent.host(), request.tlsPublicKey()),
-        cluster);
+        cluster.get());
   }
 
   private CompletableFuture<RenewResponse> renewCertificate(Context context) {

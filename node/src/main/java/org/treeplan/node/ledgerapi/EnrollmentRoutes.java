@@ -1,5 +1,9 @@
 package org.treeplan.node.ledgerapi;
 
+import org.treeplan.node.config.ClientConfig;
+import java.util.stream.Collectors;
+import org.treeplan.protocol.registry.ReplicaRecord;
+import java.util.function.Supplier;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import java.time.Duration;
@@ -40,14 +44,17 @@ final class EnrollmentRoutes {
   private static final int MAX_VALID_DAYS = 365;
 
   private final RegistryAccess access;
-  private final ClusterConfig cluster;
+  private final Supplier<List<ReplicaRecord>> recordedReplicas;
+  private final Supplier<ClusterConfig> cluster;
   private final CertificateAuthority authority;
   private final InstantSource clock;
 
   EnrollmentRoutes(
-      Ledger ledger, ClusterConfig cluster, CertificateAuthority authority, InstantSource clock) {
+      Ledger ledger, ClusterConfig configured, CertificateAuthority authority, InstantSource clock) {
     this.access = new RegistryAccess(ledger);
-    this.cluster = cluster;
+    recordedReplicas =
+        () -> ledger.getLocalState().readRegistry(registry -> registry.getReplicaSet().replicas());
+    cluster = () -> configured.withReplicas(recordedReplicas.get());
     this.authority = authority;
     this.clock = clock;
   }
@@ -56,6 +63,7 @@ final class EnrollmentRoutes {
    * Also adds the {@link DeviceRoutes}, the {@link GatewayRoutes} and the {@link CredentialRoutes}.
    */
   void registerRoutes(RoutesConfig routes) {
+    routes.after("/v1/*", this::announceReplicas);
     routes.get("/v1/agents", access.createQueryHandler(EnrollmentRoutes::createPageReader));
     routes.post("/v1/invitations", access.createOperatorHandler(this::inviteAgents));
     routes.post(
@@ -65,6 +73,16 @@ final class EnrollmentRoutes {
     new DeviceRoutes(access, cluster, authority, clock).registerRoutes(routes);
     new CredentialRoutes(access).registerRoutes(routes);
     new GatewayRoutes(access, cluster, authority).registerRoutes(routes);
+  }
+
+  /** A successful response follows a read of the ledger, so the local list is current. */
+  private void announceReplicas(Context context) {
+    List<ReplicaRecord> current = recordedReplicas.get();
+    if (context.status().isSuccess() && !current.isEmpty()) {
+      context.header(
+          ClientConfig.REPLICAS_HEADER,
+          current.stream().map(ReplicaRecord::apiAddress).collect(Collectors.joining(",")));
+    }
   }
 
   private static Function<Registry, AgentPage> createPageReader(Context context) {
@@ -163,7 +181,7 @@ final class EnrollmentRoutes {
     EnrollmentToken token =
         new EnrollmentToken(
             Secrets.deriveToken(seed, invitation.agentId()),
-            cluster.listApiAddresses(),
+            cluster.get().listApiAddresses(),
             authority.getCertificate());
     return new IssuedToken(
         invitation.agentId(), token.encode(), Instant.ofEpochMilli(invitation.expiresAtMillis()));

@@ -1,5 +1,6 @@
 package org.treeplan.node.ledgerapi;
 
+import java.util.function.Supplier;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import java.util.Optional;
@@ -22,7 +23,7 @@ import org.treeplan.protocol.runtime.RefusedException;
 import org.treeplan.protocol.runtime.RefusedException.Reason;
 
 /** The routes that list, add and remove standalone gateways. */
-record GatewayRoutes(RegistryAccess access, ClusterConfig cluster, CertificateAuthority authority) {
+record GatewayRoutes(RegistryAccess access, Supplier<ClusterConfig> cluster, CertificateAuthority authority) {
   void registerRoutes(RoutesConfig routes) {
     routes.get("/v1/gateways", access.createQueryHandler(context -> GatewayRoutes::listGateways));
     routes.put("/v1/gateways/{name}", access.createOperatorHandler(this::addGateway));
@@ -54,8 +55,8 @@ record GatewayRoutes(RegistryAccess access, ClusterConfig cluster, CertificateAu
                         authority.issueCertificate(
                             Peers.getGatewayPeer(number),
                             Certificates.decodePublicKey(request.tlsPublicKey()),
-                            cluster.listCertifiableNames(request.address()))),
-                    cluster),
+                            cluster.get().listCertifiableNames(request.address()))),
+                    cluster.get()),
             Requests.getExecutor(context));
   }
 

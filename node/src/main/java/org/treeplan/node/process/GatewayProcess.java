@@ -1,5 +1,7 @@
 package org.treeplan.node.process;
 
+import java.util.List;
+import org.treeplan.node.config.ReplicaStore;
 import io.javalin.config.RoutesConfig;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
@@ -27,7 +29,7 @@ import org.treeplan.protocol.runtime.RefusedException;
 
 /**
  * Wires a standalone gateway: transport, relay and the HTTP routes for monitoring. It stores
- * nothing.
+ * only the list of replicas.
  */
 public final class GatewayProcess implements HttpApi {
   private static final Logger LOG = LoggerFactory.getLogger(GatewayProcess.class);
@@ -40,11 +42,12 @@ public final class GatewayProcess implements HttpApi {
   private final Transport<Message> transport;
   private final StandaloneGateway node;
 
-  private GatewayProcess(NodeProcess process, Path configDirectory) throws IOException {
+  private GatewayProcess(NodeProcess process, ProcessSettings settings) throws IOException {
+    Path configDirectory = settings.configDirectory();
     process.addService(scheduler);
     config = GatewayConfig.read(configDirectory);
     credentials = Credentials.readForPeer(configDirectory, Peers.getGatewayPeer(config.number()));
-    GatewayDirectory directory = new GatewayDirectory(config.cluster(), this::fetchHosts);
+    GatewayDirectory directory = new GatewayDirectory(new ReplicaStore(config.cluster(), configDirectory, settings.dataDirectory()), this::fetchHosts);
     transport =
         process.addTransport(
             credentials, scheduler, directory, TransportSettings.createForGateway(), linkFaults);
@@ -59,13 +62,15 @@ public final class GatewayProcess implements HttpApi {
               directory.invalidateKeys();
               transport.reauthorizePeers();
             });
+    node.watchGateways(
+        new Reply.Gateways(List.of(), directory.getReplicaRecords()), directory::replaceReplicas);
   }
 
   /** Returns once the HTTP routes are served. Health is 503 until the ledger's leader answers. */
   public static NodeProcess start(ProcessSettings settings) throws IOException {
     return NodeProcess.start(
         process ->
-            new GatewayProcess(process, settings.configDirectory())
+            new GatewayProcess(process, settings)
                 .startServices(process, settings));
   }
 

@@ -1,5 +1,6 @@
 package org.treeplan.node.process;
 
+import org.treeplan.node.config.ReplicaStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.InstantSource;
@@ -68,7 +69,7 @@ public final class HostRuntime {
     process.addService(DirectoryLock.acquire(dataDirectory));
     PlanStore store = new PlanStore(dataDirectory.resolve("plans"));
     importer.importPlans(config.agents(), store);
-    HostDirectory directory = new HostDirectory(config.cluster(), dataDirectory);
+    HostDirectory directory = new HostDirectory(new ReplicaStore(config.cluster(), configDirectory, dataDirectory));
     rounds =
         process.addService(
             new RoundFiles(
@@ -99,8 +100,8 @@ public final class HostRuntime {
             node,
             store,
             rounds,
-            new SignInRoute(config.choosePageToken(), configDirectory, dataDirectory));
-    node.watchGateways(directory.getStandaloneGateways(), directory::replaceGateways);
+            new SignInRoute(config.choosePageToken(), dataDirectory));
+    node.watchGateways(directory.getKnownGateways(), directory::replaceGateways);
     transport.setSendObserver(trafficMeter::recordMessage);
     transport.setDisconnectListener(node::onDisconnected);
     transport.start(node::receive);

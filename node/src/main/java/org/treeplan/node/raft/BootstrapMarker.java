@@ -1,37 +1,67 @@
 package org.treeplan.node.raft;
 
+import org.treeplan.node.storage.FileOwners;
+import java.util.Set;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import org.treeplan.node.storage.DurableFiles;
 
 /**
- * A replica's one-time permission to format a new ledger. It is stored with the credentials, so an
- * empty data directory alone never looks like a new cluster. See journal/0020-replica-recovery.md.
+ * A replica's one-time permission to format a new ledger, without which an empty data directory is
+ * a lost disk. It counts only where the first start can delete it: beside writable credentials, or
+ * in the data directory. See journal/1321-read-only-configuration.md.
  */
 public final class BootstrapMarker {
+  private static final Logger LOG = LoggerFactory.getLogger(BootstrapMarker.class);
   private static final String FILE_NAME = "bootstrap";
 
   private BootstrapMarker() {}
 
-  public static void create(Path credentialsDirectory) throws IOException {
+  public static void create(Path directory) throws IOException {
     DurableFiles.writeAtomically(
-        credentialsDirectory.resolve(FILE_NAME),
+        directory.resolve(FILE_NAME),
         "Permits formatting a new ledger. The replica deletes this file on first start.\n"
             .getBytes(StandardCharsets.UTF_8));
   }
 
-  static boolean exists(Path credentialsDirectory) {
-    return Files.exists(credentialsDirectory.resolve(FILE_NAME));
+  /** Creates the marker in the data directory, for the user who owns the configuration. */
+  public static void createForReadOnlyConfig(Path configDirectory, Path dataDirectory)
+      throws IOException {
+    FileOwners.createTraversableParents(dataDirectory);
+    create(dataDirectory);
+    FileOwners.transferFromRoot(dataDirectory, Set.of(FILE_NAME), configDirectory);
   }
 
-  static void delete(Path credentialsDirectory) throws IOException {
-    Path file = credentialsDirectory.resolve(FILE_NAME);
-    try {
-      DurableFiles.deleteRecursively(file);
-    } catch (IOException e) {
-      throw new IOException("cannot delete " + file + "; delete it manually", e);
+  static boolean exists(RaftConfig config) {
+    boolean exists = !listMarkers(config).isEmpty();
+    if (!exists && Files.exists(config.credentialsDirectory().resolve(FILE_NAME))) {
+      LOG.info(
+          "{} is read-only, so this replica formats no ledger by itself. For a new cluster only, run 'treeplan bootstrap' at each replica and restart it.",
+          config.credentialsDirectory());
     }
+    return exists;
+  }
+
+  static void delete(RaftConfig config) throws IOException {
+    for (Path file : listMarkers(config)) {
+      try {
+        DurableFiles.deleteRecursively(file);
+      } catch (IOException e) {
+        throw new IOException("cannot delete " + file + "; delete it manually", e);
+      }
+    }
+  }
+
+  private static List<Path> listMarkers(RaftConfig config) {
+    return List.of(config.credentialsDirectory(), config.dataDirectory()).stream()
+        .filter(Files::isWritable)
+        .map(directory -> directory.resolve(FILE_NAME))
+        .filter(Files::exists)
+        .toList();
   }
 }

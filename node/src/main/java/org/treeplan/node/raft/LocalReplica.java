@@ -94,7 +94,7 @@ final class LocalReplica implements Closeable {
     this.config = config;
     this.storage = storage;
     this.client = client;
-    storedLog = storage.inspectLog(BootstrapMarker.exists(config.credentialsDirectory()));
+    storedLog = storage.inspectLog(BootstrapMarker.exists(config));
     addPeers(storedLog);
     snapshots = new SnapshotStore(storage);
     logRepair =
@@ -173,7 +173,7 @@ final class LocalReplica implements Closeable {
             .mapToObj(number -> client.getPeer(number).toRaftPeer())
             .toList();
     storedLog = log;
-    BootstrapMarker.delete(config.credentialsDirectory());
+    BootstrapMarker.delete(config);
     RaftServerConfigKeys.setStorageDir(
         server.getProperties(), List.of(storage.getGroupParent().toFile()));
     RaftControl.requireSuccess(

@@ -197,7 +197,7 @@ public final class LogBackup {
                   0, List.of(new SecureRandom().nextLong()), replicas.stream().sorted().toList()));
       staging.writeTerm(last.term(), LocalReplica.getPeerId(config.replicaIndex()));
       // A replica that is started with another data directory must not format a new ledger.
-      BootstrapMarker.delete(config.credentialsDirectory());
+      BootstrapMarker.delete(config);
       storage.installStaging();
       return last.index();
     } catch (ZipException | CorruptLogException e) {

@@ -1,5 +1,6 @@
 package org.treeplan.node.transport;
 
+import org.treeplan.protocol.registry.ReplicaRecord;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,37 +13,58 @@ import org.treeplan.protocol.registry.GatewayRecord;
 import org.treeplan.protocol.registry.HostRecord;
 import org.treeplan.protocol.runtime.Peers;
 
-/** Finds the replicas in the configuration. Subclasses decide on the other peers. */
+/** Finds the replicas. Subclasses provide their current list, and decide on the other peers. */
 public abstract class ClusterDirectory implements PeerDirectory {
-  private final Map<Integer, Endpoint> replicaAddresses = new LinkedHashMap<>();
-  private final List<Integer> replicas;
+  /** Is derived from {@code records}, which are empty for the configured replicas. */
+  private record Replicas(
+      List<ReplicaRecord> records, List<Integer> peers, Map<Integer, Endpoint> addresses) {}
+
+  private final ClusterConfig cluster;
+  private Replicas replicas;
 
   ClusterDirectory(ClusterConfig cluster) {
-    for (ClusterConfig.Replica replica : cluster.replicas()) {
-      replicaAddresses.put(
-          Certificates.getReplicaPeer(replicaAddresses.size()), replica.transportAddress());
-    }
-    replicas = List.copyOf(replicaAddresses.keySet());
+    this.cluster = cluster;
+    replicas = indexReplicas(cluster, List.of());
   }
+
+  /** Returns the replicas that the ledger has recorded, or none if the configured ones apply. */
+  abstract List<ReplicaRecord> getReplicaRecords();
 
   /** Implements {@link #authorizePeer} for a peer that is not a replica of this cluster. */
   abstract CompletableFuture<Authorization> authorizeOtherPeer(int peer, String keyFingerprint);
 
   @Override
   public final List<Integer> getReplicas() {
-    return replicas;
+    return refreshReplicas().peers();
   }
 
   @Override
   public Optional<Endpoint> findAddress(int peer) {
-    return Optional.ofNullable(replicaAddresses.get(peer));
+    return Optional.ofNullable(refreshReplicas().addresses().get(peer));
   }
 
   @Override
   public final CompletableFuture<Authorization> authorizePeer(int peer, String keyFingerprint) {
-    return replicaAddresses.containsKey(peer)
+    return refreshReplicas().addresses().containsKey(peer)
         ? CompletableFuture.completedFuture(Authorization.of(PeerKind.OPERATOR))
         : authorizeOtherPeer(peer, keyFingerprint);
+  }
+
+  private Replicas refreshReplicas() {
+    List<ReplicaRecord> records = getReplicaRecords();
+    if (!records.equals(replicas.records())) {
+      replicas = indexReplicas(cluster, records);
+    }
+    return replicas;
+  }
+
+  private static Replicas indexReplicas(ClusterConfig cluster, List<ReplicaRecord> records) {
+    Map<Integer, Endpoint> addresses = new LinkedHashMap<>();
+    for (ReplicaRecord replica : cluster.withReplicas(records).listReplicaRecords()) {
+      addresses.put(
+          Certificates.getReplicaPeer(replica.number()), Endpoint.parse(replica.transportAddress()));
+    }
+    return new Replicas(records, List.copyOf(addresses.keySet()), addresses);
   }
 
   static Optional<Authorization> authorizeHost(

@@ -1,5 +1,7 @@
 package org.treeplan.node.transport;
 
+import org.treeplan.node.config.ReplicaStore;
+import org.treeplan.protocol.registry.ReplicaRecord;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
@@ -15,7 +17,7 @@ import org.treeplan.protocol.message.Reply;
 import org.treeplan.protocol.registry.HostRecord;
 
 /**
- * The directory of a standalone gateway. It caches nothing: each lookup is answered by a ledger
+ * The directory of a standalone gateway. It caches no host: each lookup is answered by a ledger
  * query that is sent after it, and simultaneous lookups share one.
  */
 public final class GatewayDirectory extends ClusterDirectory {
@@ -23,14 +25,31 @@ public final class GatewayDirectory extends ClusterDirectory {
 
   private final Function<int[], CompletableFuture<Reply.Hosts>> ledger;
   private final Queue<Lookup> waitingLookups = new ArrayDeque<>();
+  private final ReplicaStore store;
+  private List<ReplicaRecord> replicas;
   private boolean isQuerying;
   private long keyVersion;
 
   /** {@code ledger} returns the records of the given hosts, and completes on the event loop. */
   public GatewayDirectory(
-      ClusterConfig cluster, Function<int[], CompletableFuture<Reply.Hosts>> ledger) {
-    super(cluster);
+      ReplicaStore store, Function<int[], CompletableFuture<Reply.Hosts>> ledger) {
+    super(store.cluster());
+    this.store = store;
+    replicas = store.readReplicas();
     this.ledger = ledger;
+  }
+
+  @Override
+  public List<ReplicaRecord> getReplicaRecords() {
+    return replicas;
+  }
+
+  /** Uses the replicas of {@code list} from now on, and after a restart. */
+  public void replaceReplicas(Reply.Gateways list) {
+    if (!list.replicas().equals(replicas)) {
+      replicas = list.replicas();
+      store.writeReplicas(replicas);
+    }
   }
 
   /** Marks all earlier authorizations as stale. */

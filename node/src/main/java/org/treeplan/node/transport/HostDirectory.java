@@ -1,5 +1,8 @@
 package org.treeplan.node.transport;
 
+import org.treeplan.protocol.message.Reply;
+import org.treeplan.node.config.ReplicaStore;
+import org.treeplan.protocol.registry.ReplicaRecord;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,7 +22,7 @@ import org.treeplan.protocol.registry.GatewayRecord;
 import org.treeplan.protocol.runtime.Peers;
 
 /**
- * The directory of a host, whose only peers are gateways. It stores the list of standalone
+ * The directory of a host, whose only peers are gateways. It stores the lists of replicas and of standalone
  * gateways, so that restarting hosts do not all depend on the replicas' capacity.
  */
 public final class HostDirectory extends ClusterDirectory {
@@ -28,33 +31,42 @@ public final class HostDirectory extends ClusterDirectory {
   record GatewayFile(int version, List<GatewayRecord> gateways) {}
 
   private final Path file;
-  private List<GatewayRecord> standaloneGateways = List.of();
+  private final ReplicaStore store;
+  private Reply.Gateways known;
   private Map<Integer, Endpoint> addressesByPeer = Map.of();
-  private List<Integer> gatewayPeers = getReplicas();
+  private List<Integer> gatewayPeers = List.of();
   private long keyVersion;
 
-  public HostDirectory(ClusterConfig cluster, Path dataDirectory) {
-    super(cluster);
-    file = dataDirectory.resolve("gateways.json");
+  public HostDirectory(ReplicaStore store) {
+    super(store.cluster());
+    this.store = store;
+    file = store.dataDirectory().resolve("gateways.json");
+    known = new Reply.Gateways(List.of(), store.readReplicas());
+    setGateways(known);
     try {
       if (Files.exists(file)) {
-        setGateways(ConfigFiles.readFile(file, GatewayFile.class).gateways());
+        setGateways(
+            new Reply.Gateways(
+                ConfigFiles.readFile(file, GatewayFile.class).gateways(), known.replicas()));
       }
     } catch (IOException | RuntimeException e) {
       LOG.warn("Ignoring {}, which the ledger will replace: {}", file, e.toString());
     }
   }
 
-  public List<GatewayRecord> getStandaloneGateways() {
-    return standaloneGateways;
+  public Reply.Gateways getKnownGateways() {
+    return known;
   }
 
-  /** Uses {@code gateways} from now on, and after a restart. */
-  public void replaceGateways(List<GatewayRecord> gateways) {
-    setGateways(gateways);
+  /** Uses {@code list} from now on, and after a restart. */
+  public void replaceGateways(Reply.Gateways list) {
+    if (!list.replicas().equals(known.replicas())) {
+      store.writeReplicas(list.replicas());
+    }
+    setGateways(list);
     try {
       // No fsync blocks the event loop, because a damaged file is ignored.
-      Files.writeString(file, Json.format(new GatewayFile(ConfigFiles.VERSION, gateways)));
+      Files.writeString(file, Json.format(new GatewayFile(ConfigFiles.VERSION, list.gateways())));
     } catch (IOException e) {
       LOG.warn("Cannot store the list of gateways in {}: {}", file, e.toString());
     }
@@ -78,17 +90,22 @@ public final class HostDirectory extends ClusterDirectory {
   @Override
   CompletableFuture<Authorization> authorizeOtherPeer(int peer, String keyFingerprint) {
     return CompletableFuture.completedFuture(
-        authorizeGateway(standaloneGateways, peer, keyFingerprint));
+        authorizeGateway(known.gateways(), peer, keyFingerprint));
   }
 
-  private void setGateways(List<GatewayRecord> gateways) {
+  @Override
+  List<ReplicaRecord> getReplicaRecords() {
+    return known.replicas();
+  }
+
+  private void setGateways(Reply.Gateways list) {
     Map<Integer, Endpoint> addresses = new LinkedHashMap<>();
-    gateways.forEach(
+    list.gateways().forEach(
         gateway ->
             addresses.put(
                 Peers.getGatewayPeer(gateway.number()), Endpoint.parse(gateway.address())));
-    keyVersion = GatewayRecord.computeListHash(gateways);
-    standaloneGateways = gateways;
+    keyVersion = list.computeHash();
+    known = list;
     addressesByPeer = addresses;
     gatewayPeers = Stream.concat(getReplicas().stream(), addresses.keySet().stream()).toList();
   }

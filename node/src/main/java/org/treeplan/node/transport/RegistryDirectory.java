@@ -1,5 +1,7 @@
 package org.treeplan.node.transport;
 
+import java.util.List;
+import org.treeplan.protocol.registry.ReplicaRecord;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.treeplan.node.config.ClusterConfig;
@@ -24,6 +26,11 @@ public final class RegistryDirectory extends ClusterDirectory {
   @Override
   public long getKeyVersion() {
     return state.getRevocationHash();
+  }
+
+  @Override
+  List<ReplicaRecord> getReplicaRecords() {
+    return state.readRegistry(registry -> registry.getReplicaSet().replicas());
   }
 
   /** A home can connect before this replica has applied its enrollment. */

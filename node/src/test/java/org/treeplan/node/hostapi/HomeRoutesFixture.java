@@ -74,7 +74,7 @@ abstract class HomeRoutesFixture {
             host,
             store,
             rounds,
-            new SignInRoute("", directory, directory));
+            new SignInRoute("", directory));
     server = new TestServer(api);
   }
 

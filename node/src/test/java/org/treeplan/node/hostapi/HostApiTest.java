@@ -191,7 +191,7 @@ class HostApiTest {
     rounds = new RoundFiles(roundDirectory);
     server =
         new TestServer(
-            new HostApi(config, host, store, rounds, new SignInRoute("", directory, directory)));
+            new HostApi(config, host, store, rounds, new SignInRoute("", directory)));
   }
 
   @AfterEach

@@ -44,30 +44,9 @@ class SignInRouteTest {
   @Test
   void usedTokenStaysUsedAfterTheDataDirectoryIsLost() throws IOException {
     exchangeToken(TOKEN, PHONE, EXPIRY);
-    DurableFiles.deleteRecursively(directory.resolve("data"));
-    assertThatThrownBy(() -> exchangeToken(TOKEN, PHONE, EXPIRY))
-        .hasMessageContaining("already signed in");
-  }
-
-  @Test
-  void markerOfAnEarlierReleaseOutlastsTheDataDirectoryAfterOneStart() throws IOException {
-    DurableFiles.writeAtomically(
-        directory.resolve("data/signed-in-" + Fingerprints.hashToken("secret")), new byte[0]);
-    createRoute();
-    DurableFiles.deleteRecursively(directory.resolve("data"));
-    assertThatThrownBy(() -> exchangeWithKey("first")).hasMessageContaining("already signed in");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "only the host's two directories record that the token was used",
-      withExceptions = AssertionError.class)
-  void usedTokenStaysUsedWithAConfigurationFromBeforeTheSignIn() throws IOException {
-    exchangeToken(TOKEN, PHONE, EXPIRY);
     DurableFiles.deleteRecursively(directory);
-    writeConfig();
     assertThatThrownBy(() -> exchangeToken(TOKEN, PHONE, EXPIRY))
-        .hasMessageContaining("already signed in");
+        .hasMessageContainingAll("does not know", "enroll link");
   }
 
   @Test
@@ -112,7 +91,7 @@ class SignInRouteTest {
   }
 
   private SignInRoute createRoute() {
-    return new SignInRoute("agent-token", directory, directory.resolve("data"));
+    return new SignInRoute("agent-token", directory);
   }
 
   private static String createToken(String secret) {

@@ -144,7 +144,7 @@ class InputCorpusTest {
   private record Input(String text, String kind, DeliveryDay day, String options) {
     String summarizeValues() {
       Stream<double[]> series =
-          kind.equals("plans") ? parsePlans() : Stream.of(parseCurve().alignToDay(day));
+          kind.equals("plans") ? parsePlans() : Stream.of(parseCurve().alignToHorizon(day));
       return series.map(this::formatChanges).collect(Collectors.joining("; "));
     }
 

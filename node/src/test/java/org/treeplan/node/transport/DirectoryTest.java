@@ -1,5 +1,9 @@
 package org.treeplan.node.transport;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.treeplan.protocol.registry.ReplicaRecord;
+import org.treeplan.node.config.ReplicaStore;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -28,7 +32,7 @@ class DirectoryTest {
   private final List<CompletableFuture<Reply.Hosts>> queries = new ArrayList<>();
   private final GatewayDirectory gateway =
       new GatewayDirectory(
-          CLUSTER,
+          new ReplicaStore(CLUSTER, Path.of("absent"), Path.of("absent")),
           hosts -> {
             queries.add(new CompletableFuture<>());
             return queries.get(queries.size() - 1);
@@ -70,15 +74,51 @@ class DirectoryTest {
   void aHostReplacesADamagedGatewayListAndChecksItsKeys(@TempDir Path directory)
       throws IOException {
     Files.writeString(directory.resolve("gateways.json"), "{\"version\": 1, \"gatew");
-    HostDirectory host = new HostDirectory(CLUSTER, directory);
+    HostDirectory host = new HostDirectory(new ReplicaStore(CLUSTER, directory, directory));
     assertThat(host.getGateways()).containsExactly(-1);
-    host.replaceGateways(List.of(new GatewayRecord(1, "north", ADDRESS.toString(), "key")));
+    host.replaceGateways(new Reply.Gateways(List.of(new GatewayRecord(1, "north", ADDRESS.toString(), "key")), List.of()));
 
-    HostDirectory restarted = new HostDirectory(CLUSTER, directory);
+    HostDirectory restarted = new HostDirectory(new ReplicaStore(CLUSTER, directory, directory));
     assertThat(restarted.getGateways()).containsExactly(-1, -1002);
     assertThat(restarted.authorizePeer(-1002, "key").join().kind()).isPresent();
     assertThat(restarted.authorizePeer(-1002, "other").join().kind()).isEmpty();
     assertThat(restarted.authorizePeer(-1001, "key").join().kind()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"config", "data"})
+  void aHostFindsAMovedReplicaWithEitherCopyOfTheList(String lostName, @TempDir Path directory)
+      throws IOException {
+    ReplicaStore store = storeMovedReplica(directory);
+    Files.writeString(directory.resolve(lostName).resolve("replicas.json"), "{\"version\": 1, \"cu");
+
+    HostDirectory restarted = new HostDirectory(store);
+    assertThat(restarted.getGateways()).containsExactly(-5);
+    assertThat(restarted.findAddress(-5)).hasValue(Endpoint.createLoopback(2));
+    assertThat(restarted.authorizePeer(-1, "key").join().kind()).isEmpty();
+  }
+
+  @Test
+  void anEditedConfigurationReplacesTheStoredReplicas(@TempDir Path directory) throws IOException {
+    ReplicaStore store = storeMovedReplica(directory);
+    ClusterConfig edited = CLUSTER.withReplicas(List.of(createReplica(2, 3)));
+    var restarted =
+        new HostDirectory(new ReplicaStore(edited, store.configDirectory(), store.dataDirectory()));
+    assertThat(restarted.getGateways()).containsExactly(-3);
+  }
+
+  private static ReplicaStore storeMovedReplica(Path directory) throws IOException {
+    var store =
+        new ReplicaStore(
+            CLUSTER, Files.createDirectory(directory.resolve("config")), directory.resolve("data"));
+    new HostDirectory(store)
+        .replaceGateways(new Reply.Gateways(List.of(), List.of(createReplica(4, 2))));
+    return store;
+  }
+
+  private static ReplicaRecord createReplica(int number, int port) {
+    String address = Endpoint.createLoopback(port).toString();
+    return new ReplicaRecord(number, address, address, address);
   }
 
   private static Reply.Hosts createReply(String keyFingerprint) {

@@ -1,5 +1,6 @@
 package org.treeplan.protocol.agent;
 
+import java.util.function.Supplier;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -37,7 +38,7 @@ public final class LedgerClient {
   }
 
   private final Scheduler scheduler;
-  private final List<Integer> replicas;
+  private final Supplier<List<Integer>> replicas;
   private final IntSupplier nearestPeer;
   private final Sender sender;
   private final Map<Long, Consumer<Reply>> callbacksById = new HashMap<>();
@@ -55,7 +56,7 @@ public final class LedgerClient {
    */
   public LedgerClient(
       Scheduler scheduler,
-      List<Integer> replicas,
+      Supplier<List<Integer>> replicas,
       IntSupplier nearestPeer,
       Sender sender,
       RandomGenerator random) {
@@ -73,7 +74,7 @@ public final class LedgerClient {
    */
   public void call(Request request, Consumer<Reply> callback) {
     callbacksById.put(nextId, callback);
-    int nearestIndex = replicas.indexOf(nearestPeer.getAsInt());
+    int nearestIndex = replicas.get().indexOf(nearestPeer.getAsInt());
     sendAttempt(
         new Call.LedgerRequest(nextId++, request),
         nearestIndex >= 0 ? nearestIndex : preferredReplicaIndex,
@@ -127,7 +128,7 @@ public final class LedgerClient {
 
   public void receive(int replica, Call.LedgerResponse response) {
     if (!isUnavailable(response.reply()) && callbacksById.containsKey(response.id())) {
-      preferredReplicaIndex = Math.max(0, replicas.indexOf(replica));
+      preferredReplicaIndex = Math.max(0, replicas.get().indexOf(replica));
       completeRequest(response.id(), response.reply());
     }
   }
@@ -150,8 +151,9 @@ public final class LedgerClient {
               "no ledger quorum is reachable from this host; retry later"));
       return;
     }
+    List<Integer> current = replicas.get();
     sender.send(
-        replicas.get(replicaIndex % replicas.size()), request, remainingAttempts < ATTEMPT_COUNT);
+        current.get(replicaIndex % current.size()), request, remainingAttempts < ATTEMPT_COUNT);
     scheduler.schedule(
         Math.max(retryNanos, getMinRetryNanos(request.request()))
             + (ATTEMPT_COUNT - remainingAttempts < QUEUED_ATTEMPT_COUNT || hasLeader.getAsBoolean()

@@ -1,5 +1,6 @@
 package org.treeplan.protocol.gateway;
 
+import java.util.List;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
@@ -70,14 +71,13 @@ public final class GatewayNode {
     } else if (message instanceof Message.Watch) {
       findRunList().ifPresentOrElse(list -> network.send(host, list), () -> probingHosts.set(host));
     } else if (message instanceof Message.Forwarded forwarded
+        && Peers.isReplica(forwarded.peer())
+        && forwarded.call() instanceof Call.LedgerRequest) {
+      network.send(selectReplica(forwarded.peer()), new Message.Forwarded(host, forwarded.call()));
+    } else if (message instanceof Message.Forwarded forwarded
         && network.getReplicas().contains(forwarded.peer())
-        && (forwarded.call() instanceof Call.LedgerRequest
-            || forwarded.call() instanceof Call.RoleResponse)) {
-      network.send(
-          forwarded.call() instanceof Call.LedgerRequest
-              ? replicas.selectReplica(forwarded.peer())
-              : forwarded.peer(),
-          new Message.Forwarded(host, forwarded.call()));
+        && forwarded.call() instanceof Call.RoleResponse) {
+      network.send(forwarded.peer(), new Message.Forwarded(host, forwarded.call()));
     } else {
       drops.recordDrop(DropReason.WRONG_SENDER);
     }
@@ -123,9 +123,18 @@ public final class GatewayNode {
             < Timeouts.LEADER_SILENCE_NANOS + Timeouts.computeQueueingNanos(runList.hostCount());
   }
 
+  /** A host that was offline may know only replicas that have been removed. */
+  private int selectReplica(int requested) {
+    List<Integer> current = network.getReplicas();
+    return replicas.selectReplica(
+        current.contains(requested)
+            ? requested
+            : current.get(Math.floorMod(requested, current.size())));
+  }
+
   private void receiveRunList(Message.RunList list) {
     boolean hadLeader = hasLeader();
-    boolean hasChanged = runList == null || !runList.runs().equals(list.runs());
+    boolean hasChanged = runList == null || !runList.runs().equals(list.runs()) || runList.gatewayListHash() != list.gatewayListHash();
     runList = list;
     runListNanos = scheduler.getNanoTime();
     if (hasChanged || !hadLeader) {

@@ -1,5 +1,8 @@
 package org.treeplan.protocol.gateway;
 
+import org.treeplan.protocol.agent.GatewayListWatcher;
+import java.util.function.Consumer;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import org.treeplan.protocol.agent.LedgerClient;
@@ -21,6 +24,7 @@ public final class StandaloneGateway {
   private final GatewayNode gateway;
   private final LedgerClient ledger;
   private final Runnable onKeysChanged;
+  private Optional<GatewayListWatcher> watcher = Optional.empty();
   private int revocationHash;
 
   /** {@code onKeysChanged} runs whenever the key of a connected host may have become invalid. */
@@ -37,11 +41,19 @@ public final class StandaloneGateway {
     ledger =
         new LedgerClient(
             scheduler,
-            network.getReplicas(),
+            network::getReplicas,
             () -> localPeer,
             (replica, request, isRetry) ->
                 network.send(replica, new Message.Forwarded(localPeer, request)),
             random);
+  }
+
+  /**
+   * Calls {@code listener} on the scheduler with each list of gateways and replicas that follows
+   * {@code known}. Call it before {@link #start}.
+   */
+  public void watchGateways(Reply.Gateways known, Consumer<Reply.Gateways> listener) {
+    watcher = Optional.of(new GatewayListWatcher(ledger, known, listener));
   }
 
   /** Thread-safe. */
@@ -65,6 +77,9 @@ public final class StandaloneGateway {
         onKeysChanged.run();
       }
       gateway.receiveFromReplica(peer, message);
+      if (message instanceof Message.RunList list) {
+        watcher.ifPresent(present -> present.compareHash(list.gatewayListHash()));
+      }
     }
   }
 

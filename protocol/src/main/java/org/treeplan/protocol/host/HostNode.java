@@ -1,5 +1,6 @@
 package org.treeplan.protocol.host;
 
+import org.treeplan.protocol.agent.GatewayListWatcher;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -95,7 +96,7 @@ public final class HostNode implements HostQueries {
     ledger =
         new LedgerClient(
             scheduler,
-            environment.network().getReplicas(),
+            environment.network()::getReplicas,
             uplink::getGateway,
             this::sendRequest,
             environment.random());
@@ -116,10 +117,10 @@ public final class HostNode implements HostQueries {
   }
 
   /**
-   * Calls {@code listener} on the scheduler with each list of standalone gateways that follows
+   * Calls {@code listener} on the scheduler with each list of gateways and replicas that follows
    * {@code known}. Call it before {@link #start}.
    */
-  public void watchGateways(List<GatewayRecord> known, Consumer<List<GatewayRecord>> listener) {
+  public void watchGateways(Reply.Gateways known, Consumer<Reply.Gateways> listener) {
     gatewayWatcher = Optional.of(new GatewayListWatcher(ledger, known, listener));
   }
 

@@ -148,7 +148,7 @@ final class HostRequests {
                     .toList());
           }
           if (query instanceof Query.GetGateways) {
-            return new Reply.Gateways(state.readRegistry(Registry::listGateways));
+            return state.readRegistry(Reply.Gateways::read);
           }
           if (query instanceof Query.GetHosts hosts) {
             FORBIDDEN.require(!Peers.isHost(host), "only a gateway may look up hosts");

@@ -130,7 +130,7 @@ public final class LedgerNode {
         runs.getAll().size(),
         nowMillis,
         state.getRevocationHash(),
-        GatewayRecord.computeListHash(state.readRegistry(Registry::listGateways)),
+        state.readRegistry(Reply.Gateways::read).computeHash(),
         hostCount);
   }
 

@@ -1,5 +1,8 @@
 package org.treeplan.protocol.message;
 
+import java.util.stream.Collectors;
+import org.treeplan.protocol.registry.Registry;
+import org.treeplan.protocol.registry.ReplicaRecord;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -49,7 +52,25 @@ public sealed interface Reply {
 
   record Hosts(List<HostRecord> hosts, int firstEnrolledHost) implements Reply {}
 
-  record Gateways(List<GatewayRecord> gateways) implements Reply {}
+  /**
+   * The peers at which a host may connect.
+   *
+   * @param replicas empty while they are the configured ones
+   */
+  record Gateways(List<GatewayRecord> gateways, List<ReplicaRecord> replicas) implements Reply {
+    public static Gateways read(Registry registry) {
+      return new Gateways(registry.listGateways(), registry.getReplicaSet().replicas());
+    }
+
+    /** Returns a hash by which a peer detects that its copy is out of date. */
+    public int computeHash() {
+      return gateways.stream().mapToInt(gateway -> gateway.keyFingerprint().hashCode()).sum()
+          + replicas.stream()
+              .map(replica -> replica.number() + " " + replica.transportAddress())
+              .collect(Collectors.joining(" "))
+              .hashCode();
+    }
+  }
 
   /**
    * The tokens of the host's agents that are on the run's roster.

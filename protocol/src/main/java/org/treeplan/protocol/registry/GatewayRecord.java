@@ -8,9 +8,4 @@ import java.util.List;
  * @param address {@code host:port} at which hosts connect
  * @param keyFingerprint identifies its only TLS key
  */
-public record GatewayRecord(int number, String name, String address, String keyFingerprint) {
-  /** Returns a hash by which a host detects that its copy of {@code gateways} is out of date. */
-  public static int computeListHash(List<GatewayRecord> gateways) {
-    return gateways.stream().mapToInt(gateway -> gateway.keyFingerprint.hashCode()).sum();
-  }
-}
+public record GatewayRecord(int number, String name, String address, String keyFingerprint) {}

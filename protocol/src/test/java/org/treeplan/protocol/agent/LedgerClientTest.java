@@ -26,7 +26,7 @@ class LedgerClientTest {
   private final LedgerClient client =
       new LedgerClient(
           scheduler,
-          List.of(-1, -2, -3),
+          () -> List.of(-1, -2, -3),
           () -> -2,
           (replica, request, isRetry) -> {
             replicas.add(replica);

@@ -1,5 +1,7 @@
 package org.treeplan.protocol.gateway;
 
+import org.treeplan.protocol.message.Query;
+import org.treeplan.protocol.message.Call;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -30,5 +32,22 @@ class GatewayNodeTest {
     gateway.receiveFromReplica(RecordingNetwork.REPLICA, LIST);
     assertThat(network.listMessages(0, Message.RunList.class)).hasSize(1);
     assertThat(network.listMessages(1, Message.RunList.class)).hasSize(1);
+  }
+
+  @Test
+  void announcesAChangeOfTheReplicasToIdleHosts() {
+    gateway.receiveFromReplica(RecordingNetwork.REPLICA, LIST);
+    gateway.receiveFromHost(0, new Message.Watch(true));
+    var changed = new Message.RunList(List.of(), 0, 0, 0, 7, 40_000);
+    gateway.receiveFromReplica(RecordingNetwork.REPLICA, changed);
+    assertThat(network.listMessages(0, Message.RunList.class)).endsWith(changed);
+  }
+
+  @Test
+  void divertsARequestForARemovedReplica() {
+    var request = new Call.LedgerRequest(1, new Query.GetGateways());
+    gateway.receiveFromHost(0, new Message.Forwarded(-9, request));
+    assertThat(network.listMessages(RecordingNetwork.REPLICA, Message.Forwarded.class))
+        .containsExactly(new Message.Forwarded(0, request));
   }
 }

@@ -24,7 +24,7 @@ class SecretCheckTest {
   private final LedgerClient ledger =
       new LedgerClient(
           scheduler,
-          List.of(-1),
+          () -> List.of(-1),
           () -> -1,
           (replica, request, isRetry) -> requests.add(request),
           new SplittableRandom(1));

@@ -1,27 +1,26 @@
-package org.treeplan.protocol.host;
+package org.treeplan.protocol.agent;
 
 import java.util.List;
 import java.util.function.Consumer;
-import org.treeplan.protocol.agent.LedgerClient;
 import org.treeplan.protocol.message.Query;
 import org.treeplan.protocol.message.Reply;
 import org.treeplan.protocol.registry.GatewayRecord;
 
-/** Fetches the list of standalone gateways whenever the ledger announces a different one. */
-final class GatewayListWatcher {
+/** Fetches the list of gateways and replicas whenever the ledger announces a different one. */
+public final class GatewayListWatcher {
   private final LedgerClient ledger;
-  private final Consumer<List<GatewayRecord>> listener;
+  private final Consumer<Reply.Gateways> listener;
   private int knownHash;
   private boolean isFetching;
 
-  GatewayListWatcher(
-      LedgerClient ledger, List<GatewayRecord> known, Consumer<List<GatewayRecord>> listener) {
+  public GatewayListWatcher(
+      LedgerClient ledger, Reply.Gateways known, Consumer<Reply.Gateways> listener) {
     this.ledger = ledger;
     this.listener = listener;
-    knownHash = GatewayRecord.computeListHash(known);
+    knownHash = known.computeHash();
   }
 
-  void compareHash(int announcedHash) {
+  public void compareHash(int announcedHash) {
     if (announcedHash != knownHash && !isFetching) {
       isFetching = true;
       ledger.call(new Query.GetGateways(), this::receiveReply);
@@ -31,8 +30,8 @@ final class GatewayListWatcher {
   private void receiveReply(Reply reply) {
     isFetching = false;
     if (reply instanceof Reply.Gateways list) {
-      knownHash = GatewayRecord.computeListHash(list.gateways());
-      listener.accept(list.gateways());
+      knownHash = list.computeHash();
+      listener.accept(list);
     }
   }
 }

@@ -1,4 +1,4 @@
-package org.treeplan.cli.command;
+package org.treeplan.cli.client;
 
 import java.nio.file.Path;
 import java.util.Objects;
@@ -6,12 +6,12 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The configuration and data directories of a host or a ledger replica. */
-final class DirectoryOptions {
+public final class DirectoryOptions {
   @Option(
       names = "--config",
       required = true,
       paramLabel = "DIR",
-      description = "Configuration directory written by 'init' or 'enroll'.")
+      description = "Configuration directory, which 'init' or 'enroll' writes.")
   private Path configDirectory = Path.of("");
 
   @Option(
@@ -20,11 +20,11 @@ final class DirectoryOptions {
       description = "Data directory. Default: 'data' beside the configuration directory.")
   private @Nullable Path dataDirectory;
 
-  Path getConfigDirectory() {
+  public Path getConfigDirectory() {
     return configDirectory;
   }
 
-  Path getDataDirectory() {
+  public Path getDataDirectory() {
     return Objects.requireNonNullElse(dataDirectory, getDefaultDataDirectory(configDirectory));
   }
 
@@ -32,7 +32,7 @@ final class DirectoryOptions {
    * Returns the data directory of a process that is started separately. The default applies only to
    * the layout that {@code init} writes.
    */
-  Path requireKnownDataDirectory() {
+  public Path requireKnownDataDirectory() {
     if (dataDirectory == null && !configDirectory.toAbsolutePath().normalize().endsWith("config")) {
       throw new IllegalArgumentException(
           "--data-dir is required, because "
@@ -42,7 +42,11 @@ final class DirectoryOptions {
     return getDataDirectory();
   }
 
-  static Path getDefaultDataDirectory(Path configDirectory) {
+  public String formatOptions() {
+    return "--config " + configDirectory + (dataDirectory == null ? "" : " --data-dir " + dataDirectory);
+  }
+
+  public static Path getDefaultDataDirectory(Path configDirectory) {
     return configDirectory.toAbsolutePath().normalize().resolveSibling("data");
   }
 }
