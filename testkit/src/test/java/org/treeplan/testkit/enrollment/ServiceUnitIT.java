@@ -1,5 +1,6 @@
 package org.treeplan.testkit.enrollment;
 
+import org.junit.jupiter.api.Assumptions;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
@@ -149,6 +150,38 @@ class ServiceUnitIT {
   }
 
   @Test
+  void aReadOnlyReplicaFormatsALedgerOnlyOnceAfterBootstrap() throws Exception {
+    Assumptions.assumeTrue(hasServiceUser || runShell("test $(id -u) != 0") == 0, "root can write");
+    String reinstall = "rm -r etc/treeplan/ledger var/lib/treeplan/ledger";
+    services.killProcess(getLogFile("ledger"));
+    assertThat(runShell(reinstall)).isZero();
+    installService("ledger", "ledger-0");
+    installService("host", "home");
+    assertThat(runShell("chmod -R a-w etc/treeplan/*")).isZero();
+
+    deployment.runCommand(
+        0, "bootstrap --config ~/etc/treeplan/ledger --data-dir ~/var/lib/treeplan/ledger");
+    startService("ledger", ledger);
+    launchService("host");
+    ApiClient host = deployment.createHostClient("home");
+    Polling.waitUntil("the host serves", () -> host.getJson("/health").isObject());
+
+    services.killProcess(getLogFile("ledger"));
+    assertThat(runShell("rm -r var/lib/treeplan/ledger/* ledger.log")).isZero();
+    launchService("ledger");
+    Polling.waitUntil(
+        "the replica refuses to start without its log",
+        () -> Files.readString(getLogFile("ledger")).contains("no usable log"));
+    assertThat(runShell("chmod -R u+w etc")).isZero();
+  }
+
+  @Test
+  void theLettersTokenIsNoPartOfTheConfigurationThatAHouseholdBacksUp() {
+    assertThat(root.resolve("home/data/sign-in.json")).exists();
+    assertThat(root.resolve("home/config/sign-in.json")).doesNotExist();
+  }
+
+  @Test
   void keysThatAnInterruptedJoinLeftAreNotRenewedToThemselves() throws Exception {
     Path config = root.resolve("home/config");
     Path pendingFile = config.resolve("pending-keys.json");
@@ -182,7 +215,7 @@ class ServiceUnitIT {
         .isZero();
   }
 
-  private void startService(String unit, ApiClient client) throws Exception {
+  private void launchService(String unit) throws Exception {
     List<String> command = new ArrayList<>();
     if (hasServiceUser) {
       Collections.addAll(command, SWITCH_USER.split(" ", -1));
@@ -201,6 +234,10 @@ class ServiceUnitIT {
       command.add(word.startsWith("/") ? root + word : word);
     }
     services.startProcess(command, getLogFile(unit));
+  }
+
+  private void startService(String unit, ApiClient client) throws Exception {
+    launchService(unit);
     Polling.waitUntil(
         "the " + unit + " is healthy",
         () -> {
