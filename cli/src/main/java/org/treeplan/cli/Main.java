@@ -1,6 +1,5 @@
 package org.treeplan.cli;
 
-import org.treeplan.cli.command.BootstrapCommand;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
@@ -16,6 +15,7 @@ import java.util.logging.Level;
 import java.util.logging.Logger;
 import org.treeplan.cli.client.ApiException;
 import org.treeplan.cli.command.BackupCommand;
+import org.treeplan.cli.command.BootstrapCommand;
 import org.treeplan.cli.command.ClusterCommand;
 import org.treeplan.cli.command.DemoCommand;
 import org.treeplan.cli.command.EposCommand;

@@ -1,6 +1,5 @@
 package org.treeplan.cli.client;
 
-import java.util.Optional;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
@@ -16,6 +15,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
@@ -157,7 +157,10 @@ public final class ApiClient {
                 HttpResponse.BodyHandlers.ofByteArray());
         if (response.statusCode() / 100 == 2) {
           preferredIndex = index;
-          response.headers().firstValue(ClientConfig.REPLICAS_HEADER).ifPresent(servers::applyHeader);
+          response
+              .headers()
+              .firstValue(ClientConfig.REPLICAS_HEADER)
+              .ifPresent(servers::applyHeader);
           return response.body();
         }
         if (response.statusCode() != 503) {

@@ -43,7 +43,9 @@ public final class DirectoryOptions {
   }
 
   public String formatOptions() {
-    return "--config " + configDirectory + (dataDirectory == null ? "" : " --data-dir " + dataDirectory);
+    return "--config "
+        + configDirectory
+        + (dataDirectory == null ? "" : " --data-dir " + dataDirectory);
   }
 
   public static Path getDefaultDataDirectory(Path configDirectory) {

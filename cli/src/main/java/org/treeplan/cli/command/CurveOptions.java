@@ -1,6 +1,5 @@
 package org.treeplan.cli.command;
 
-import org.treeplan.node.series.DateOrder;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -16,6 +15,7 @@ import org.treeplan.core.cost.Objective;
 import org.treeplan.node.ledgerapi.DailyInputs;
 import org.treeplan.node.series.Curve;
 import org.treeplan.node.series.CurveSelection;
+import org.treeplan.node.series.DateOrder;
 import org.treeplan.node.series.DecimalSeparator;
 import org.treeplan.node.series.InputErrors;
 import org.treeplan.node.series.InputText;
@@ -104,12 +104,14 @@ final class CurveOptions {
   @Option(
       names = "--timestamps",
       paramLabel = "start|end",
-      description = "Whether a time is the start or the end of its step, if its header names neither.")
+      description =
+          "Whether a time is the start or the end of its step, if its header names neither.")
   private Notation.@Nullable StepBoundary stepBoundary;
 
   @Option(
       names = "--ignore-title",
-      description = "Skip the text above the header, even if it names another date, zone, unit or direction.")
+      description =
+          "Skip the text above the header, even if it names another date, zone, unit or direction.")
   private boolean ignoresTitle;
 
   @Option(
@@ -124,7 +126,14 @@ final class CurveOptions {
       Optional<SeriesUnit> defaultUnit,
       CurveAligner aligner)
       throws IOException {
-    var notation = new Notation(Optional.ofNullable(timeZone), Optional.ofNullable(decimal), Optional.ofNullable(dateOrder), Optional.ofNullable(stepBoundary), ignoresTitle, appliesAllRows);
+    var notation =
+        new Notation(
+            Optional.ofNullable(timeZone),
+            Optional.ofNullable(decimal),
+            Optional.ofNullable(dateOrder),
+            Optional.ofNullable(stepBoundary),
+            ignoresTitle,
+            appliesAllRows);
     var reader =
         new CurveReader(notation, requestedUnit, defaultUnit, aligner, spec.commandLine().getErr());
     options.prices =

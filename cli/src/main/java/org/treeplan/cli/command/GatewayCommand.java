@@ -7,9 +7,7 @@ import org.treeplan.node.process.NodeProcess;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
-@Command(
-    name = "gateway",
-    description = "Run a standalone gateway in the foreground.")
+@Command(name = "gateway", description = "Run a standalone gateway in the foreground.")
 public final class GatewayCommand implements Callable<Integer> {
   @Mixin private ProcessOptions options = new ProcessOptions();
   @Mixin private ExtraConfigOptions extraConfigs = new ExtraConfigOptions();

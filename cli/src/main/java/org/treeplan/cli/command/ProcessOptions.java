@@ -1,10 +1,10 @@
 package org.treeplan.cli.command;
 
-import org.treeplan.cli.client.DirectoryOptions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.treeplan.cli.client.DirectoryOptions;
 import org.treeplan.node.config.Endpoint;
 import org.treeplan.node.process.NodeProcess;
 import org.treeplan.node.process.ProcessSettings;

@@ -1,12 +1,12 @@
 package org.treeplan.cli.command;
 
-import org.treeplan.cli.client.DirectoryOptions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Locale;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
+import org.treeplan.cli.client.DirectoryOptions;
 import org.treeplan.node.raft.LogBackup;
 import org.treeplan.node.raft.RaftConfig;
 import picocli.CommandLine.Command;

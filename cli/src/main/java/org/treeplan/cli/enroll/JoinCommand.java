@@ -1,7 +1,5 @@
 package org.treeplan.cli.enroll;
 
-import picocli.CommandLine.Mixin;
-import org.treeplan.cli.client.DirectoryOptions;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
@@ -18,6 +16,7 @@ import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.cli.client.ApiClient;
+import org.treeplan.cli.client.DirectoryOptions;
 import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.core.validation.Arguments;
 import org.treeplan.node.config.AgentConfig;
@@ -39,6 +38,7 @@ import org.treeplan.protocol.member.AgentIdentity;
 import org.treeplan.protocol.registry.Fingerprints;
 import org.treeplan.protocol.run.TreeSettings;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;

@@ -1,24 +1,23 @@
 package org.treeplan.cli.enroll;
 
-import picocli.CommandLine.Mixin;
-import org.treeplan.node.config.ReplicaStore;
-import org.treeplan.cli.client.DirectoryOptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.util.concurrent.Callable;
 import org.treeplan.cli.client.ApiClient;
+import org.treeplan.cli.client.DirectoryOptions;
 import org.treeplan.node.config.HostConfig;
 import org.treeplan.node.config.LedgerConfig;
+import org.treeplan.node.config.ReplicaStore;
 import org.treeplan.node.enrollment.EnrollmentBodies.RenewRequest;
 import org.treeplan.node.enrollment.EnrollmentBodies.RenewResponse;
 import org.treeplan.node.enrollment.RenewalSignature;
 import org.treeplan.node.tls.CertificateAuthority;
 import org.treeplan.node.tls.Credentials;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 @Command(name = "renew", description = "At a host or replica: replace its TLS key and certificate.")
@@ -54,7 +53,9 @@ final class RenewCommand implements Callable<Integer> {
     var store = new ReplicaStore(config.cluster(), configDirectory, directories.getDataDirectory());
     RenewResponse response =
         ApiClient.createForLedger(
-                current.authority(), config.cluster().withReplicas(store.readReplicas()).listApiAddresses(), /* token= */ "")
+                current.authority(),
+                config.cluster().withReplicas(store.readReplicas()).listApiAddresses(),
+                /* token= */ "")
             .sendJson("POST", "/v1/renewals", request, RenewResponse.class);
     keys.toCredentials(current.authority(), response.certificate()).write(configDirectory);
     PendingKeys.deleteFile(configDirectory);

@@ -40,7 +40,8 @@ public record ClientConfig(int version, List<Endpoint> replicas, String token) {
   /** Replaces the replicas in the file in {@code directory}, which keeps its owner. */
   public void storeReplicas(Path directory, List<Endpoint> current) throws IOException {
     DurableFiles.writeKeepingOwnership(
-        directory.resolve(FILE_NAME), ConfigFiles.formatFile(new ClientConfig(version, current, token)));
+        directory.resolve(FILE_NAME),
+        ConfigFiles.formatFile(new ClientConfig(version, current, token)));
   }
 
   /** Omits the token. */

@@ -7,8 +7,8 @@ import java.util.Optional;
 import org.treeplan.core.validation.Arguments;
 
 /**
- * The optional file {@code sign-in.json} in a home's data directory. It lets the
- * enrollment token sign in to the household's page once, and is lost together with the record of that use.
+ * The optional file {@code sign-in.json} in a home's data directory. It lets the enrollment token
+ * sign in to the household's page once, and is lost together with the record of that use.
  *
  * @param tokenHash the hash of the enrollment token's secret
  */

@@ -1,7 +1,5 @@
 package org.treeplan.node.enrollment;
 
-import org.treeplan.protocol.message.Reply;
-import org.treeplan.node.config.ReplicaStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -17,6 +15,7 @@ import org.treeplan.node.config.GatewayConfig;
 import org.treeplan.node.config.HostConfig;
 import org.treeplan.node.config.InitialRegistry;
 import org.treeplan.node.config.LedgerConfig;
+import org.treeplan.node.config.ReplicaStore;
 import org.treeplan.node.config.Secrets;
 import org.treeplan.node.crypto.NativeCryptography;
 import org.treeplan.node.raft.BootstrapMarker;
@@ -26,6 +25,7 @@ import org.treeplan.node.tls.Credentials;
 import org.treeplan.node.transport.HostDirectory;
 import org.treeplan.protocol.crypto.Cryptography;
 import org.treeplan.protocol.member.AgentIdentity;
+import org.treeplan.protocol.message.Reply;
 import org.treeplan.protocol.registry.AgentTable;
 import org.treeplan.protocol.registry.ApiCredential;
 import org.treeplan.protocol.registry.Fingerprints;
@@ -184,7 +184,9 @@ public final class Provisioner {
       config.write(directory.getConfigDirectory());
       if (!registry.listGateways().isEmpty()) {
         DurableFiles.createDirectories(directory.getDataDirectory());
-        new HostDirectory(new ReplicaStore(cluster, directory.getConfigDirectory(), directory.getDataDirectory()))
+        new HostDirectory(
+                new ReplicaStore(
+                    cluster, directory.getConfigDirectory(), directory.getDataDirectory()))
             .replaceGateways(Reply.Gateways.read(registry));
       }
     } catch (IOException e) {

@@ -94,7 +94,6 @@ public final class SignInRoute {
     }
   }
 
-
   private static String hashToken(String tokenText) {
     try {
       return Fingerprints.hashToken(EnrollmentToken.parse(tokenText).secret());

@@ -1,12 +1,11 @@
 package org.treeplan.node.hostapi;
 
-import org.treeplan.node.plans.CsvOptions;
-import java.util.stream.Stream;
 import io.javalin.http.Context;
 import java.util.List;
 import java.util.Locale;
-import java.util.Optional;
+import java.util.stream.Stream;
 import org.treeplan.core.calendar.Horizon;
+import org.treeplan.node.plans.CsvOptions;
 import org.treeplan.node.plans.CsvPlans;
 import org.treeplan.node.plans.FollowedPlan;
 import org.treeplan.node.plans.JsonPlans;

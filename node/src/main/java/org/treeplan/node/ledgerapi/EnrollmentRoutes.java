@@ -1,9 +1,5 @@
 package org.treeplan.node.ledgerapi;
 
-import org.treeplan.node.config.ClientConfig;
-import java.util.stream.Collectors;
-import org.treeplan.protocol.registry.ReplicaRecord;
-import java.util.function.Supplier;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import java.time.Duration;
@@ -17,6 +13,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.treeplan.node.config.ClientConfig;
 import org.treeplan.node.config.ClusterConfig;
 import org.treeplan.node.config.Secrets;
 import org.treeplan.node.enrollment.EnrollmentBodies;
@@ -36,6 +35,7 @@ import org.treeplan.protocol.registry.HostRecord;
 import org.treeplan.protocol.registry.Invitation;
 import org.treeplan.protocol.registry.Registry;
 import org.treeplan.protocol.registry.RegistryCommand;
+import org.treeplan.protocol.registry.ReplicaRecord;
 import org.treeplan.protocol.runtime.RefusedException;
 import org.treeplan.protocol.runtime.RefusedException.Reason;
 
@@ -50,7 +50,10 @@ final class EnrollmentRoutes {
   private final InstantSource clock;
 
   EnrollmentRoutes(
-      Ledger ledger, ClusterConfig configured, CertificateAuthority authority, InstantSource clock) {
+      Ledger ledger,
+      ClusterConfig configured,
+      CertificateAuthority authority,
+      InstantSource clock) {
     this.access = new RegistryAccess(ledger);
     recordedReplicas =
         () -> ledger.getLocalState().readRegistry(registry -> registry.getReplicaSet().replicas());

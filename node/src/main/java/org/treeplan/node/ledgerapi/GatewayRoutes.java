@@ -1,10 +1,10 @@
 package org.treeplan.node.ledgerapi;
 
-import java.util.function.Supplier;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.treeplan.node.config.ClusterConfig;
 import org.treeplan.node.enrollment.EnrollmentBodies.GatewayList;
 import org.treeplan.node.enrollment.EnrollmentBodies.GatewayRequest;
@@ -23,7 +23,8 @@ import org.treeplan.protocol.runtime.RefusedException;
 import org.treeplan.protocol.runtime.RefusedException.Reason;
 
 /** The routes that list, add and remove standalone gateways. */
-record GatewayRoutes(RegistryAccess access, Supplier<ClusterConfig> cluster, CertificateAuthority authority) {
+record GatewayRoutes(
+    RegistryAccess access, Supplier<ClusterConfig> cluster, CertificateAuthority authority) {
   void registerRoutes(RoutesConfig routes) {
     routes.get("/v1/gateways", access.createQueryHandler(context -> GatewayRoutes::listGateways));
     routes.put("/v1/gateways/{name}", access.createOperatorHandler(this::addGateway));

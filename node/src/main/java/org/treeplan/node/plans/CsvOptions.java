@@ -32,7 +32,8 @@ public record CsvOptions(Optional<SeriesUnit> unit, Notation notation, boolean d
             Optional.ofNullable(parameters.apply("time_zone")).map(CsvOptions::parseTimeZone),
             Optional.ofNullable(parameters.apply("decimal")).map(DecimalSeparator::parse),
             parseChoice(parameters, "date_order", "dmy", "mdy").map(DateOrder::valueOf),
-            parseChoice(parameters, "timestamps", "start", "end").map(Notation.StepBoundary::valueOf),
+            parseChoice(parameters, "timestamps", "start", "end")
+                .map(Notation.StepBoundary::valueOf),
             parseChoice(parameters, "title", "ignore").isPresent(),
             /* appliesAllRows= */ false),
         parseChoice(parameters, "columns", "plans").isPresent());

@@ -1,8 +1,5 @@
 package org.treeplan.node.plans;
 
-import org.treeplan.node.series.StatedDates;
-import java.time.DateTimeException;
-import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -13,9 +10,9 @@ import org.treeplan.node.series.CsvRow;
 import org.treeplan.node.series.DecimalSeparator;
 import org.treeplan.node.series.InputErrors;
 import org.treeplan.node.series.InputText;
-import org.treeplan.node.series.Notation;
 import org.treeplan.node.series.SeriesTable;
 import org.treeplan.node.series.SeriesUnit;
+import org.treeplan.node.series.StatedDates;
 import org.treeplan.node.series.TimedTableParser;
 import org.treeplan.node.series.Timeline;
 import org.treeplan.protocol.runtime.RefusedException;
@@ -27,7 +24,6 @@ import org.treeplan.protocol.runtime.RefusedException;
 public final class CsvPlans {
   /** Bounds the heap, of which a row needs about 600 bytes. */
   private static final int MAX_ROW_COUNT = 40_000;
-
 
   private final Horizon horizon;
   private final FollowedPlan followed;
@@ -103,10 +99,7 @@ public final class CsvPlans {
   }
 
   private Candidate parseColumn(
-      SeriesTable table,
-      Column column,
-      Timeline timeline,
-      DecimalSeparator decimal) {
+      SeriesTable table, Column column, Timeline timeline, DecimalSeparator decimal) {
     StatedDates.checkDate(table, column, day.date());
     if (column.header().contains("\uFFFD")) {
       throw InputErrors.createError("the header is not valid UTF-8; save the file as CSV UTF-8");

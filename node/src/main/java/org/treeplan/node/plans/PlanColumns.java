@@ -1,12 +1,9 @@
 package org.treeplan.node.plans;
 
 import java.util.List;
-import java.util.Optional;
-import java.util.function.Predicate;
 import org.treeplan.node.series.Column;
 import org.treeplan.node.series.Column.Quantity;
 import org.treeplan.node.series.CsvRow;
-import org.treeplan.node.series.FlowDirection;
 import org.treeplan.node.series.InputErrors;
 import org.treeplan.node.series.SeriesTable;
 

@@ -1,17 +1,17 @@
 package org.treeplan.node.process;
 
-import java.util.List;
-import org.treeplan.node.config.ReplicaStore;
 import io.javalin.config.RoutesConfig;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.treeplan.node.config.GatewayConfig;
+import org.treeplan.node.config.ReplicaStore;
 import org.treeplan.node.fault.FaultRoutes;
 import org.treeplan.node.fault.LinkFaultInjector;
 import org.treeplan.node.http.HttpApi;
@@ -28,8 +28,8 @@ import org.treeplan.protocol.runtime.Peers;
 import org.treeplan.protocol.runtime.RefusedException;
 
 /**
- * Wires a standalone gateway: transport, relay and the HTTP routes for monitoring. It stores
- * only the list of replicas.
+ * Wires a standalone gateway: transport, relay and the HTTP routes for monitoring. It stores only
+ * the list of replicas.
  */
 public final class GatewayProcess implements HttpApi {
   private static final Logger LOG = LoggerFactory.getLogger(GatewayProcess.class);
@@ -47,7 +47,10 @@ public final class GatewayProcess implements HttpApi {
     process.addService(scheduler);
     config = GatewayConfig.read(configDirectory);
     credentials = Credentials.readForPeer(configDirectory, Peers.getGatewayPeer(config.number()));
-    GatewayDirectory directory = new GatewayDirectory(new ReplicaStore(config.cluster(), configDirectory, settings.dataDirectory()), this::fetchHosts);
+    GatewayDirectory directory =
+        new GatewayDirectory(
+            new ReplicaStore(config.cluster(), configDirectory, settings.dataDirectory()),
+            this::fetchHosts);
     transport =
         process.addTransport(
             credentials, scheduler, directory, TransportSettings.createForGateway(), linkFaults);
@@ -69,9 +72,7 @@ public final class GatewayProcess implements HttpApi {
   /** Returns once the HTTP routes are served. Health is 503 until the ledger's leader answers. */
   public static NodeProcess start(ProcessSettings settings) throws IOException {
     return NodeProcess.start(
-        process ->
-            new GatewayProcess(process, settings)
-                .startServices(process, settings));
+        process -> new GatewayProcess(process, settings).startServices(process, settings));
   }
 
   @Override

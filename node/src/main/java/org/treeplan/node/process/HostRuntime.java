@@ -1,6 +1,5 @@
 package org.treeplan.node.process;
 
-import org.treeplan.node.config.ReplicaStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.InstantSource;
@@ -10,6 +9,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.treeplan.node.config.AgentConfig;
 import org.treeplan.node.config.HostConfig;
+import org.treeplan.node.config.ReplicaStore;
 import org.treeplan.node.crypto.NativeCryptography;
 import org.treeplan.node.fault.AgentFaultInjector;
 import org.treeplan.node.fault.AgentTrafficMeter;
@@ -69,7 +69,8 @@ public final class HostRuntime {
     process.addService(DirectoryLock.acquire(dataDirectory));
     PlanStore store = new PlanStore(dataDirectory.resolve("plans"));
     importer.importPlans(config.agents(), store);
-    HostDirectory directory = new HostDirectory(new ReplicaStore(config.cluster(), configDirectory, dataDirectory));
+    HostDirectory directory =
+        new HostDirectory(new ReplicaStore(config.cluster(), configDirectory, dataDirectory));
     rounds =
         process.addService(
             new RoundFiles(
@@ -96,11 +97,7 @@ public final class HostRuntime {
             config.agents().stream().map(AgentConfig::toIdentity).toList());
     api =
         new HostApi(
-            config,
-            node,
-            store,
-            rounds,
-            new SignInRoute(config.choosePageToken(), dataDirectory));
+            config, node, store, rounds, new SignInRoute(config.choosePageToken(), dataDirectory));
     node.watchGateways(directory.getKnownGateways(), directory::replaceGateways);
     transport.setSendObserver(trafficMeter::recordMessage);
     transport.setDisconnectListener(node::onDisconnected);

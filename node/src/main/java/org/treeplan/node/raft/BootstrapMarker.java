@@ -1,15 +1,15 @@
 package org.treeplan.node.raft;
 
-import org.treeplan.node.storage.FileOwners;
-import java.util.Set;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.treeplan.node.storage.DurableFiles;
+import org.treeplan.node.storage.FileOwners;
 
 /**
  * A replica's one-time permission to format a new ledger, without which an empty data directory is

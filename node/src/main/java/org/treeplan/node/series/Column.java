@@ -32,14 +32,14 @@ public record Column(int index, String header, boolean hasSharedUnit) {
    * Includes units that {@link SeriesUnit} refuses, so that they are not taken for a name, and
    * spellings such as "k Wh" and "kW h", so that no part of them is taken for the unit.
    */
-  private static final String UNIT = "((?:[kmg][ _]?)?w(?:[ _·-]?h)?(?:/\\w+)?|[km]va|watts?|amps|amp[eè]res?|(?-i:(?<=in |limit[ _]|current[ _])k?A))";
+  private static final String UNIT =
+      "((?:[kmg][ _]?)?w(?:[ _·-]?h)?(?:/\\w+)?|[km]va|watts?|amps|amp[eè]res?|(?-i:(?<=in |limit[ _]|current[ _])k?A))";
 
   private static final String WORD_START = "(?<![\\p{L}\\d])";
   private static final String WORD_END = "(?![\\p{L}\\d])";
   private static final String CURRENCY = "(?:eur|euro|ct|cents?|chf|gbp|usd|[dns][eko]k|pln|czk)";
   private static final String PRICE_NAME = "\\p{L}*(?:prices?|preise?|prijs|prix|tarie?ff?)";
   private static final String OTHER_NAME = "temperatu+re?|soc|co2|voltage|irradiance";
-
 
   /** By precedence: in brackets, at the end, or anywhere but in a rating such as "11 kW". */
   private static final List<Pattern> UNIT_POSITIONS =

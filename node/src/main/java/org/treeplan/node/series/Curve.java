@@ -170,9 +170,7 @@ public final class Curve {
     }
     return resampleValues(
         new DeliveryDay(day.date(), ZoneOffset.UTC, day.slotSeconds()),
-        () ->
-            PeriodResolver.createTimeline(
-                table, day.date(), ZoneOffset.UTC, ZoneOffset.UTC));
+        () -> PeriodResolver.createTimeline(table, day.date(), ZoneOffset.UTC, ZoneOffset.UTC));
   }
 
   /** Returns {@code slotCount} values for plans without a calendar, which span one day. */

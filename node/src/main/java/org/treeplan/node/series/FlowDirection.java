@@ -1,7 +1,5 @@
 package org.treeplan.node.series;
 
-import java.util.Locale;
-import java.util.Optional;
 import java.util.regex.Pattern;
 
 /** The direction of power that a header names. */
@@ -21,7 +19,6 @@ public enum FlowDirection {
   public boolean isNamedBy(String text) {
     return name.matcher(text).matches();
   }
-
 
   boolean isMentionedIn(String text) {
     return word.matcher(text).find();

@@ -31,8 +31,7 @@ final class PeriodResolver {
    * {@code date} and {@code zone} apply to timestamps that state none. The delivery day is {@code
    * date} in {@code dayZone}.
    */
-  static Timeline createTimeline(
-      SeriesTable table, LocalDate date, ZoneId zone, ZoneId dayZone) {
+  static Timeline createTimeline(SeriesTable table, LocalDate date, ZoneId zone, ZoneId dayZone) {
     List<Period> periods = table.periods();
     List<String> dates =
         periods.stream()

@@ -1,9 +1,7 @@
 package org.treeplan.node.series;
 
-import java.time.Duration;
 import java.time.LocalDate;
 import java.time.ZoneId;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -220,7 +218,6 @@ public record SeriesTable(
     return listTimestamps().anyMatch(timestamp -> timestamp.date().isPresent());
   }
 
-
   /** Returns whether two rows with the same timestamps differ in {@code column}. */
   boolean separatesDuplicates(Column column) {
     return periods.stream()
@@ -241,7 +238,6 @@ public record SeriesTable(
   Optional<ZoneId> findStatedZone() {
     return periods.stream().findFirst().flatMap(Period::zone).or(notation::timeZone);
   }
-
 
   /** Returns the first timestamp of each row. */
   Stream<Timestamp> listTimestamps() {

@@ -1,11 +1,11 @@
 package org.treeplan.node.series;
 
-import java.util.stream.Stream;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * The unit of a time series: {@code watts} of mean power, or as many watt-hours per step.
@@ -54,7 +54,10 @@ public record SeriesUnit(double watts, boolean isEnergy, OptionalDouble periodSe
 
   /** Refuses values that no requested or default unit converts to the total power. */
   static void refuseOtherUnit(String header, boolean hasKnownUnit, String notes) {
-    Stream.of(PER_ITEM.matcher(header), PER_PHASE.matcher(notes), BRACKETS.matcher(hasKnownUnit ? "" : header))
+    Stream.of(
+            PER_ITEM.matcher(header),
+            PER_PHASE.matcher(notes),
+            BRACKETS.matcher(hasKnownUnit ? "" : header))
         .filter(Matcher::find)
         .findFirst()
         .ifPresent(

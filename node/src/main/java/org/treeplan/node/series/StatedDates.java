@@ -1,17 +1,20 @@
 package org.treeplan.node.series;
 
-import java.util.regex.MatchResult;
 import java.time.LocalDate;
 import java.time.Month;
 import java.time.format.TextStyle;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
-/** The dates that a table states outside its timestamps: in its title, as a header, or with a month's name. */
+/**
+ * The dates that a table states outside its timestamps: in its title, as a header, or with a
+ * month's name.
+ */
 public final class StatedDates {
   private static final Pattern DATE_HEADER = Pattern.compile("(?i)(delivery ?)?(date|day)|dag|tag");
 
@@ -46,8 +49,12 @@ public final class StatedDates {
       }
     }
     List<String> titleDates =
-        TITLE_DATE.matcher(table.title()).results().map(MatchResult::group)
-            .filter(text -> !listReadings(text).isEmpty()).toList();
+        TITLE_DATE
+            .matcher(table.title())
+            .results()
+            .map(MatchResult::group)
+            .filter(text -> !listReadings(text).isEmpty())
+            .toList();
     if (!titleDates.isEmpty()
         && titleDates.stream().noneMatch(text -> listReadings(text).contains(expectedDate))) {
       throw InputErrors.createError(

@@ -1,6 +1,5 @@
 package org.treeplan.node.series;
 
-import org.treeplan.node.series.Notation.StepBoundary;
 import java.time.Duration;
 import java.time.LocalTime;
 import java.time.ZoneId;
@@ -10,6 +9,7 @@ import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.treeplan.node.series.Notation.StepBoundary;
 
 /**
  * The columns that say when a row applies. Their cells identify them, in any language; the headers
@@ -39,14 +39,14 @@ final class TimeColumns {
               + WORD_BOUNDARY);
   private static final Pattern START_WORD =
       Pattern.compile("(?iu)start|begin|début|(?<!\\p{L})(from|von|van)(?!\\p{L})");
-  private static final Pattern START_HEADER =
-      Pattern.compile(START_WORD + "|^time(stamp)?$");
+  private static final Pattern START_HEADER = Pattern.compile(START_WORD + "|^time(stamp)?$");
 
   /** A header of only these words, and of a zone, is that of the steps' starts. */
   private static final Pattern NEUTRAL_HEADER =
       Pattern.compile(
           "(?i)(?:\\P{L}|date|time|stamp|datum|uhr|zeit|punkt|stempel|tijd|stip|hour|uur|stunde|of|day"
               + "|lo[ck]a+le?|mtu|ts|slot|period|interval|unnamed|utc|gmt|ces?t|(?:africa|america|asia|australia|europe)/\\w++)*+");
+
   private static final Pattern DATE_HEADER = Pattern.compile("(?i)date|datum");
   private static final Pattern TIME_HEADER = Pattern.compile("(?i)time|date|datum|zeit|tijd|mtu");
   private static final Pattern RANGE_SEPARATOR = Pattern.compile(" ?[-\u2013/] ?");
@@ -144,7 +144,8 @@ final class TimeColumns {
         rows.stream()
             .map(row -> InputErrors.parseAt(row.describeLine(), () -> parsePeriod(row)))
             .toList();
-    List<Duration> times = periods.stream().map(period -> period.getFirstTimestamp().time()).toList();
+    List<Duration> times =
+        periods.stream().map(period -> period.getFirstTimestamp().time()).toList();
     boolean spansWholeDays =
         times.size() > 1
             && times.get(0).isZero()

@@ -1,7 +1,7 @@
 package org.treeplan.node.series;
 
-import java.util.regex.Pattern;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /** Moves the units in a row or a column of their own into the headers. */
 final class UnitCells {
@@ -46,7 +46,10 @@ final class UnitCells {
     return row.cells().stream()
             .anyMatch(
                 cell ->
-                    Column.isUnit(cell) || cell.matches("[(\\[]?k?A[)\\]]?") || Column.isCurrency(cell) || cell.equals(Column.NO_UNIT))
+                    Column.isUnit(cell)
+                        || cell.matches("[(\\[]?k?A[)\\]]?")
+                        || Column.isCurrency(cell)
+                        || cell.equals(Column.NO_UNIT))
         && !row.hasNumber()
         && row.cells().stream().noneMatch(TimeColumns::isTimeHeader);
   }

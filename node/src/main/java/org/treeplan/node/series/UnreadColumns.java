@@ -16,7 +16,6 @@ record UnreadColumns(SeriesTable table, List<Column> columns) {
       Pattern.compile("(?i)0([.,]0+)?|f(alse)?|no?|falsch|nein|onwaar|nee");
   private static final Pattern NULL = Pattern.compile("(?i)|-|null|none|nan|n/?a|\\\\N");
 
-
   static UnreadColumns find(SeriesTable table, Column valueColumn, CurveSelection selection) {
     return new UnreadColumns(
         table,
@@ -50,8 +49,7 @@ record UnreadColumns(SeriesTable table, List<Column> columns) {
       List<String> values = column.listValues(isStatus(column) ? limitRows : table.rows());
       if (values.stream().anyMatch(value -> !value.equalsIgnoreCase(values.get(0)))
           && mayLabelRows(column, limit.column())) {
-        throw InputErrors.createError(
-            describeLabels(column) + ", or set --all-rows");
+        throw InputErrors.createError(describeLabels(column) + ", or set --all-rows");
       }
       for (CsvRow row : limitRows) {
         String cell = row.getCell(column.index());
@@ -78,7 +76,8 @@ record UnreadColumns(SeriesTable table, List<Column> columns) {
       return true;
     }
     if (column.isIndex()) {
-      return column.findIndexViolation(table.rows()).isPresent() && (!table.hasDates() || table.separatesDuplicates(column));
+      return column.findIndexViolation(table.rows()).isPresent()
+          && (!table.hasDates() || table.separatesDuplicates(column));
     }
     return !column.hasOwnUnit()
         && (limit.hasOwnUnit() || !new LimitHeader(column.header()).namesLimit());

@@ -1,6 +1,5 @@
 package org.treeplan.node.transport;
 
-import org.treeplan.protocol.registry.ReplicaRecord;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +10,7 @@ import org.treeplan.node.config.Endpoint;
 import org.treeplan.node.tls.Certificates;
 import org.treeplan.protocol.registry.GatewayRecord;
 import org.treeplan.protocol.registry.HostRecord;
+import org.treeplan.protocol.registry.ReplicaRecord;
 import org.treeplan.protocol.runtime.Peers;
 
 /** Finds the replicas. Subclasses provide their current list, and decide on the other peers. */
@@ -62,7 +62,8 @@ public abstract class ClusterDirectory implements PeerDirectory {
     Map<Integer, Endpoint> addresses = new LinkedHashMap<>();
     for (ReplicaRecord replica : cluster.withReplicas(records).listReplicaRecords()) {
       addresses.put(
-          Certificates.getReplicaPeer(replica.number()), Endpoint.parse(replica.transportAddress()));
+          Certificates.getReplicaPeer(replica.number()),
+          Endpoint.parse(replica.transportAddress()));
     }
     return new Replicas(records, List.copyOf(addresses.keySet()), addresses);
   }

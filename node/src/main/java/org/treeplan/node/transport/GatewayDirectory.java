@@ -1,7 +1,5 @@
 package org.treeplan.node.transport;
 
-import org.treeplan.node.config.ReplicaStore;
-import org.treeplan.protocol.registry.ReplicaRecord;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
@@ -11,10 +9,11 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
-import org.treeplan.node.config.ClusterConfig;
+import org.treeplan.node.config.ReplicaStore;
 import org.treeplan.protocol.message.Query;
 import org.treeplan.protocol.message.Reply;
 import org.treeplan.protocol.registry.HostRecord;
+import org.treeplan.protocol.registry.ReplicaRecord;
 
 /**
  * The directory of a standalone gateway. It caches no host: each lookup is answered by a ledger

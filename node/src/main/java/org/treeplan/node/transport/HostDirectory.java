@@ -1,8 +1,5 @@
 package org.treeplan.node.transport;
 
-import org.treeplan.protocol.message.Reply;
-import org.treeplan.node.config.ReplicaStore;
-import org.treeplan.protocol.registry.ReplicaRecord;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,16 +11,18 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.treeplan.node.config.ClusterConfig;
 import org.treeplan.node.config.ConfigFiles;
 import org.treeplan.node.config.Endpoint;
+import org.treeplan.node.config.ReplicaStore;
 import org.treeplan.node.http.Json;
+import org.treeplan.protocol.message.Reply;
 import org.treeplan.protocol.registry.GatewayRecord;
+import org.treeplan.protocol.registry.ReplicaRecord;
 import org.treeplan.protocol.runtime.Peers;
 
 /**
- * The directory of a host, whose only peers are gateways. It stores the lists of replicas and of standalone
- * gateways, so that restarting hosts do not all depend on the replicas' capacity.
+ * The directory of a host, whose only peers are gateways. It stores the lists of replicas and of
+ * standalone gateways, so that restarting hosts do not all depend on the replicas' capacity.
  */
 public final class HostDirectory extends ClusterDirectory {
   private static final Logger LOG = LoggerFactory.getLogger(HostDirectory.class);
@@ -100,10 +99,11 @@ public final class HostDirectory extends ClusterDirectory {
 
   private void setGateways(Reply.Gateways list) {
     Map<Integer, Endpoint> addresses = new LinkedHashMap<>();
-    list.gateways().forEach(
-        gateway ->
-            addresses.put(
-                Peers.getGatewayPeer(gateway.number()), Endpoint.parse(gateway.address())));
+    list.gateways()
+        .forEach(
+            gateway ->
+                addresses.put(
+                    Peers.getGatewayPeer(gateway.number()), Endpoint.parse(gateway.address())));
     keyVersion = list.computeHash();
     known = list;
     addressesByPeer = addresses;

@@ -1,13 +1,13 @@
 package org.treeplan.node.transport;
 
 import java.util.List;
-import org.treeplan.protocol.registry.ReplicaRecord;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.treeplan.node.config.ClusterConfig;
 import org.treeplan.protocol.ledger.Ledger;
 import org.treeplan.protocol.ledger.LedgerState;
 import org.treeplan.protocol.registry.Registry;
+import org.treeplan.protocol.registry.ReplicaRecord;
 import org.treeplan.protocol.runtime.Peers;
 
 /** The directory of a replica, which reads its own copy of the registry. */

@@ -19,7 +19,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.yaml.snakeyaml.Yaml;
 
-/** The official client's models are generated from the OpenAPI schema, and check JSON against it. */
+/**
+ * The official client's models are generated from the OpenAPI schema, and check JSON against it.
+ */
 class KubernetesExampleTest {
   private static final Path DIRECTORY = Path.of("../packaging/kubernetes");
   private static final Map<String, Class<?>> MODELS =

@@ -190,8 +190,7 @@ class HostApiTest {
     store = new PlanStore(directory);
     rounds = new RoundFiles(roundDirectory);
     server =
-        new TestServer(
-            new HostApi(config, host, store, rounds, new SignInRoute("", directory)));
+        new TestServer(new HostApi(config, host, store, rounds, new SignInRoute("", directory)));
   }
 
   @AfterEach

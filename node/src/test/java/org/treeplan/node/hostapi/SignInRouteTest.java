@@ -12,7 +12,6 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.node.config.Endpoint;
 import org.treeplan.node.config.SignInConfig;
 import org.treeplan.node.enrollment.EnrollmentToken;

@@ -1,6 +1,5 @@
 package org.treeplan.node.plans;
 
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.treeplan.node.plans.TestDays.AUTUMN;
@@ -13,7 +12,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.LocalTime;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -27,10 +26,21 @@ import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.runtime.RefusedException;
 
 class CsvPlansTest {
-  private static final CsvOptions NO_OPTIONS =
-      CsvOptions.NONE;
+  private static final CsvOptions NO_OPTIONS = CsvOptions.NONE;
   private static final CsvOptions ALL_OPTIONS =
-      CsvOptions.parse(Map.of("unit", "W", "time_zone", "Europe/Amsterdam", "decimal", "comma", "date_order", "mdy", "columns", "plans")::get);
+      CsvOptions.parse(
+          Map.of(
+                  "unit",
+                  "W",
+                  "time_zone",
+                  "Europe/Amsterdam",
+                  "decimal",
+                  "comma",
+                  "date_order",
+                  "mdy",
+                  "columns",
+                  "plans")
+              ::get);
   private static final String SHEET =
       "time,usual (kW),late (W)\ncost,0,0.5\n"
           + formatRows(WINTER, "HH:mm", slot -> ",1.25," + slot / 4);
@@ -122,9 +132,9 @@ class CsvPlansTest {
   void readsEnergyAndRefusesAContradictingUnit() {
     String sheet =
         "Start;Bezug (kWh) - Haus\n"
-            + formatRows(WINTER, "dd.MM.yyyy HH:mm:ss", slot -> slot == 72 || slot == 30 ? ";0,9" : ";0,1");
-    var kilowatts =
-        CsvOptions.parse(Map.of("unit", "kW", "time_zone", "Europe/Amsterdam")::get);
+            + formatRows(
+                WINTER, "dd.MM.yyyy HH:mm:ss", slot -> slot == 72 || slot == 30 ? ";0,9" : ";0,1");
+    var kilowatts = CsvOptions.parse(Map.of("unit", "kW", "time_zone", "Europe/Amsterdam")::get);
     assertThatThrownBy(() -> parseSheet(WINTER, sheet, kilowatts))
         .hasMessageContaining("the unit kWh in the header contradicts the requested unit kW");
     assertThatThrownBy(
@@ -183,7 +193,11 @@ class CsvPlansTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"Bezug (kW);Einspeisung (kW),parts of one", "a (kW);total (W),parts of one", "SoC (%);meter (Wh),cumulative"})
+  @CsvSource({
+    "Bezug (kW);Einspeisung (kW),parts of one",
+    "a (kW);total (W),parts of one",
+    "SoC (%);meter (Wh),cumulative"
+  })
   void refusesMeterColumnsThatAreNoPlans(String header, String cause) {
     String sheet = "time;" + header + "\n" + formatRows(WINTER, "HH:mm", slot -> ";1;" + slot);
     assertThatThrownBy(() -> parseSheet(WINTER, sheet, NO_OPTIONS)).hasMessageContaining(cause);

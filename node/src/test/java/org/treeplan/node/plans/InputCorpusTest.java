@@ -1,7 +1,5 @@
 package org.treeplan.node.plans;
 
-import java.util.List;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,8 +8,8 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalTime;
-import java.time.ZoneId;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
@@ -20,13 +18,12 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvFileSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.core.calendar.Horizon;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.node.series.Curve;
 import org.treeplan.node.series.CurveSelection;
-import org.treeplan.node.series.DecimalSeparator;
 import org.treeplan.node.series.Notation;
 import org.treeplan.node.series.Resampling;
 import org.treeplan.node.series.SeriesUnit;
@@ -58,14 +55,18 @@ class InputCorpusTest {
         IntStream.range(0, 24)
             .mapToObj(hour -> "%02d:00,%d,%d\n".formatted(hour, hour < 8 ? 1 : 0, hour < 2 ? 4 : 0))
             .collect(Collectors.joining("", "time,L1 charging (kW),L2 charging (kW)\n", ""));
-    assertThat(new Input(text, "plans", TestDays.createDay("2027-02-17"), "columns=plans").summarizeValues())
+    assertThat(
+            new Input(text, "plans", TestDays.createDay("2027-02-17"), "columns=plans")
+                .summarizeValues())
         .isEqualTo("00:00=1000 08:00=0; 00:00=4000 02:00=0");
   }
 
   @Test
   void readsALimitBesideAnInformativeFlagWithAllRows() {
     String text = "from,to,limit (kW),reviewed\n08:00,09:00,120,0\n17:00,20:00,150,1\n";
-    var input = new Input(text, "upper-limit", TestDays.createDay("2027-02-17"), "column=limit all_rows=true");
+    var input =
+        new Input(
+            text, "upper-limit", TestDays.createDay("2027-02-17"), "column=limit all_rows=true");
     assertThat(input.summarizeValues())
         .isEqualTo("00:00=none 08:00=120000 09:00=none 17:00=150000 20:00=none");
   }
@@ -149,8 +150,7 @@ class InputCorpusTest {
     }
 
     private Stream<double[]> parsePlans() {
-      var planOptions =
-          CsvOptions.parse(name -> findOption(name).orElse(null));
+      var planOptions = CsvOptions.parse(name -> findOption(name).orElse(null));
       PlanSet plans =
           new CsvPlans(new Horizon(day, 0), FollowedPlan.createEmpty(day), 100_000, planOptions)
               .parseSubmission(text.getBytes(StandardCharsets.UTF_8))

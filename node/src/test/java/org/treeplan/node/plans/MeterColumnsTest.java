@@ -1,7 +1,5 @@
 package org.treeplan.node.plans;
 
-import org.treeplan.node.series.Notation;
-import org.treeplan.node.series.SeriesUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
@@ -17,9 +15,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.core.calendar.Horizon;
 import org.treeplan.core.plan.PlanSet;
+import org.treeplan.node.series.Notation;
+import org.treeplan.node.series.SeriesUnit;
 
 class MeterColumnsTest {
   static Stream<Arguments> listMeterExports() {
@@ -70,7 +69,8 @@ class MeterColumnsTest {
   @MethodSource("listAlternatives")
   void readsAlternativesOnlyIfTheyAreDeclared(String header, String rows) {
     String text = "time," + header + "\n" + rows;
-    assertThatThrownBy(() -> parsePlans(text, Optional.of("kW"))).hasMessageContaining("columns=plans");
+    assertThatThrownBy(() -> parsePlans(text, Optional.of("kW")))
+        .hasMessageContaining("columns=plans");
     assertThat(parsePlans(text, Optional.of("kW"), true).getPlanCount()).isEqualTo(3);
   }
 
@@ -108,13 +108,15 @@ class MeterColumnsTest {
   @MethodSource("listRisingPlans")
   void readsRisingEnergyOnlyIfItIsDeclared(String header, String rows) {
     String text = "time," + header + "\n" + rows;
-    assertThatThrownBy(() -> parsePlans(text, Optional.empty())).hasMessageContaining("columns=plans");
+    assertThatThrownBy(() -> parsePlans(text, Optional.empty()))
+        .hasMessageContaining("columns=plans");
     assertThat(parsePlans(text, Optional.empty(), true).getWatts(0)).contains(7000);
   }
 
   @Test
   void readsEnergyThatFallsTwiceWithoutADeclaration() {
-    String text = "time,usage (kWh)\n" + joinItems(24, "\n", hour -> hour + ":00," + (1 + hour % 8));
+    String text =
+        "time,usage (kWh)\n" + joinItems(24, "\n", hour -> hour + ":00," + (1 + hour % 8));
     assertThat(parsePlans(text, Optional.empty()).getWatts(0)).startsWith(1000).endsWith(8000);
   }
 
@@ -190,10 +192,10 @@ class MeterColumnsTest {
   }
 
   private static PlanSet parsePlans(String text, Optional<String> unit) {
- return parsePlans(text, unit, false);
-}
+    return parsePlans(text, unit, false);
+  }
 
-private static PlanSet parsePlans(String text, Optional<String> unit, boolean declaresPlans) {
+  private static PlanSet parsePlans(String text, Optional<String> unit, boolean declaresPlans) {
     var options = new CsvOptions(unit.map(SeriesUnit::parse), Notation.UNSPECIFIED, declaresPlans);
     return new CsvPlans(new Horizon(WINTER, 0), FollowedPlan.createEmpty(WINTER), 100_000, options)
         .parseSubmission(text.getBytes(StandardCharsets.UTF_8))

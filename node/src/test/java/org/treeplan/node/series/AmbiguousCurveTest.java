@@ -152,14 +152,18 @@ class AmbiguousCurveTest {
   void refusesPeriodsThatMayNotAllApply(String header, String first, String second) {
     assertThatThrownBy(() -> parseLabelledLimit(header, first, second, LOCAL))
         .hasMessageContainingAll(header, first);
-    var allRows = new Notation(LOCAL.timeZone(), Optional.empty(), Optional.empty(), Optional.empty(), false, true);
-    assertThat(parseLabelledLimit(header, first, second, allRows).alignToDay(WINTER)).contains(100, 150);
+    var allRows =
+        new Notation(
+            LOCAL.timeZone(), Optional.empty(), Optional.empty(), Optional.empty(), false, true);
+    assertThat(parseLabelledLimit(header, first, second, allRows).alignToDay(WINTER))
+        .contains(100, 150);
   }
 
   @ParameterizedTest
   @CsvSource({"period,1,2", "forecast (kW),90,80", "status,active,Active", "notes,a,b"})
   void appliesPeriodsWithDescriptiveLabels(String header, String first, String second) {
-    assertThat(parseLabelledLimit(header, first, second, LOCAL).alignToDay(WINTER)).contains(100, 150);
+    assertThat(parseLabelledLimit(header, first, second, LOCAL).alignToDay(WINTER))
+        .contains(100, 150);
   }
 
   @Test
@@ -252,7 +256,8 @@ class AmbiguousCurveTest {
         .hasMessageContaining("sort the rows");
   }
 
-  private static Curve parseLabelledLimit(String header, String first, String second, Notation notation) {
+  private static Curve parseLabelledLimit(
+      String header, String first, String second, Notation notation) {
     String text =
         "%s,from,to,limit (W)\n%s,07:00,09:00,100\n%s,17:00,20:00,150"
             .formatted(header, first, second);

@@ -1,9 +1,5 @@
 package org.treeplan.node.transport;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.treeplan.protocol.registry.ReplicaRecord;
-import org.treeplan.node.config.ReplicaStore;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -16,11 +12,15 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.treeplan.node.config.ClusterConfig;
 import org.treeplan.node.config.Endpoint;
+import org.treeplan.node.config.ReplicaStore;
 import org.treeplan.protocol.message.Reply;
 import org.treeplan.protocol.registry.GatewayRecord;
 import org.treeplan.protocol.registry.HostRecord;
+import org.treeplan.protocol.registry.ReplicaRecord;
 import org.treeplan.protocol.runtime.RefusedException;
 
 class DirectoryTest {
@@ -76,7 +76,9 @@ class DirectoryTest {
     Files.writeString(directory.resolve("gateways.json"), "{\"version\": 1, \"gatew");
     HostDirectory host = new HostDirectory(new ReplicaStore(CLUSTER, directory, directory));
     assertThat(host.getGateways()).containsExactly(-1);
-    host.replaceGateways(new Reply.Gateways(List.of(new GatewayRecord(1, "north", ADDRESS.toString(), "key")), List.of()));
+    host.replaceGateways(
+        new Reply.Gateways(
+            List.of(new GatewayRecord(1, "north", ADDRESS.toString(), "key")), List.of()));
 
     HostDirectory restarted = new HostDirectory(new ReplicaStore(CLUSTER, directory, directory));
     assertThat(restarted.getGateways()).containsExactly(-1, -1002);
@@ -90,7 +92,8 @@ class DirectoryTest {
   void aHostFindsAMovedReplicaWithEitherCopyOfTheList(String lostName, @TempDir Path directory)
       throws IOException {
     ReplicaStore store = storeMovedReplica(directory);
-    Files.writeString(directory.resolve(lostName).resolve("replicas.json"), "{\"version\": 1, \"cu");
+    Files.writeString(
+        directory.resolve(lostName).resolve("replicas.json"), "{\"version\": 1, \"cu");
 
     HostDirectory restarted = new HostDirectory(store);
     assertThat(restarted.getGateways()).containsExactly(-5);

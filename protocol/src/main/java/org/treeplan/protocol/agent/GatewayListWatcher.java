@@ -1,10 +1,8 @@
 package org.treeplan.protocol.agent;
 
-import java.util.List;
 import java.util.function.Consumer;
 import org.treeplan.protocol.message.Query;
 import org.treeplan.protocol.message.Reply;
-import org.treeplan.protocol.registry.GatewayRecord;
 
 /** Fetches the list of gateways and replicas whenever the ledger announces a different one. */
 public final class GatewayListWatcher {

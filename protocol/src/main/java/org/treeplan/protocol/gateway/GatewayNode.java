@@ -1,8 +1,8 @@
 package org.treeplan.protocol.gateway;
 
-import java.util.List;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -134,7 +134,10 @@ public final class GatewayNode {
 
   private void receiveRunList(Message.RunList list) {
     boolean hadLeader = hasLeader();
-    boolean hasChanged = runList == null || !runList.runs().equals(list.runs()) || runList.gatewayListHash() != list.gatewayListHash();
+    boolean hasChanged =
+        runList == null
+            || !runList.runs().equals(list.runs())
+            || runList.gatewayListHash() != list.gatewayListHash();
     runList = list;
     runListNanos = scheduler.getNanoTime();
     if (hasChanged || !hadLeader) {

@@ -1,10 +1,10 @@
 package org.treeplan.protocol.gateway;
 
-import org.treeplan.protocol.agent.GatewayListWatcher;
-import java.util.function.Consumer;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.treeplan.protocol.agent.GatewayListWatcher;
 import org.treeplan.protocol.agent.LedgerClient;
 import org.treeplan.protocol.authority.DropCounter;
 import org.treeplan.protocol.message.Call;

@@ -1,6 +1,5 @@
 package org.treeplan.protocol.host;
 
-import org.treeplan.protocol.agent.GatewayListWatcher;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -20,6 +19,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.treeplan.core.plan.PlanSet;
+import org.treeplan.protocol.agent.GatewayListWatcher;
 import org.treeplan.protocol.agent.LedgerClient;
 import org.treeplan.protocol.agent.RunContext;
 import org.treeplan.protocol.authority.DropReason;
@@ -30,7 +30,6 @@ import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.Query;
 import org.treeplan.protocol.message.Reply;
 import org.treeplan.protocol.privacy.RosterPolicy;
-import org.treeplan.protocol.registry.GatewayRecord;
 import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.runtime.AgentFaults;
 import org.treeplan.protocol.runtime.BackgroundExecutor;

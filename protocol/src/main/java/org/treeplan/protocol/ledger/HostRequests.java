@@ -19,7 +19,6 @@ import org.treeplan.protocol.message.Query;
 import org.treeplan.protocol.message.Reply;
 import org.treeplan.protocol.message.Request;
 import org.treeplan.protocol.registry.AgentRecord;
-import org.treeplan.protocol.registry.Registry;
 import org.treeplan.protocol.run.Round;
 import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.run.RunSpec;

@@ -13,7 +13,6 @@ import org.treeplan.protocol.authority.DropReason;
 import org.treeplan.protocol.message.Call;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.Reply;
-import org.treeplan.protocol.registry.GatewayRecord;
 import org.treeplan.protocol.registry.Registry;
 import org.treeplan.protocol.run.Round;
 import org.treeplan.protocol.run.RunPhase;

@@ -1,14 +1,14 @@
 package org.treeplan.protocol.message;
 
-import java.util.stream.Collectors;
-import org.treeplan.protocol.registry.Registry;
-import org.treeplan.protocol.registry.ReplicaRecord;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import org.treeplan.protocol.authority.Grant;
 import org.treeplan.protocol.registry.GatewayRecord;
 import org.treeplan.protocol.registry.HostRecord;
+import org.treeplan.protocol.registry.Registry;
+import org.treeplan.protocol.registry.ReplicaRecord;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.runtime.RefusedException;

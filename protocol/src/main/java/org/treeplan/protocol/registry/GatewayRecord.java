@@ -1,7 +1,5 @@
 package org.treeplan.protocol.registry;
 
-import java.util.List;
-
 /**
  * A standalone gateway. Numbers count from 0 and are never reused.
  *

@@ -1,14 +1,14 @@
 package org.treeplan.protocol.gateway;
 
-import org.treeplan.protocol.message.Query;
-import org.treeplan.protocol.message.Call;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.treeplan.protocol.authority.DropCounter;
+import org.treeplan.protocol.message.Call;
 import org.treeplan.protocol.message.Message;
+import org.treeplan.protocol.message.Query;
 import org.treeplan.protocol.runtime.ManualScheduler;
 import org.treeplan.protocol.runtime.RecordingNetwork;
 

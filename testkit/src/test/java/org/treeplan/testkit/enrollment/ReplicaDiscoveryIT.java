@@ -44,7 +44,8 @@ class ReplicaDiscoveryIT {
 
       deployment.restartProcess("gateway", "north");
       ApiClient gateway =
-          deployment.createClient(GatewayConfig.read(root.resolve("north/config")).apiAddress(), "");
+          deployment.createClient(
+              GatewayConfig.read(root.resolve("north/config")).apiAddress(), "");
       deployment.waitUntil(() -> gateway.getJson("/health").isObject());
       deployment.startProcess("host", "absent");
       deployment.waitUntil(() -> root.resolve("absent/config/replicas.json").toFile().exists());
@@ -70,7 +71,8 @@ class ReplicaDiscoveryIT {
             .formatted(added, address));
     deployment.startProcess("ledger", "ledger-" + added);
     deployment.waitUntil(
-        () -> ledger.getJson("/v1/replicas").at("/replicas/" + REPLICA_COUNT + "/voter").asBoolean());
+        () ->
+            ledger.getJson("/v1/replicas").at("/replicas/" + REPLICA_COUNT + "/voter").asBoolean());
     deployment.runAsOperator("replica remove " + old);
     deployment.killProcess("ledger-" + old);
     return Endpoint.parse(address);
