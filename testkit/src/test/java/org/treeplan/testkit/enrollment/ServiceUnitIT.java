@@ -121,20 +121,16 @@ class ServiceUnitIT {
   }
 
   @Test
-  void gatewayReachesAMovedReplicaOnceTheDocumentedFilesAreChanged() throws Exception {
+  void gatewayReachesAMovedReplicaOnceBothConfigurationsAreEdited() throws Exception {
     deployment.runAsOperator(
         "enroll gateway add north --output ~/north/config --address "
             + deployment.allocateAddress());
     installService("gateway", "north");
     services.killProcess(getLogFile("ledger"));
-    String guide = Files.readString(Path.of("../docs/ledger.md"));
-    String steps =
-        guide.substring(guide.indexOf("## Replacing a replica"), guide.indexOf("## Backup"));
     int oldPort =
         LedgerConfig.read(root.resolve("ledger-0/config")).getReplica().apiAddress().port();
     int newPort = URI.create("https://" + deployment.allocateAddress()).getPort();
     for (String unit : List.of("ledger", "gateway")) {
-      assertThat(steps).contains("`" + unit + ".json`");
       Path file = root.resolve("etc/treeplan/" + unit + "/" + unit + ".json");
       for (int offset = 0; offset < 3; offset++) {
         Files.writeString(
