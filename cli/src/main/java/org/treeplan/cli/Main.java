@@ -15,6 +15,7 @@ import java.util.logging.Level;
 import java.util.logging.Logger;
 import org.treeplan.cli.client.ApiException;
 import org.treeplan.cli.command.BackupCommand;
+import org.treeplan.cli.command.BootstrapCommand;
 import org.treeplan.cli.command.ClusterCommand;
 import org.treeplan.cli.command.DemoCommand;
 import org.treeplan.cli.command.EposCommand;
@@ -33,6 +34,7 @@ import org.treeplan.cli.command.SolveCommand;
 import org.treeplan.cli.command.StatusCommand;
 import org.treeplan.cli.enroll.EnrollCommand;
 import org.treeplan.cli.enroll.InitCommand;
+import org.treeplan.cli.enroll.ReplicaCommand;
 import org.treeplan.cli.local.ParentWatchdog;
 import org.treeplan.node.config.Endpoint;
 import org.treeplan.protocol.runtime.RefusedException;
@@ -75,6 +77,8 @@ public final class Main {
           GatewayCommand.class,
           HostCommand.class,
           EnrollCommand.class,
+          ReplicaCommand.class,
+          BootstrapCommand.class,
           BackupCommand.class,
           RestoreCommand.class,
           GenerateCommand.class,

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.treeplan.cli.client.DirectoryOptions;
 import org.treeplan.node.config.Endpoint;
 import org.treeplan.node.process.NodeProcess;
 import org.treeplan.node.process.ProcessSettings;

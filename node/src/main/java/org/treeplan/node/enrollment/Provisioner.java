@@ -15,6 +15,7 @@ import org.treeplan.node.config.GatewayConfig;
 import org.treeplan.node.config.HostConfig;
 import org.treeplan.node.config.InitialRegistry;
 import org.treeplan.node.config.LedgerConfig;
+import org.treeplan.node.config.ReplicaStore;
 import org.treeplan.node.config.Secrets;
 import org.treeplan.node.crypto.NativeCryptography;
 import org.treeplan.node.raft.BootstrapMarker;
@@ -24,6 +25,7 @@ import org.treeplan.node.tls.Credentials;
 import org.treeplan.node.transport.HostDirectory;
 import org.treeplan.protocol.crypto.Cryptography;
 import org.treeplan.protocol.member.AgentIdentity;
+import org.treeplan.protocol.message.Reply;
 import org.treeplan.protocol.registry.AgentTable;
 import org.treeplan.protocol.registry.ApiCredential;
 import org.treeplan.protocol.registry.Fingerprints;
@@ -182,8 +184,10 @@ public final class Provisioner {
       config.write(directory.getConfigDirectory());
       if (!registry.listGateways().isEmpty()) {
         DurableFiles.createDirectories(directory.getDataDirectory());
-        new HostDirectory(cluster, directory.getDataDirectory())
-            .replaceGateways(registry.listGateways());
+        new HostDirectory(
+                new ReplicaStore(
+                    cluster, directory.getConfigDirectory(), directory.getDataDirectory()))
+            .replaceGateways(Reply.Gateways.read(registry));
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -3,8 +3,9 @@ package org.treeplan.node.hostapi;
 import io.javalin.http.Context;
 import java.util.List;
 import java.util.Locale;
-import java.util.Optional;
+import java.util.stream.Stream;
 import org.treeplan.core.calendar.Horizon;
+import org.treeplan.node.plans.CsvOptions;
 import org.treeplan.node.plans.CsvPlans;
 import org.treeplan.node.plans.FollowedPlan;
 import org.treeplan.node.plans.JsonPlans;
@@ -14,7 +15,7 @@ import org.treeplan.protocol.host.HostQueries;
 /** Reads the plans of a request, as JSON or CSV. */
 final class SubmissionParser {
   private static final List<String> CSV_PARAMETERS =
-      List.of("unit", "time_zone", "decimal", "next_run", "elapsed", "overlap");
+      Stream.concat(CsvOptions.PARAMETER_NAMES.stream(), Stream.of("next_run", "elapsed", "overlap")).toList();
 
   private final HostQueries host;
 
@@ -31,11 +32,7 @@ final class SubmissionParser {
       return new JsonPlans(horizon, followed, maxWatts).parseSubmission(body);
     }
     QueryParameters.requireKnownNames(context, CSV_PARAMETERS);
-    var options =
-        new CsvPlans.Options(
-            Optional.ofNullable(context.queryParam("unit")),
-            Optional.ofNullable(context.queryParam("time_zone")),
-            Optional.ofNullable(context.queryParam("decimal")));
+    var options = CsvOptions.parse(context::queryParam);
     return new CsvPlans(horizon, followed, maxWatts, options).parseSubmission(body);
   }
 }

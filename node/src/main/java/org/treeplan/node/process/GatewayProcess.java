@@ -5,11 +5,13 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.treeplan.node.config.GatewayConfig;
+import org.treeplan.node.config.ReplicaStore;
 import org.treeplan.node.fault.FaultRoutes;
 import org.treeplan.node.fault.LinkFaultInjector;
 import org.treeplan.node.http.HttpApi;
@@ -26,8 +28,8 @@ import org.treeplan.protocol.runtime.Peers;
 import org.treeplan.protocol.runtime.RefusedException;
 
 /**
- * Wires a standalone gateway: transport, relay and the HTTP routes for monitoring. It stores
- * nothing.
+ * Wires a standalone gateway: transport, relay and the HTTP routes for monitoring. It stores only
+ * the list of replicas.
  */
 public final class GatewayProcess implements HttpApi {
   private static final Logger LOG = LoggerFactory.getLogger(GatewayProcess.class);
@@ -40,11 +42,15 @@ public final class GatewayProcess implements HttpApi {
   private final Transport<Message> transport;
   private final StandaloneGateway node;
 
-  private GatewayProcess(NodeProcess process, Path configDirectory) throws IOException {
+  private GatewayProcess(NodeProcess process, ProcessSettings settings) throws IOException {
+    Path configDirectory = settings.configDirectory();
     process.addService(scheduler);
     config = GatewayConfig.read(configDirectory);
     credentials = Credentials.readForPeer(configDirectory, Peers.getGatewayPeer(config.number()));
-    GatewayDirectory directory = new GatewayDirectory(config.cluster(), this::fetchHosts);
+    GatewayDirectory directory =
+        new GatewayDirectory(
+            new ReplicaStore(config.cluster(), configDirectory, settings.dataDirectory()),
+            this::fetchHosts);
     transport =
         process.addTransport(
             credentials, scheduler, directory, TransportSettings.createForGateway(), linkFaults);
@@ -59,14 +65,14 @@ public final class GatewayProcess implements HttpApi {
               directory.invalidateKeys();
               transport.reauthorizePeers();
             });
+    node.watchGateways(
+        new Reply.Gateways(List.of(), directory.getReplicaRecords()), directory::replaceReplicas);
   }
 
   /** Returns once the HTTP routes are served. Health is 503 until the ledger's leader answers. */
   public static NodeProcess start(ProcessSettings settings) throws IOException {
     return NodeProcess.start(
-        process ->
-            new GatewayProcess(process, settings.configDirectory())
-                .startServices(process, settings));
+        process -> new GatewayProcess(process, settings).startServices(process, settings));
   }
 
   @Override

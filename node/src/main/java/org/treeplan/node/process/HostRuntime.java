@@ -10,6 +10,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.treeplan.node.config.AgentConfig;
 import org.treeplan.node.config.HostConfig;
+import org.treeplan.node.config.ReplicaStore;
 import org.treeplan.node.crypto.NativeCryptography;
 import org.treeplan.node.fault.AgentFaultInjector;
 import org.treeplan.node.fault.AgentTrafficMeter;
@@ -72,7 +73,8 @@ public final class HostRuntime {
     HostUpgrade.convertIfNeeded(config, dataDirectory, Instant.now());
     PlanStore store = new PlanStore(dataDirectory.resolve("plans"));
     importer.importPlans(config.agents(), store);
-    HostDirectory directory = new HostDirectory(config.cluster(), dataDirectory);
+    HostDirectory directory =
+        new HostDirectory(new ReplicaStore(config.cluster(), configDirectory, dataDirectory));
     rounds =
         process.addService(
             new RoundFiles(
@@ -100,11 +102,8 @@ public final class HostRuntime {
             config.agents().stream().map(AgentConfig::toIdentity).toList());
     api =
         new HostApi(
-            config,
-            node,
-            homePlans,
-            new SignInRoute(config.choosePageToken(), configDirectory, dataDirectory));
-    node.watchGateways(directory.getStandaloneGateways(), directory::replaceGateways);
+            config, node, homePlans, new SignInRoute(config.choosePageToken(), dataDirectory));
+    node.watchGateways(directory.getKnownGateways(), directory::replaceGateways);
     transport.setSendObserver(trafficMeter::recordMessage);
     transport.setDisconnectListener(node::onDisconnected);
     transport.start(node::receive);

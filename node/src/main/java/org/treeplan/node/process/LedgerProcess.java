@@ -72,7 +72,9 @@ public final class LedgerProcess {
     RatisLog log =
         process.addService(
             RatisLog.start(
-                RaftConfig.read(settings.configDirectory(), settings.dataDirectory()), migrating));
+                RaftConfig.read(settings.configDirectory(), settings.dataDirectory()),
+                migrating,
+                () -> state.readRegistry(Registry::getReplicaSet).replicas()));
     var unused = log.awaitFailure().thenAccept(process::reportFailure);
     Ledger ledger = new Ledger(new LedgerUpgrade(log, migrating, settings.dataDirectory()), state);
 

@@ -87,7 +87,7 @@ abstract class HomeRoutesFixture {
             directory.resolve("rounds"),
             () -> Instant.now().plus(host.ledgerClockOffset).plus(localClockError));
     homePlans = new HomePlans(config, store, rounds);
-    api = new HostApi(config, host, homePlans, new SignInRoute("", directory, directory));
+    api = new HostApi(config, host, homePlans, new SignInRoute("", directory));
     server = new TestServer(api);
   }
 

@@ -52,7 +52,7 @@ class LongPlansTest {
                     new FollowedPlan(
                         DAY, new PlanCurve(StepSeries.ofSlots(new int[24], 3600), List.of()), 12 * 3600),
                     100_000,
-                    new CsvPlans.Options(Optional.empty(), Optional.empty(), Optional.empty()))
+                    CsvOptions.NONE)
                 .parseSubmission(csv.getBytes(StandardCharsets.UTF_8))
                 .plans()
                 .getWatts(0))

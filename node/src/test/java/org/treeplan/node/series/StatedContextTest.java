@@ -12,7 +12,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A zone, a unit, a date or an order that a file states beside its values is not ignored. */
 class StatedContextTest {
@@ -118,9 +117,6 @@ class StatedContextTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a title's date can also be that of the export, or the start of a tariff",
-      withExceptions = AssertionError.class)
   void refusesATitleWithAnotherDate() {
     assertThatThrownBy(() -> readLimit("Limits 2027-01-11\n" + LIMIT))
         .hasMessageContaining("2027-01-11");

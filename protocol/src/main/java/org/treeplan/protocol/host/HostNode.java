@@ -19,6 +19,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.treeplan.core.plan.PlanSet;
+import org.treeplan.protocol.agent.GatewayListWatcher;
 import org.treeplan.protocol.agent.LedgerClient;
 import org.treeplan.protocol.agent.RunContext;
 import org.treeplan.protocol.authority.DropReason;
@@ -30,7 +31,6 @@ import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.Query;
 import org.treeplan.protocol.message.Reply;
 import org.treeplan.protocol.privacy.RosterPolicy;
-import org.treeplan.protocol.registry.GatewayRecord;
 import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.runtime.AgentFaults;
 import org.treeplan.protocol.runtime.BackgroundExecutor;
@@ -98,7 +98,7 @@ public final class HostNode implements HostQueries {
     ledger =
         new LedgerClient(
             scheduler,
-            environment.network().getReplicas(),
+            environment.network()::getReplicas,
             uplink::getGateway,
             this::sendRequest,
             environment.random());
@@ -118,10 +118,10 @@ public final class HostNode implements HostQueries {
   }
 
   /**
-   * Calls {@code listener} on the scheduler with each list of standalone gateways that follows
+   * Calls {@code listener} on the scheduler with each list of gateways and replicas that follows
    * {@code known}. Call it before {@link #start}.
    */
-  public void watchGateways(List<GatewayRecord> known, Consumer<List<GatewayRecord>> listener) {
+  public void watchGateways(Reply.Gateways known, Consumer<Reply.Gateways> listener) {
     gatewayWatcher = Optional.of(new GatewayListWatcher(ledger, known, listener));
   }
 

@@ -21,7 +21,6 @@ import org.treeplan.protocol.message.Query;
 import org.treeplan.protocol.message.Reply;
 import org.treeplan.protocol.message.Request;
 import org.treeplan.protocol.registry.AgentRecord;
-import org.treeplan.protocol.registry.Registry;
 import org.treeplan.protocol.run.Conversion;
 import org.treeplan.protocol.run.Round;
 import org.treeplan.protocol.run.RunPhase;
@@ -148,7 +147,7 @@ final class HostRequests {
                     .toList());
           }
           if (query instanceof Query.GetGateways) {
-            return new Reply.Gateways(state.readRegistry(Registry::listGateways));
+            return state.readRegistry(Reply.Gateways::read);
           }
           if (query instanceof Query.GetHosts hosts) {
             FORBIDDEN.require(!Peers.isHost(host), "only a gateway may look up hosts");

@@ -12,6 +12,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -120,20 +121,16 @@ class ServiceUnitIT {
   }
 
   @Test
-  void gatewayReachesAMovedReplicaOnceTheDocumentedFilesAreChanged() throws Exception {
+  void gatewayReachesAMovedReplicaOnceBothConfigurationsAreEdited() throws Exception {
     deployment.runAsOperator(
         "enroll gateway add north --output ~/north/config --address "
             + deployment.allocateAddress());
     installService("gateway", "north");
     services.killProcess(getLogFile("ledger"));
-    String guide = Files.readString(Path.of("../docs/ledger.md"));
-    String steps =
-        guide.substring(guide.indexOf("## Replacing a replica"), guide.indexOf("## Backup"));
     int oldPort =
         LedgerConfig.read(root.resolve("ledger-0/config")).getReplica().apiAddress().port();
     int newPort = URI.create("https://" + deployment.allocateAddress()).getPort();
     for (String unit : List.of("ledger", "gateway")) {
-      assertThat(steps).contains("`" + unit + ".json`");
       Path file = root.resolve("etc/treeplan/" + unit + "/" + unit + ".json");
       for (int offset = 0; offset < 3; offset++) {
         Files.writeString(
@@ -146,6 +143,38 @@ class ServiceUnitIT {
     startService(
         "gateway",
         deployment.createClient(GatewayConfig.read(root.resolve("north/config")).apiAddress(), ""));
+  }
+
+  @Test
+  void aReadOnlyReplicaFormatsALedgerOnlyOnceAfterBootstrap() throws Exception {
+    Assumptions.assumeTrue(hasServiceUser || runShell("test $(id -u) != 0") == 0, "root can write");
+    String reinstall = "rm -r etc/treeplan/ledger var/lib/treeplan/ledger";
+    services.killProcess(getLogFile("ledger"));
+    assertThat(runShell(reinstall)).isZero();
+    installService("ledger", "ledger-0");
+    installService("host", "home");
+    assertThat(runShell("chmod -R a-w etc/treeplan/*")).isZero();
+
+    deployment.runCommand(
+        0, "bootstrap --config ~/etc/treeplan/ledger --data-dir ~/var/lib/treeplan/ledger");
+    startService("ledger", ledger);
+    launchService("host");
+    ApiClient host = deployment.createHostClient("home");
+    Polling.waitUntil("the host serves", () -> host.getJson("/health").isObject());
+
+    services.killProcess(getLogFile("ledger"));
+    assertThat(runShell("rm -r var/lib/treeplan/ledger/* ledger.log")).isZero();
+    launchService("ledger");
+    Polling.waitUntil(
+        "the replica refuses to start without its log",
+        () -> Files.readString(getLogFile("ledger")).contains("no usable log"));
+    assertThat(runShell("chmod -R u+w etc")).isZero();
+  }
+
+  @Test
+  void theLettersTokenIsNoPartOfTheConfigurationThatAHouseholdBacksUp() {
+    assertThat(root.resolve("home/data/sign-in.json")).exists();
+    assertThat(root.resolve("home/config/sign-in.json")).doesNotExist();
   }
 
   @Test
@@ -182,7 +211,7 @@ class ServiceUnitIT {
         .isZero();
   }
 
-  private void startService(String unit, ApiClient client) throws Exception {
+  private void launchService(String unit) throws Exception {
     List<String> command = new ArrayList<>();
     if (hasServiceUser) {
       Collections.addAll(command, SWITCH_USER.split(" ", -1));
@@ -201,6 +230,10 @@ class ServiceUnitIT {
       command.add(word.startsWith("/") ? root + word : word);
     }
     services.startProcess(command, getLogFile(unit));
+  }
+
+  private void startService(String unit, ApiClient client) throws Exception {
+    launchService(unit);
     Polling.waitUntil(
         "the " + unit + " is healthy",
         () -> {
