@@ -58,7 +58,13 @@ class TreeSettingsTest {
     TreeSettings settings = TreeSettings.createClassic(4, 1);
 
     assertThatNoException().isThrownBy(() -> settings.requireSupport(CLASSIC_SEARCH));
-    assertThat(settings.toOpeningPolicy().formPools(List.of(1, 1), Integer::intValue, 128))
+    assertThat(
+            settings
+                .toOpeningPolicy()
+                .formPools(
+                    List.of(1, 1),
+                    count -> new SumSize(count, 0, count, count, count, 0, 0, 0),
+                    128))
         .containsExactly(List.of(1), List.of(1));
   }
 
@@ -66,7 +72,7 @@ class TreeSettingsTest {
   void openingPolicyRequiresMinMovers() {
     OpeningPolicy policy = TreeSettings.create(12, 512, 20, 1).toOpeningPolicy();
 
-    assertThat(policy.canOpenMoves(new SumSize(512, 20, 0, 0, 0))).isTrue();
-    assertThat(policy.canOpenMoves(new SumSize(512, 19, 0, 0, 0))).isFalse();
+    assertThat(policy.canOpenMoves(new SumSize(512, 0, 512, 20, 20, 0, 0, 0))).isTrue();
+    assertThat(policy.canOpenMoves(new SumSize(512, 0, 512, 19, 19, 0, 0, 0))).isFalse();
   }
 }
