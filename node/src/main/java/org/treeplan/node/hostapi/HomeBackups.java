@@ -99,7 +99,8 @@ final class HomeBackups {
       // A disk that has served less than the rest of a slot keeps nothing of its own record.
       int ownSecond = -Math.floorDiv(-second, day.slotSeconds()) * day.slotSeconds();
       PlanCurve curve =
-          own.filter(unused -> ownSecond < HomeSchedule.toSecond(day, schedule.getNow())).flatMap(unused -> record.curve())
+          own.filter(unused -> ownSecond < HomeSchedule.toSecond(day, schedule.getNow()))
+              .flatMap(unused -> record.curve())
               .map(local -> PlanVersion.continueCurve(instruction, ownSecond, local))
               .orElse(instruction);
       synchronized (served.getLock(agent.number())) {
@@ -117,11 +118,11 @@ final class HomeBackups {
   /** Returns the second from which this disk has served its own plans. */
   private int findFirstOwnSecond(DeliveryDay day, PlanVersion version, boolean isOwnLater) {
     Instant now = schedule.getNow();
-    return HomeSchedule.toSecond( day, isOwnLater
-                ? Instant.ofEpochMilli(
-                    Math.min(version.getTerms().requestMillis(), now.toEpochMilli()))
-                : now.minusNanos(System.nanoTime() - startNanos));
-    
+    return HomeSchedule.toSecond(
+        day,
+        isOwnLater
+            ? Instant.ofEpochMilli(Math.min(version.getTerms().requestMillis(), now.toEpochMilli()))
+            : now.minusNanos(System.nanoTime() - startNanos));
   }
 
   /**

@@ -20,7 +20,11 @@ import org.treeplan.node.series.Timeline;
  * @param startSecond the plan omits the time before it
  */
 record PlanSeries(
-    DeliveryDay day, Timeline timeline, Timeline.ValueReader wattsReader, Timeline rows, int startSecond) {
+    DeliveryDay day,
+    Timeline timeline,
+    Timeline.ValueReader wattsReader,
+    Timeline rows,
+    int startSecond) {
   /**
    * Refuses rows that do not cover the day, except at a start that {@code followed} can fill.
    * Outside it, a gap or a row without a value ends the plan.
@@ -38,7 +42,11 @@ record PlanSeries(
         (row, stepSeconds) -> row < 0 ? 0 : wattsReader.readValue(row, stepSeconds);
     padded.resampleValues(day, Resampling.MEAN, reader);
     return new PlanSeries(
-        day, padded.selectContiguousSteps(day, row -> row < 0 || hasValue.test(row)), reader, rows, findStartSecond(followed, rows));
+        day,
+        padded.selectContiguousSteps(day, row -> row < 0 || hasValue.test(row)),
+        reader,
+        rows,
+        findStartSecond(followed, rows));
   }
 
   /** A plan cannot omit the elapsed slots of a first step that is still in progress. */
@@ -69,8 +77,6 @@ record PlanSeries(
         .mapToInt(watts -> PlanValues.roundWatts(watts, PlanSet.MAX_WATTS))
         .toArray();
   }
-
-  
 
   /** Returns the longest step that divides a slot and each step of the plan. */
   int computeStepSeconds() {

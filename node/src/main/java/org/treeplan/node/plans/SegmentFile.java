@@ -35,8 +35,6 @@ final class SegmentFile {
   private static final Codec<VersionDetails> DETAILS = Codec.of(VersionDetails.class);
   private static final int HEADER_BYTES = 12;
 
-  
-
   private SegmentFile() {}
 
   static void writeEntries(Path file, List<Map.Entry<Integer, PlanVersion>> versions)

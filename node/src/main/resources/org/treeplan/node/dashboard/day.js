@@ -6,7 +6,7 @@ const PRICE_NOTES = {
 };
 const GENERIC_PRICE_NOTE = "These prices are not money: they are high when more load harms the operator's goal.";
 const KEPT_PLAN_NOTE = "You opted out, but you cannot return to your default plan: "
-  + "a part of this plan has already run, or the next day's result counts on it.";
+  + "a part of this plan has already run, or the next day's plans have moved its load.";
 
 function formatPlanName(plan, index) {
   return plan.id || (plan.default ? "Default plan" : `Plan ${index}`);
@@ -21,16 +21,12 @@ function describeSource(overview) {
   const optOut = keepsMovedPlan(overview) ? KEPT_PLAN_NOTE : "You opted out, so you follow your default plan.";
   const source = isOptedOut ? optOut : {
     selection: instruction.final ? "The cooperative counts on you to follow this plan." : "This is your plan so far.",
-    nearest: "The cooperative counted a plan that no longer applies. Of your plans, this is the closest to what it expects.",
+    nearest: "The cooperative counted a plan that no longer applies. Of your plans, your host has chosen this one by its price and by what the cooperative expects.",
     recommendation: "The cooperative has not counted your plans. Your host recommends this one at the day's prices.",
-    default: plans.length === 1 ? "This is your only plan." : `Your host has ${plans.length} plans. Without a result, your default plan applies.`,
+    default: ["This is the last plan that your host has recorded.", "This is your only plan."][plans.length]
+      ?? `Your host has ${plans.length} plans. Without a result, ${instruction.default ? "your default plan" : "the one nearest to your default plan"} applies.`,
   }[instruction.source];
-  const isEstimated = !isOptedOut && instruction.source === "selection" && instruction.counted_as === "estimate";
-  return [
-    source,
-    isEstimated && "Your plans arrived after planning had started, so the cooperative's total has only an estimate of your usual use.",
-    instruction.has_newer_plans && "Your newer plans are stored for a later planning.",
-  ].filter(Boolean).join(" ");
+  return instruction.has_newer_plans ? `${source} Your newer plans are stored for a later planning.` : source;
 }
 
 /** Returns each plan's price minus the default plan's, as a share of the default plan's gross price. */
@@ -43,6 +39,7 @@ function computePriceChanges(plans, prices) {
 }
 
 function describePriceChange(day) {
+  if (day.opted_out && day.instruction.default === false) return "This plan was chosen before you opted out.";
   if (day.opted_out || day.plans.length === 1) return "The prices had no effect on your plan.";
   if (isChangedByAmendment(day) && day.instruction.default) return "An adjustment or an earlier opt-out returned you to your default plan.";
   if (isChangedByAmendment(day)) return "The cooperative's adjustment chose this plan, for example to stay within a limit of the grid. These prices do not show limits.";

@@ -7,6 +7,7 @@ const DISCONNECTED = "Your host cannot reach the cooperative. This page shows th
 const ENROLLMENT_TOKEN_PREFIX = "treeplan1.";
 const SIGN_IN_KEY = "treeplan-sign-in";
 const LINK_PREFIX = "#token=";
+const MAX_OPT_OUT_DAYS_AHEAD = 60;
 
 /** All that was fetched or chosen with the current token. Signing out replaces it. */
 let session = {};
@@ -28,14 +29,17 @@ function fetchDay(agentId, date) {
   });
 }
 
-/** Returns the slots of `day` after midnight, without the setpoints that the next day's plan overrides. */
+/** Returns the slots of `day` after midnight as devices get them: without the loads that the next day has replaced. */
 function listOvernightSlots(day, nextSchedule) {
-  const servedSlots = new Map(nextSchedule.slots.map((slot) => [slot.start, slot]));
-  return (day?.slots ?? []).filter((slot) => servedSlots.has(slot.start)).map((slot) => ({
-    ...slot,
-    setpoints: Object.fromEntries(Object.entries(slot.setpoints ?? {})
-      .filter(([name, value]) => servedSlots.get(slot.start).setpoints?.[name] === value)),
-  }));
+  return nextSchedule.slots.flatMap((served) => {
+    const own = day?.slots.find((slot) => slot.start <= served.start && served.start < slot.end);
+    if (!own) return [];
+    const setpoints = Object.entries(own.setpoints ?? {});
+    const isServed = ([name, value]) => served.setpoints?.[name] === value;
+    const replacedWatts = setpoints.filter((setpoint) => isDeferrable(setpoint[0]) && !isServed(setpoint))
+      .reduce((sum, [, value]) => sum + value, 0);
+    return [{ ...served, watts: own.watts - replacedWatts, setpoints: Object.fromEntries(setpoints.filter(isServed)) }];
+  });
 }
 
 async function fetchOverview() {
@@ -101,7 +105,8 @@ function renderOptOut(overview) {
   const { status, today, date, day, isOptedOut } = overview;
   const request = session.optOutRequests?.[getOptOutPath(overview)];
   const isUnconfirmed = request !== undefined && request.isOptedOut !== isOptedOut;
-  getElement("choice").hidden = date < today || (status.refusal === "revoked" && !day);
+  getElement("choice").hidden = date < today
+    || (!day && (status.refusal === "revoked" || date > addDays(today, MAX_OPT_OUT_DAYS_AHEAD)));
   getElement("take-part").ariaPressed = String(!isOptedOut);
   getElement("opt-out").ariaPressed = String(isOptedOut);
   getElement("opt-out-note").classList.toggle("failure", isUnconfirmed && Boolean(request.failure));
@@ -169,7 +174,7 @@ function setOptOut(isOptedOut) {
       await fetchResponse(path, isOptedOut ? "PUT" : "DELETE");
       request.isSaved = true;
     } catch (error) {
-      request.failure = `Your choice is not confirmed: ${error.message}. Try again.`;
+      request.failure = `Your choice is not confirmed: ${error.message}.${error.status === 400 ? "" : " Try again."}`;
     }
     if (session.overview) renderOptOut(session.overview);
     pollHost();

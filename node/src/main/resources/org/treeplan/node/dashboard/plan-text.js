@@ -51,17 +51,22 @@ function formatPeriod({ start, end }, { date, status }) {
   return `${formatClockTime(start, status.time_zone)} to ${formatClockTime(end, status.time_zone)}${suffix}`;
 }
 
-/** Returns the periods of the instruction minus `baseValues`, in the slots that both cover. */
-function findDifferences({ instruction }, baseValues) {
-  const differences = instruction.values.slice(0, baseValues.length)
-    .map((watts, slot) => watts - baseValues[slot])
+function isDeferrable(name) {
+  return /^P_deferrable\d+$/i.test(name);
+}
+
+/** Returns the periods of the day's schedule minus `baseValues`, in the slots that both cover. */
+function findDifferences({ day: { instruction }, slots }, baseValues) {
+  const scheduledWatts = new Map(slots.map((slot) => [slot.start, slot.watts]));
+  const differences = toSlots(instruction, instruction.values.slice(0, baseValues.length))
+    .map(({ start, watts }, slot) => (scheduledWatts.get(start) ?? watts) - baseValues[slot])
     .map((watts) => (Math.abs(watts) < MIN_DIFFERENCE_WATTS ? 0 : watts));
   return findPeriods(toSlots(instruction, differences));
 }
 
 /** Returns one sentence per period, in time order, for the differences with the most energy. */
 function describeDifferences(overview, baseValues, baseName) {
-  const periods = findDifferences(overview.day, baseValues)
+  const periods = findDifferences(overview, baseValues)
     .sort((first, second) => Math.abs(second.sum) - Math.abs(first.sum));
   const omittedCount = periods.length - MAX_PERIOD_COUNT;
   return [
@@ -72,9 +77,20 @@ function describeDifferences(overview, baseValues, baseName) {
 }
 
 /** Returns whether the rest of an opted-out home's instruction is not its default plan. */
-function keepsMovedPlan({ day, status }) {
+function keepsMovedPlan(overview) {
+  const { day, status } = overview;
   return Boolean(day?.opted_out) && (day.instruction.default === false
-    || findDifferences(day, day.default_values ?? []).some((period) => period.end > Date.parse(status.time)));
+    || findDifferences(overview, day.default_values ?? []).some((period) => period.end > Date.parse(status.time)));
+}
+
+/** Returns whether the rest of the schedule runs a device, or has power that the previous day has planned. */
+function hasDueLoads({ day, slots, status }) {
+  const due = slots.filter((slot) => slot.end > Date.parse(status.time));
+  if (!day) return due.length > 0;
+  const submitted = day.plans.find((plan) => plan.default)?.values ?? [];
+  return due.some((slot) => Object.values(slot.setpoints ?? {}).some(Boolean))
+    || toSlots(day.instruction, day.instruction.values).some(({ end, watts }, slot) =>
+      end > Date.parse(status.time) && Math.abs(watts - submitted[slot]) >= MIN_DIFFERENCE_WATTS);
 }
 
 function describePeak(overview) {

@@ -73,9 +73,10 @@ function describeNextStep(overview) {
   const limit = deadline ? `before planning starts ${formatMoment(deadline, status)}` : "before planning starts";
   const hasStarted = !deadline && (planning.final || planning.open_run || day?.instruction.run);
   if (isOptedOut && day?.plans.length === 0) return "Have your energy manager send its plans again. Until then, follow the plan above.";
-  if (isOptedOut) return keepsMovedPlan(overview) ? FOLLOW_STEP : "Nothing. Use power as usual.";
+  if (isOptedOut) return keepsMovedPlan(overview) || hasDueLoads(overview) ? FOLLOW_STEP : "Nothing. Use power as usual.";
   if (!day) {
-    if (planning.final) return "Use power as usual, and check why your energy manager sent no plans.";
+    const step = hasDueLoads(overview) ? "Follow the times above" : "Use power as usual";
+    if (planning.final) return `${step}, and check why your energy manager sent no plans.`;
     return `Have your energy manager send its plans ${hasStarted ? "now" : limit}.`;
   }
   if (day.instruction.final) return FOLLOW_STEP;
@@ -88,20 +89,20 @@ function describeNextStep(overview) {
 function describeOptOut(overview) {
   const { planning, day, status, isOptedOut } = overview;
   if (day?.plans.length === 0) {
-    return `${isOptedOut ? "Your opt-out is saved, but" : "An opt-out"} has no effect yet: your host no longer has your default plan for this day.`;
+    return `${isOptedOut ? "Your opt-out is saved. " : ""}Your host no longer has your plans for this day, so you keep the plan above until it gets them again.`;
   }
   if (!isOptedOut) {
     return day?.instruction.default === false
-      ? "If you opt out, you return to your default plan, unless a moved part of this plan has already run or the next day's result counts on it."
+      ? "If you opt out, you return to your default plan, unless a moved part of this plan has already run or the next day's plans have moved its load."
       : "If you opt out, you keep your default plan on this day.";
   }
   if (!day) return "You opted out. Once your host gets plans for this day, you follow the default one.";
   const { source, counted_as: countedAs, final: isFinal } = day.instruction;
   const keptPlan = keepsMovedPlan(overview) ? "the plan above" : "your default plan";
-  if (source === "selection") {
-    return countedAs === "estimate"
-      ? "Your opt-out is counted, by an estimate of your default plan."
-      : `Your opt-out is counted: the cooperative expects ${keptPlan}.`;
+  if (source === "selection" && countedAs === "plan") {
+    return day.instruction.default
+      ? "Your opt-out is counted: the cooperative expects your default plan."
+      : "The cooperative expects the plan above, which you keep although you opted out.";
   }
   const consequence = `You keep ${keptPlan} in any case.`;
   if (status.refusal || (planning.open_run ? planning.open_run.exclusion : isFinal)) {

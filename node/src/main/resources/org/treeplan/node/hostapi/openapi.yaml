@@ -48,6 +48,14 @@ paths:
           in: query
           description: If the agent has earlier plans, the runs that have already opened keep those, and these are stored for a repeat run. Any value other than true, false, 1 and 0, in any case, is refused.
           schema: {type: boolean, default: false}
+        - name: elapsed
+          in: query
+          description: Does not compare the plans with the instruction's elapsed slots. The planner answers for loads that have run.
+          schema: {type: string, enum: [ignore]}
+        - name: overlap
+          in: query
+          description: Between midnight and the earlier date's horizon, add keeps both dates' runs of a device, and replace keeps only this submission's. Without it, different runs get 409.
+          schema: {type: string, enum: [add, replace]}
         - name: unit
           in: query
           description: CSV only. The unit of columns whose header names none.
@@ -352,11 +360,11 @@ components:
         properties:
           start: {type: string, format: date-time}
           end: {type: string, format: date-time}
-          watts: {type: integer}
+          watts: {type: integer, description: The mean of the whole slot.}
           setpoints:
             type: object
             additionalProperties: {type: number}
-            description: The slot's value of each payload member that has one number per slot. Absent without any.
+            description: Each device's value. A slot in which one changes is split at that instant. Absent without any.
     Day:
       type: object
       properties:
@@ -465,10 +473,23 @@ components:
           type: boolean
           nullable: true
           description: That run will not count these plans. Null if admission is if_cost_allows or unknown.
+        before_gate_closure:
+          type: boolean
+          nullable: true
+          description: The plans came before that run's gate closed. Null if admission is counted or unknown.
+        ineligible:
+          type: array
+          description: The plans that the home cannot follow.
+          items:
+            type: object
+            properties:
+              plan_index: {type: integer}
+              id: {type: string, nullable: true}
+              reason: {type: string}
     CountedAs:
       type: string
       enum: [plan, estimate, standard_profile]
-      description: An estimate is the standard profile or an earlier default plan, plus a candidate's difference from its default plan.
+      description: Only a run that an earlier release stored has estimates. An estimate is the standard profile or an earlier default plan, plus a candidate's difference from its default plan.
     Instruction:
       allOf:
         - $ref: "#/components/schemas/AgentPlan"

@@ -1,13 +1,12 @@
 package org.treeplan.node.hostapi;
 
-import static org.treeplan.node.hostapi.PlanBuilder.DEVICE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.treeplan.node.hostapi.PlanBuilder.DEVICE;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -164,7 +163,8 @@ class DiskErrorTest extends HomeRoutesFixture {
     int status =
         isOptOut
             ? fetchStatus("PUT", "opt-out/" + TODAY.date(), "")
-            : fetchStatus("PUT", "plans/" + TODAY.date(), formatPlans(planCharge(TODAY, 9, DEVICE, 18)));
+            : fetchStatus(
+                "PUT", "plans/" + TODAY.date(), formatPlans(planCharge(TODAY, 9, DEVICE, 18)));
 
     assertChargingHours(10);
     assertThat(status).isEqualTo(isOptOut ? 200 : 409);

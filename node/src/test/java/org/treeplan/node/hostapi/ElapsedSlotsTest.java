@@ -7,13 +7,9 @@ import static org.treeplan.node.hostapi.PlanBuilder.DEVICE;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -40,7 +36,8 @@ class ElapsedSlotsTest extends HomeRoutesFixture {
     submitPlans(200, TODAY, "", planCharges(TODAY, name, 2));
     setHour(10);
 
-    JsonNode ineligible = submitPlans(200, TODAY, "", planCharges(TODAY, name, 18, 2, 3)).get("ineligible");
+    JsonNode ineligible =
+        submitPlans(200, TODAY, "", planCharges(TODAY, name, 18, 2, 3)).get("ineligible");
 
     assertThat(ineligible.findValuesAsText("plan_index")).containsExactly("0", "2");
     assertThat(ineligible.at("/0/reason").asText()).contains("slot 8");
@@ -66,7 +63,10 @@ class ElapsedSlotsTest extends HomeRoutesFixture {
     setHour(12);
 
     submitPlans(
-        200, TODAY, "", planCharge(TODAY, 0, DEVICE, 2).addPower(0, 12, -100).addPower(12, 36, 5000));
+        200,
+        TODAY,
+        "",
+        planCharge(TODAY, 0, DEVICE, 2).addPower(0, 12, -100).addPower(12, 36, 5000));
 
     assertThat(getInstruction(TODAY).at("/values/47").asInt()).isEqualTo(BASE_WATTS);
     assertThat(getInstruction(TODAY).at("/values/48").asInt()).isEqualTo(BASE_WATTS + 5000);
@@ -78,7 +78,9 @@ class ElapsedSlotsTest extends HomeRoutesFixture {
     setHour(12);
 
     submitRefused(
-        TODAY, "", planToday(0, 24).addPower(0, 24, 1200).addPower(18, 20, 1000).addPower(13, 16, 10));
+        TODAY,
+        "",
+        planToday(0, 24).addPower(0, 24, 1200).addPower(18, 20, 1000).addPower(13, 16, 10));
   }
 
   /** The power at the grid connection does not show these loads. */
@@ -306,7 +308,8 @@ class ElapsedSlotsTest extends HomeRoutesFixture {
   void firstPlansOnTheDeliveryDayGetNoRecommendationForAnElapsedSlot() throws IOException {
     ledger
         .openRun()
-        .setTotalWatts(IntStream.range(0, 144).mapToLong(slot -> slot / 4 == 18 ? 1_000_000 : 0).toArray())
+        .setTotalWatts(
+            IntStream.range(0, 144).mapToLong(slot -> slot / 4 == 18 ? 1_000_000 : 0).toArray())
         .finishRun();
     setHour(10);
 

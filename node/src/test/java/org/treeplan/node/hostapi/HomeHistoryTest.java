@@ -85,7 +85,9 @@ class HomeHistoryTest extends HomeRoutesFixture {
 
   private void applyEvent() throws IOException {
     int[] open =
-        IntStream.range(0, plannedDayCount).filter(day -> minute < getStart(day) + 32 * 60).toArray();
+        IntStream.range(0, plannedDayCount)
+            .filter(day -> minute < getStart(day) + 32 * 60)
+            .toArray();
     int day = open[random.nextInt(open.length)];
     TestRounds runs = getLedger(days.get(day).date());
     switch (random.nextInt(20)) {
@@ -132,9 +134,11 @@ class HomeHistoryTest extends HomeRoutesFixture {
   private void completeRun(int day, TestRounds runs) {
     int leadMinutes = 5 * random.nextInt(1, 12);
     if (minute + leadMinutes < getStart(day + 1) - 30) {
-      int[] eligible = runs.openRun(Duration.ofMinutes(leadMinutes)).getCandidates().eligibleIndexes();
+      int[] eligible =
+          runs.openRun(Duration.ofMinutes(leadMinutes)).getCandidates().eligibleIndexes();
       int index = eligible[random.nextInt(eligible.length)];
-      recordEvent("run of day %s with a lead of %s counts plan %s".formatted(day, leadMinutes, index));
+      recordEvent(
+          "run of day %s with a lead of %s counts plan %s".formatted(day, leadMinutes, index));
       runCounts[day]++;
       runs.setTotalWatts(random.longs(runs.getRequest().getSlotCount(), 0, 1_000_000).toArray());
       runs.countPlan(index).finishRun();
@@ -147,7 +151,9 @@ class HomeHistoryTest extends HomeRoutesFixture {
     int start = getStart(day);
     int stepMinutes = drawStepMinutes(start);
     int firstMinute =
-        minute <= start || random.nextInt(3) == 0 ? 0 : (minute - start) / stepMinutes * stepMinutes;
+        minute <= start || random.nextInt(3) == 0
+            ? 0
+            : (minute - start) / stepMinutes * stepMinutes;
     int endMinute = 60 * random.nextInt(33, 44);
     endMinute += endMinute - firstMinute == 24 * 60 ? 60 : 0;
     boolean repeatsNightSetpoints = random.nextBoolean();
@@ -217,7 +223,14 @@ class HomeHistoryTest extends HomeRoutesFixture {
     Schedule next = readSchedule();
     int elapsedCount = Math.max(0, minute);
     for (int index = 0; index < LOADS.size(); index++) {
-      assertThat(Arrays.mismatch(next.setpoints[index], 0, elapsedCount, schedule.setpoints[index], 0, elapsedCount))
+      assertThat(
+              Arrays.mismatch(
+                  next.setpoints[index],
+                  0,
+                  elapsedCount,
+                  schedule.setpoints[index],
+                  0,
+                  elapsedCount))
           .as("the first changed minute of device %s after %s", index, history)
           .isNegative();
       checkLoads(LOADS.get(index), next.setpoints[index]);
@@ -229,7 +242,10 @@ class HomeHistoryTest extends HomeRoutesFixture {
     for (int start = 0; start < getStart(plannedDayCount); start += 15) {
       int first = start;
       double loadWatts =
-          Arrays.stream(next.setpoints).mapToInt(values -> Arrays.stream(values, first, first + 15).sum()).sum() / 15.0;
+          Arrays.stream(next.setpoints)
+                  .mapToInt(values -> Arrays.stream(values, first, first + 15).sum())
+                  .sum()
+              / 15.0;
       assertThat(next.watts[start] - loadWatts - PlanBuilder.BASE_WATTS)
           .as("the forecast at minute %s after %s", start, history)
           .isBetween(-1.0, (double) MAX_FORECAST_RISE_WATTS);

@@ -234,7 +234,9 @@ abstract class HomeRoutesFixture {
     return sendRequest("GET", "schedule?date=" + day.date(), "").get("slots");
   }
 
-  /** Checks that both days have the base load and, in just these hours, the car with its setpoint. */
+  /**
+   * Checks that both days have the base load and, in just these hours, the car with its setpoint.
+   */
   void assertChargingHours(Integer... expectedHours) throws IOException {
     assertPowerHours(expectedHours);
     assertHours(slot -> slot.at("/setpoints/" + DEVICE).asInt(), expectedHours);

@@ -1,7 +1,5 @@
 package org.treeplan.node.hostapi;
 
-import java.util.BitSet;
-import org.treeplan.protocol.member.TestTokens;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -17,6 +15,7 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneId;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -56,6 +55,7 @@ import org.treeplan.protocol.host.Selections;
 import org.treeplan.protocol.member.AgentIdentity;
 import org.treeplan.protocol.member.Selection;
 import org.treeplan.protocol.member.Selection.Kind;
+import org.treeplan.protocol.member.TestTokens;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.TreeSettings;
 import org.treeplan.protocol.runtime.HostRefusal;
@@ -616,7 +616,8 @@ class HostApiTest {
     PlanSet plans = store.getVersions(0, DATE).get(0);
     var identity = new AgentIdentity(0, new byte[32], 32, 100_000, false);
     TokenTable tokens = TokenTable.create(1);
-    tokens.set(0, TestTokens.createReply(identity, REQUEST, Optional.empty(), plans, planIndex).token());
+    tokens.set(
+        0, TestTokens.createReply(identity, REQUEST, Optional.empty(), plans, planIndex).token());
     var round =
         new KnownRound(
             1,

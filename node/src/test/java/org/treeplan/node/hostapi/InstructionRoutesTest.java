@@ -1,12 +1,7 @@
 package org.treeplan.node.hostapi;
 
-import java.util.BitSet;
-import org.treeplan.node.http.Json;
-import org.treeplan.node.plans.ServedPlan;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import static org.treeplan.node.hostapi.PlanBuilder.BASE_WATTS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.treeplan.node.hostapi.PlanBuilder.BASE_WATTS;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
@@ -14,14 +9,18 @@ import java.nio.file.Files;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.LocalDate;
-import java.util.List;
+import java.util.BitSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.core.plan.PlanSet;
+import org.treeplan.node.http.Json;
 import org.treeplan.node.plans.PlanStore;
+import org.treeplan.node.plans.ServedPlan;
 import org.treeplan.protocol.host.KnownRound;
 import org.treeplan.protocol.runtime.HostRefusal;
 import org.treeplan.protocol.token.TokenTable;
@@ -59,7 +58,8 @@ class InstructionRoutesTest extends HomeRoutesFixture {
     assertThat(sendRequest("GET", "plans/" + TODAY.date(), "")).isEqualTo(plans);
     assertThat(getInstruction(TODAY)).isEqualTo(confirmed);
     setHour(72);
-    assertThat(sendRequest("GET", "days", "").at("/days/0/plan_index")).isEqualTo(confirmed.get("plan_index"));
+    assertThat(sendRequest("GET", "days", "").at("/days/0/plan_index"))
+        .isEqualTo(confirmed.get("plan_index"));
   }
 
   @Test
@@ -91,7 +91,9 @@ class InstructionRoutesTest extends HomeRoutesFixture {
     assertThat(listScheduledHours()).containsExactly(26, 43);
     PlanSet offered =
         new PlanStore(directory.resolve("plans"))
-            .findCurrent(0, TOMORROW.date().toString()).orElseThrow().getPlans();
+            .findCurrent(0, TOMORROW.date().toString())
+            .orElseThrow()
+            .getPlans();
     assertThat(IntStream.range(0, 2).map(index -> offered.getWatts(index)[8]))
         .containsOnly(BASE_WATTS + CAR_WATTS);
     assertThat(sendRequest("GET", "plans/" + TOMORROW.date(), "")).isEqualTo(submitted);
@@ -114,7 +116,7 @@ class InstructionRoutesTest extends HomeRoutesFixture {
     assertThat(instruction.at("/values/8").asInt()).isEqualTo(BASE_WATTS + CAR_WATTS);
     assertThat(instruction.at("/payload/P_deferrable0/8").asInt()).isEqualTo(CAR_WATTS);
     assertThat(instruction.at("/payload/P_deferrable0/76").asInt()).isEqualTo(CAR_WATTS);
-    
+
     assertThat(sendRequest("GET", "schedule", "").at("/slots/0/setpoints/P_deferrable0").asInt())
         .isEqualTo(CAR_WATTS);
   }
@@ -185,15 +187,19 @@ class InstructionRoutesTest extends HomeRoutesFixture {
   void aClockChangeDayAcceptsItsStoredPlansAndARollingDay() throws IOException {
     var day = new DeliveryDay(LocalDate.parse("2027-03-28"), ZONE, 900);
     assertThat(
-            fetchStatus("PUT", "plans/" + day.date(), Json.format(Map.of(
-                    "start",
-                    "2027-03-27T23:00:00+01:00",
-                    "duration",
-                    "PT25H",
-                    "unit",
-                    "W",
-                    "values",
-                    new int[25]))))
+            fetchStatus(
+                "PUT",
+                "plans/" + day.date(),
+                Json.format(
+                    Map.of(
+                        "start",
+                        "2027-03-27T23:00:00+01:00",
+                        "duration",
+                        "PT25H",
+                        "unit",
+                        "W",
+                        "values",
+                        new int[25]))))
         .isEqualTo(200);
     JsonNode stored = sendRequest("GET", "plans/2027-03-28", "");
 
@@ -202,15 +208,19 @@ class InstructionRoutesTest extends HomeRoutesFixture {
 
     setHour((int) Duration.between(TODAY.getStart(), day.getStart()).toHours() + 9);
     assertThat(
-            fetchStatus("PUT", "plans/" + day.date(), Json.format(Map.of(
-                    "start",
-                    "2027-03-28T10:00:00+02:00",
-                    "duration",
-                    "P1D",
-                    "unit",
-                    "W",
-                    "values",
-                    new int[24]))))
+            fetchStatus(
+                "PUT",
+                "plans/" + day.date(),
+                Json.format(
+                    Map.of(
+                        "start",
+                        "2027-03-28T10:00:00+02:00",
+                        "duration",
+                        "P1D",
+                        "unit",
+                        "W",
+                        "values",
+                        new int[24]))))
         .isEqualTo(200);
   }
 

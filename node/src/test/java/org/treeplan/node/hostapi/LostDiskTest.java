@@ -1,24 +1,16 @@
 package org.treeplan.node.hostapi;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.treeplan.node.hostapi.PlanBuilder.BASE_WATTS;
 import static org.treeplan.node.hostapi.PlanBuilder.DEVICE;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.IntStream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.treeplan.node.http.Json;
 
 /** A host with a new or an old disk continues what the ledger's backup says that it has served. */
 class LostDiskTest extends HomeRoutesFixture {
@@ -130,7 +122,8 @@ class LostDiskTest extends HomeRoutesFixture {
     restoreOnNewDisk();
 
     submitRefused(TODAY, "", planCharges(TODAY, DEVICE, 18));
-    submitPlans(200, TODAY, "", planCharge(TODAY, 0, DEVICE, 18, 14), planCharge(TODAY, 0, DEVICE, 2, 14));
+    submitPlans(
+        200, TODAY, "", planCharge(TODAY, 0, DEVICE, 18, 14), planCharge(TODAY, 0, DEVICE, 2, 14));
 
     assertChargingHours(2, 14);
   }

@@ -4,21 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.treeplan.node.hostapi.PlanBuilder.BASE_WATTS;
 import static org.treeplan.node.hostapi.PlanBuilder.DEVICE;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.treeplan.node.http.Json;
 
 /** Each date owns the loads that it plans, and the next date gets only their exact changes. */
 class NightLoadsTest extends HomeRoutesFixture {
@@ -59,7 +51,9 @@ class NightLoadsTest extends HomeRoutesFixture {
         200,
         TODAY,
         "",
-        planToday(16, endHour).addLoad(DEVICE, newHour, newHour + 1, CAR_WATTS).addPower(24, 36, 2000));
+        planToday(16, endHour)
+            .addLoad(DEVICE, newHour, newHour + 1, CAR_WATTS)
+            .addPower(24, 36, 2000));
 
     restartHost();
     assertChargingHours(newHour, 43);
@@ -206,7 +200,8 @@ class NightLoadsTest extends HomeRoutesFixture {
   void anUnnamedChangeAfterMidnightIsRefusedWithItsRemedies(int firstEndHour, int newHour)
       throws IOException {
     int oldHour = firstEndHour == 24 ? 21 : 26;
-    submitPlans(200, TODAY, "", planToday(0, firstEndHour).addPower(oldHour, oldHour + 1, CAR_WATTS));
+    submitPlans(
+        200, TODAY, "", planToday(0, firstEndHour).addPower(oldHour, oldHour + 1, CAR_WATTS));
     submitPlans(200, TOMORROW, "", planTomorrow().addPower(oldHour - 24, oldHour - 23, CAR_WATTS));
 
     assertThat(submitRefused(TODAY, "", planCharge(TODAY, 0, "unnamed", newHour)))
@@ -261,7 +256,8 @@ class NightLoadsTest extends HomeRoutesFixture {
         planCharge(TODAY, 0, DEVICE, 26).addBattery(26, 27, 1000),
         planCharge(TODAY, 0, DEVICE, 29).addBattery(29, 30, 1000));
     PlanBuilder next = planTomorrow().addPower(2, 3, CAR_WATTS);
-    submitPlans(200, TOMORROW, "", isPlannedAnew ? next.addBattery(0, 0, 0) : next.addPower(2, 3, -1000));
+    submitPlans(
+        200, TOMORROW, "", isPlannedAnew ? next.addBattery(0, 0, 0) : next.addPower(2, 3, -1000));
 
     commitPlan(1);
 
@@ -310,7 +306,8 @@ class NightLoadsTest extends HomeRoutesFixture {
     submitPlans(200, TODAY, "", planCharge(TODAY, 0, DEVICE));
     commitPlan(0);
     submitPlans(200, TOMORROW, "", planTomorrow());
-    nextLedger.setTotalWatts(IntStream.range(0, 144).mapToLong(slot -> slot / 4 == 4 ? 0 : 1_000_000).toArray());
+    nextLedger.setTotalWatts(
+        IntStream.range(0, 144).mapToLong(slot -> slot / 4 == 4 ? 0 : 1_000_000).toArray());
     commitNextPlan(0);
     setHour(19);
 

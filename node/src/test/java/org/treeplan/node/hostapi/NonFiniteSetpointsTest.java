@@ -9,7 +9,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Payload series with the values that Python's {@code json.dumps} writes for non-finite floats. */
 class NonFiniteSetpointsTest extends HomeRoutesFixture {
@@ -17,7 +16,6 @@ class NonFiniteSetpointsTest extends HomeRoutesFixture {
   @CsvSource({"NaN", "Infinity", "-Infinity", "1e999", "null"})
   void aNonFiniteValueOmitsOnlyItsSlot(String value) throws IOException {
     requireSubmission(formatPlan(0, 300, value));
-
 
     JsonNode slots = fetchSlots(TODAY);
     for (int slot = 0; slot < slots.size(); slot++) {

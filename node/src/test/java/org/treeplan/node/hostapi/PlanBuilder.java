@@ -57,13 +57,19 @@ final class PlanBuilder {
 
   Map<String, Object> toSchedule() {
     var payload = new HashMap<>(setpoints);
-    payload.replaceAll((name, values) -> streamSteps().map(minute -> values[minute - FIRST_MINUTE]).toArray());
+    payload.replaceAll(
+        (name, values) -> streamSteps().map(minute -> values[minute - FIRST_MINUTE]).toArray());
     return Map.of(
-        "start", day.getStart().plusSeconds(60L * startMinute),
-        "duration", "PT" + Duration.ofMinutes(endMinute - startMinute).toMinutes() + "M",
-        "unit", "W",
-        "values", streamSteps().map(minute -> watts[minute - FIRST_MINUTE]).toArray(),
-        "payload", payload);
+        "start",
+        day.getStart().plusSeconds(60L * startMinute),
+        "duration",
+        "PT" + Duration.ofMinutes(endMinute - startMinute).toMinutes() + "M",
+        "unit",
+        "W",
+        "values",
+        streamSteps().map(minute -> watts[minute - FIRST_MINUTE]).toArray(),
+        "payload",
+        payload);
   }
 
   Map<String, Object> toEmhassResult() {

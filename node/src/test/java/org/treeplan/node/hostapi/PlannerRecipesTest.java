@@ -29,7 +29,13 @@ class PlannerRecipesTest extends HomeRoutesFixture {
    * time, with a new forecast and a new battery schedule.
    */
   @ParameterizedTest
-  @CsvSource({"2027-02-02,5,36", "2027-02-02,30,24", "2027-03-27,15,24", "2027-10-30,30,36", "2027-03-27,10,30"})
+  @CsvSource({
+    "2027-02-02,5,36",
+    "2027-02-02,30,24",
+    "2027-03-27,15,24",
+    "2027-10-30,30,36",
+    "2027-03-27,10,30"
+  })
   void aRollingOptimizerChargesTheCarOnceEachNight(LocalDate date, int stepMinutes, int hourCount)
       throws IOException {
     var first = new DeliveryDay(date, ZONE, 900);
@@ -50,7 +56,8 @@ class PlannerRecipesTest extends HomeRoutesFixture {
         int earliest = Math.max(minute, 60 * (24 * night + 18));
         int latest = 60 * (24 * night + 31) - lackingMinutes;
         if (lackingMinutes > 0) {
-          int start = earliest + stepMinutes * random.nextInt((latest - earliest) / stepMinutes + 1);
+          int start =
+              earliest + stepMinutes * random.nextInt((latest - earliest) / stepMinutes + 1);
           plan.addLoad(DEVICE, start / 60.0, (start + lackingMinutes) / 60.0, CAR_WATTS);
         }
       }
@@ -129,6 +136,7 @@ class PlannerRecipesTest extends HomeRoutesFixture {
     return sendRequest(
         "PUT",
         "plans/" + date + query,
-        Json.format(Map.of("plans", Arrays.stream(plans).map(PlanBuilder::toEmhassResult).toList())));
+        Json.format(
+            Map.of("plans", Arrays.stream(plans).map(PlanBuilder::toEmhassResult).toList())));
   }
 }

@@ -1,7 +1,7 @@
 package org.treeplan.node.hostapi;
 
-import static org.treeplan.node.hostapi.PlanBuilder.DEVICE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.treeplan.node.hostapi.PlanBuilder.DEVICE;
 
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -22,7 +22,11 @@ class RequestOrderTest extends HomeRoutesFixture {
             });
     var delayed =
         CompletableFuture.supplyAsync(
-            () -> fetchStatus("PUT", "plans/" + TODAY.date() + "?next_run=true", formatPlans(planCharges(TODAY, DEVICE, 20))));
+            () ->
+                fetchStatus(
+                    "PUT",
+                    "plans/" + TODAY.date() + "?next_run=true",
+                    formatPlans(planCharges(TODAY, DEVICE, 20))));
     hasArrived.await();
 
     putPlans(TODAY, -1, 21);

@@ -1,31 +1,28 @@
 package org.treeplan.node.hostapi;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.treeplan.node.hostapi.PlanBuilder.BASE_WATTS;
 import static org.treeplan.node.hostapi.PlanBuilder.DEVICE;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.stream.IntStream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.treeplan.node.http.Json;
 
 /** Plans that are submitted with {@code next_run} take the checks when a later run opens. */
 class ReservedPlansTest extends HomeRoutesFixture {
   private static final String NEXT_RUN = "?next_run=true";
 
   @ParameterizedTest
-  @CsvSource({"next_run=True,200", "next_run=1,200", "next_run=yes,400", "next_run,400", "next-run=true,400"})
+  @CsvSource({
+    "next_run=True,200",
+    "next_run=1,200",
+    "next_run=yes,400",
+    "next_run,400",
+    "next-run=true,400"
+  })
   void plansForTheNextRunAreReservedOrRefused(String query, int expectedStatus) throws IOException {
     putPlans(TODAY, -1, 18, 2);
     commitPlan(1);
@@ -74,10 +71,18 @@ class ReservedPlansTest extends HomeRoutesFixture {
 
   @Test
   void plansOfEqualPowerThatSwapTwoLoadsAreSkipped() throws IOException {
-    submitPlans(200, TODAY, "", planCharge(TODAY, 0, DEVICE, 2).addLoad("P_deferrable1", 18, 19, CAR_WATTS));
+    submitPlans(
+        200,
+        TODAY,
+        "",
+        planCharge(TODAY, 0, DEVICE, 2).addLoad("P_deferrable1", 18, 19, CAR_WATTS));
     commitPlan(0);
     JsonNode expected = getInstruction(TODAY).get("payload");
-    submitPlans(200, TODAY, NEXT_RUN, planCharge(TODAY, 0, DEVICE, 18).addLoad("P_deferrable1", 2, 3, CAR_WATTS));
+    submitPlans(
+        200,
+        TODAY,
+        NEXT_RUN,
+        planCharge(TODAY, 0, DEVICE, 18).addLoad("P_deferrable1", 2, 3, CAR_WATTS));
     setHour(10);
 
     commitPlan(0);

@@ -1,19 +1,17 @@
 package org.treeplan.node.hostapi;
 
-import java.time.Instant;
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZonedDateTime;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import org.treeplan.node.config.AgentConfig;
 import org.treeplan.node.hostapi.InstructionReader.InstructionView;
 import org.treeplan.node.http.Json;
 import org.treeplan.node.mqtt.TestEntities;
-import org.treeplan.node.plans.PlanStore;
 
 /** Checks that the instruction, the schedule, MQTT and the page's data agree. */
 record ViewChecker(AgentConfig agent, InstructionReader reader, HomeSchedule schedule) {
@@ -35,7 +33,8 @@ record ViewChecker(AgentConfig agent, InstructionReader reader, HomeSchedule sch
                 slot ->
                     slot.watts()
                         == instruction.plan()
-                            .values()[(int) Duration.between(start, slot.start()).toSeconds() / 900]);
+                            .values()[
+                            (int) Duration.between(start, slot.start()).toSeconds() / 900]);
         assertThat(payloads).as("%s", history).contains(Json.format(instruction));
         assertThat(Json.format(page.instruction()))
             .as("%s", history)

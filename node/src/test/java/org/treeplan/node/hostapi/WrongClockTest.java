@@ -1,14 +1,13 @@
 package org.treeplan.node.hostapi;
 
-import static org.treeplan.node.hostapi.PlanBuilder.DEVICE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.treeplan.node.hostapi.PlanBuilder.DEVICE;
 
 import java.io.IOException;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A request to a host that has started offline with a wrong clock repeats and loses no load. */
 class WrongClockTest extends HomeRoutesFixture {

@@ -234,8 +234,7 @@ class CsvPlansTest {
     Submission submission = parseSheet(AUTUMN, file + file, NO_OPTIONS);
     assertThat(submission.plans().getPlanCount()).isEqualTo(2);
     assertThat(submission.plans().getWatts(1)).isEqualTo(createHourlyRamp(100, 0));
-    assertThat(TestDays.formatPayload(submission, 1))
-        .startsWith("{\"P_deferrable0\":[3000,");
+    assertThat(TestDays.formatPayload(submission, 1)).startsWith("{\"P_deferrable0\":[3000,");
     assertThatThrownBy(
             () -> parseSheet(AUTUMN, file + file.replace("Optimal", "Infeasible"), NO_OPTIONS))
         .hasMessageStartingWith("plan 1: slot 0: optim_status");

@@ -191,7 +191,8 @@ class JsonPlansTest {
   void readsGridPowerAndSetpointsFromEmhass(String status) {
     Submission submission = parseDocument(WINTER, EMHASS_RESPONSE.replace("Optimal", status));
     assertThat(submission.plans().getWatts(0)).isEqualTo(createHourlyRamp(152, 10));
-    assertThat(TestDays.formatPayload(submission, 0)) .isEqualTo("{\"P_batt\":[" + joinItems(152, ",", slot -> -50) + "]}");
+    assertThat(TestDays.formatPayload(submission, 0))
+        .isEqualTo("{\"P_batt\":[" + joinItems(152, ",", slot -> -50) + "]}");
   }
 
   @ParameterizedTest
@@ -216,8 +217,7 @@ class JsonPlansTest {
     String response =
         EMHASS_RESPONSE.replace(
             "'P_Load'", "'P_batt_0':800,'P_batt_1':-850,'P_PV_curtailment_1':5,'P_Load'");
-    JsonNode payload =
-        Json.MAPPER.readTree(TestDays.formatPayload(parsePlans(response), 0));
+    JsonNode payload = Json.MAPPER.readTree(TestDays.formatPayload(parsePlans(response), 0));
     assertThat(
             payload.propertyStream().map(field -> field.getKey() + "=" + field.getValue().get(72)))
         .containsExactly("P_PV_curtailment_1=5", "P_batt=-50", "P_batt_0=800", "P_batt_1=-850");

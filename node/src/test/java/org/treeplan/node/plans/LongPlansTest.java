@@ -10,7 +10,6 @@ import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -31,7 +30,8 @@ class LongPlansTest {
     "18, 36, 3.00 kWh more, after the delivery day and its lookahead",
     "-3, 36, 3.00 kWh less, before the delivery day"
   })
-  void excludesEnergyThatMovesOutOfTheHorizon(int defaultHour, int hour, String amount, String period) {
+  void excludesEnergyThatMovesOutOfTheHorizon(
+      int defaultHour, int hour, String amount, String period) {
     Submission submission =
         parseSubmission(12, formatPlan(-10, 38, defaultHour), formatPlan(-10, 38, hour));
 
@@ -50,7 +50,9 @@ class LongPlansTest {
             new CsvPlans(
                     Horizon.ofHours(DAY, 12),
                     new FollowedPlan(
-                        DAY, new PlanCurve(StepSeries.ofSlots(new int[24], 3600), List.of()), 12 * 3600),
+                        DAY,
+                        new PlanCurve(StepSeries.ofSlots(new int[24], 3600), List.of()),
+                        12 * 3600),
                     100_000,
                     CsvOptions.NONE)
                 .parseSubmission(csv.getBytes(StandardCharsets.UTF_8))

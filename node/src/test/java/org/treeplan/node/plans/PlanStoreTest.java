@@ -95,7 +95,7 @@ class PlanStoreTest {
     for (int watts = 16; watts < 20; watts++) {
       assertThat(store.pinVersion(1, DATE, submitLargePlans(watts, 0))).isFalse();
     }
-    
+
     openStore();
     assertThat(store.getVersions(1, DATE)).hasSize(17);
     assertThat(store.findLatest(1, DATE).orElseThrow().getSubmitted().plans().getWatts(0))
@@ -334,7 +334,8 @@ class PlanStoreTest {
             Optional.empty(), Optional.of("1".repeat((int) DateStore.BUDGET_BYTES / 16)));
     var submission =
         new Submission(createPlans(firstWatts), List.of(large, Submission.Annotation.NONE));
-    var version = new PlanVersion(submission, VersionTerms.NONE.withReservation(reservedAfterMillis));
+    var version =
+        new PlanVersion(submission, VersionTerms.NONE.withReservation(reservedAfterMillis));
     return store.updateVersions(1, DATE, latest -> List.of(version)).get(0).getPlans();
   }
 

@@ -161,7 +161,16 @@ final class HouseholdCluster {
               "unit",
               "W",
               "values",
-              Arrays.copyOfRange(watts, firstSlot, watts.length)));
+              Arrays.copyOfRange(watts, firstSlot, watts.length),
+              "payload",
+              hourCount > 24
+                  ? Map.of(
+                      "P_deferrable0",
+                      Arrays.stream(watts)
+                          .skip(firstSlot)
+                          .map(value -> value - baseWatts)
+                          .toArray())
+                  : Map.of()));
     }
     return Map.of("plans", plans);
   }
@@ -192,9 +201,13 @@ final class HouseholdCluster {
 
   /** Submits one plan of quarter-hour {@code watts}, all of which belong to one device. */
   void submitDevicePlan(LocalDate date, int[] watts) throws Exception {
+    submitDevicePlan(date, "", watts);
+  }
+
+  void submitDevicePlan(LocalDate date, String query, int[] watts) throws Exception {
     sendRequest(
         "PUT",
-        "plans/" + date,
+        "plans/" + date + query,
         Map.of(
             "start",
             date.atStartOfDay(timeZone).toOffsetDateTime(),

@@ -94,7 +94,7 @@ class HouseholdPageIT {
     browser.saveScreenshot("household-amended");
 
     assertThatThrownBy(() -> cluster.submitElapsedPlan())
-        .hasMessageContaining("in the elapsed slots");
+        .hasMessageContaining("no plan continues the instruction");
     cluster.submitEveningPlansForHost();
     cluster.runWithFreeHours(cluster.today, 18);
     cluster.runWithFreeHours(cluster.today, 19);

@@ -59,17 +59,53 @@ class HouseholdWordingIT {
     cleanup.close();
   }
 
+  /** Runs after the tests that need tomorrow's plans. */
   @Test
-  void optOutOfAFixedNightChargeDoesNotClaimTheDefaultPlan() {
+  @Order(Integer.MAX_VALUE - 1)
+  void aNightChargeThatTheNextDayHasMovedLeavesTheWordsAndOutlastsAnOptOut() throws Exception {
     openPage(cluster.today);
-    assertThat(getText("#plan-name")).isEqualTo("night");
+    assertThat(getText("#plan-steps")).contains("02:00 to 05:00 after midnight: use 7.4 kW more");
+    int[] watts = new int[96];
+    Arrays.fill(watts, 6 * 4, 9 * 4, 7_400);
+
+    cluster.submitDevicePlan(cluster.tomorrow, "?overlap=replace", watts);
+    openPage(cluster.today);
+    assertThat(getText("#plan-steps") + getText("#devices")).doesNotContain("02:00 to 05:00");
+
     browser.page.click("#opt-out");
     browser.assertText("#state", "opted out");
-
     assertThat(getText("#plan-name")).isEqualTo("night");
     assertThat(getText("#explanation")).contains("cannot return to your default plan");
     assertThat(getText("#next-step")).contains("set them to the times above");
-    assertThat(getText("#opt-out-note")).contains("the plan above").doesNotContain("default plan");
+    assertThat(getText("#opt-out-note"))
+        .contains("the plan above")
+        .doesNotContain("default plan", "is counted");
+    assertThat(getText("#price-explanation")).doesNotContain("no effect");
+    browser.page.click("#take-part");
+    browser.assertText("#state", "final");
+  }
+
+  @Test
+  void anOptedOutDayStillHasThePreviousNightsCharge() throws Exception {
+    LocalDate date = cluster.today.plusDays(30);
+    int[] watts = new int[36 * 4];
+    Arrays.fill(watts, 26 * 4, 29 * 4, 3_700);
+    cluster.submitDevicePlan(date, watts);
+    cluster.sendRequest("PUT", "opt-out/" + date.plusDays(1), null);
+
+    openPage(date.plusDays(1));
+
+    assertThat(getText("#devices")).contains("02:00 to 05:00: runs at 3.7 kW");
+    assertThat(getText("#next-step")).contains("times above").doesNotContain("as usual");
+  }
+
+  @Test
+  void offersNoOptOutThatTheHostWouldRefuse() {
+    openPage(cluster.today.plusDays(60));
+    assertThat(browser.page.isVisible("#opt-out")).isTrue();
+
+    openPage(cluster.today.plusDays(61));
+    assertThat(browser.page.isVisible("#opt-out")).isFalse();
   }
 
   @Test
@@ -219,7 +255,9 @@ class HouseholdWordingIT {
     browser.page.click("#opt-out");
     browser.assertText("#state", "opted out");
 
-    assertThat(getText("#opt-out-note")).contains("has no effect yet").doesNotContain("is counted");
+    assertThat(getText("#opt-out-note"))
+        .contains("no longer has your plans")
+        .doesNotContain("is counted");
     assertThat(getText("#next-step")).contains("send its plans");
   }
 
