@@ -20,9 +20,9 @@ class RemainingExposureTest {
 
   @Test
   @ExpectedToFail(
-      value = "each day's batch is one more equation",
+      value = "each day's update is one more equation",
       withExceptions = AssertionError.class)
-  void aYearOfBatchesHidesAHabitualLatecomer() {
+  void aYearOfUpdatesHidesAHabitualLatecomer() {
     var figures =
         new YearlyExposure(SEED, plans, TreeSettings.create(12, 128, 8, SEED)).computeFigures();
 
