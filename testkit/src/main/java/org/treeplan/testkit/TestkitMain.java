@@ -22,7 +22,11 @@ public final class TestkitMain {
   @Command(
       name = "fleet",
       description = "Run thousands of enrolled homes in few processes.",
-      subcommands = {FleetBenchmarkCommand.class, FleetFieldCommand.class, FleetFaultsCommand.class})
+      subcommands = {
+        FleetBenchmarkCommand.class,
+        FleetFieldCommand.class,
+        FleetFaultsCommand.class
+      })
   static final class FleetCommand {}
 
   private TestkitMain() {}

@@ -13,8 +13,8 @@ import org.treeplan.protocol.privacy.Part;
  * Splits counted plans into the {@link Part}s of the disclosure rule, for one kind of delta.
  * Results are bit masks as in {@link Change}.
  *
- * @param loadEndSlot the load ends here. That of an update ends at midnight, so that revisions of the
- *     night alone do not count as hiding a change of the day
+ * @param loadEndSlot the load ends here. That of an update ends at midnight, so that revisions of
+ *     the night alone do not count as hiding a change of the day
  * @param lookaheadEndSlot the lookahead is frozen from this slot on
  * @param repeatsMorning whether the delta of a short plan has its morning again in the lookahead
  */
@@ -26,11 +26,16 @@ record PlanParts(RunSlots slots, int loadEndSlot, int lookaheadEndSlot, boolean 
   private static final double MIN_BASIS_NORM = 1e-3;
 
   static PlanParts createForUpdate(RunSlots slots, boolean hasRounds) {
-    return new PlanParts(slots, slots.getDaySlotCount(), slots.getDeltaFreeze(hasRounds).endSlot(), true);
+    return new PlanParts(
+        slots, slots.getDaySlotCount(), slots.getDeltaFreeze(hasRounds).endSlot(), true);
   }
 
   static PlanParts createForMoves(RunSlots slots) {
-    return new PlanParts(slots, slots.getFreeze().endSlot(), slots.getFreeze().endSlot(), slots.repeatsMorningInMoves());
+    return new PlanParts(
+        slots,
+        slots.getFreeze().endSlot(),
+        slots.getFreeze().endSlot(),
+        slots.repeatsMorningInMoves());
   }
 
   int findChangedParts(int[] counted, int[] next) {
@@ -66,7 +71,9 @@ record PlanParts(RunSlots slots, int loadEndSlot, int lookaheadEndSlot, boolean 
   }
 
   private double[] selectLoad(int[] watts) {
-    return Arrays.stream(watts, slots.getFreeze().firstSlot(), loadEndSlot).asDoubleStream().toArray();
+    return Arrays.stream(watts, slots.getFreeze().firstSlot(), loadEndSlot)
+        .asDoubleStream()
+        .toArray();
   }
 
   private double[] selectLookahead(int[] watts) {

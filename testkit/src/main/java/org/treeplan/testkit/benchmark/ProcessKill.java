@@ -31,8 +31,8 @@ final class ProcessKill implements FaultSchedule {
   private final Target kind;
   private @Nullable ProcessEntry target;
   private Instant killTime = Instant.MAX;
- private int minIterationCount = Integer.MAX_VALUE;
- private Optional<Instant> iterationTime = Optional.empty();
+  private int minIterationCount = Integer.MAX_VALUE;
+  private Optional<Instant> iterationTime = Optional.empty();
 
   ProcessKill(LocalCluster cluster, Target kind) {
     this.cluster = cluster;
@@ -49,7 +49,9 @@ final class ProcessKill implements FaultSchedule {
     } else if (iterationTime.isEmpty() && Instant.now().minus(IN_FLIGHT_WINDOW).isAfter(killTime)) {
       // A new root counts from the last round.
       minIterationCount = Math.min(minIterationCount, status.tree().iterationCount());
-      iterationTime = Optional.of(Instant.now()).filter(now -> status.tree().iterationCount() > minIterationCount);
+      iterationTime =
+          Optional.of(Instant.now())
+              .filter(now -> status.tree().iterationCount() > minIterationCount);
     }
   }
 
@@ -82,10 +84,13 @@ final class ProcessKill implements FaultSchedule {
   /** Returns the time from the kill to the next reported iteration or commit. */
   double computeResumptionMillis(SolveResult result) {
     Instant startTime = Objects.requireNonNull(result.run().startedAt()).toInstant();
-    return Stream.concat(iterationTime.stream(), result.rounds().stream().map(round -> startTime.plusMillis(round.elapsedMs())))
-.map(time -> Duration.between(killTime, time))
+    return Stream.concat(
+            iterationTime.stream(),
+            result.rounds().stream().map(round -> startTime.plusMillis(round.elapsedMs())))
+        .map(time -> Duration.between(killTime, time))
         .filter(delay -> delay.compareTo(IN_FLIGHT_WINDOW) > 0)
         .mapToDouble(Duration::toMillis)
-        .min().orElse(Double.POSITIVE_INFINITY);
+        .min()
+        .orElse(Double.POSITIVE_INFINITY);
   }
 }

@@ -45,7 +45,7 @@ public final class Workload {
         id -> HomeGenerator.generateHome(seed, Integer.parseInt(id)));
   }
 
-    public int getSlotCount() {
+  public int getSlotCount() {
     return getWatts(agentIds.get(0))[0].length;
   }
 
@@ -65,7 +65,7 @@ public final class Workload {
     }
   }
 
-    public List<String> listAgentIds() {
+  public List<String> listAgentIds() {
     return agentIds;
   }
 

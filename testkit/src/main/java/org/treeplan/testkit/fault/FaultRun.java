@@ -61,7 +61,7 @@ final class FaultRun {
     body.date = date;
     body.finalize = finalization;
     body.fanout = FANOUT;
- body.gateClosure = OffsetDateTime.now(ZoneOffset.UTC).plusSeconds(joinSeconds);
+    body.gateClosure = OffsetDateTime.now(ZoneOffset.UTC).plusSeconds(joinSeconds);
     body.seed = (long) random.nextInt(Integer.MAX_VALUE);
     LocalRun run =
         LocalRun.open(
@@ -159,7 +159,8 @@ final class FaultRun {
 
   /** Waits until the search has completed an iteration. Its first round can come much later. */
   void waitForSearch() throws InterruptedException {
-    waitForStatus("completes an iteration", status -> status.isFinal() || status.tree().iterationCount() > 0);
+    waitForStatus(
+        "completes an iteration", status -> status.isFinal() || status.tree().iterationCount() > 0);
   }
 
   /**

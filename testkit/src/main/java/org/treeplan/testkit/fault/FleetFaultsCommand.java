@@ -63,7 +63,9 @@ public final class FleetFaultsCommand implements Callable<Integer> {
       description = "New directory for data, logs and the history.")
   private Path outputDirectory = Path.of("");
 
-  @Option(names = "--seed", description = "Determines the order, targets and durations of the faults.")
+  @Option(
+      names = "--seed",
+      description = "Determines the order, targets and durations of the faults.")
   private long seed = 1;
 
   @Option(names = "--runs", description = "The number of runs, each for its own date.")
@@ -119,7 +121,11 @@ public final class FleetFaultsCommand implements Callable<Integer> {
   }
 
   private void executeRun(
-      LocalFleetCluster cluster, Workload workload, LocalDate date, FleetFaults faults, Random random)
+      LocalFleetCluster cluster,
+      Workload workload,
+      LocalDate date,
+      FleetFaults faults,
+      Random random)
       throws IOException, InterruptedException {
     StandardFaults agentFaults =
         new StandardFaults(cluster, workload.listAgentIds(), random.nextLong());
@@ -129,7 +135,8 @@ public final class FleetFaultsCommand implements Callable<Integer> {
     settings.slotCount = workload.getSlotCount();
     settings.finalize = OpenRunBody.Finalization.CUTOFF;
     settings.gateClosure = OffsetDateTime.now(ZoneOffset.UTC).plus(JOIN_TIMEOUT);
-    LocalRun run = new LocalRun(cluster, settings, JOIN_TIMEOUT, JOIN_TIMEOUT.plusSeconds(windowSeconds));
+    LocalRun run =
+        new LocalRun(cluster, settings, JOIN_TIMEOUT, JOIN_TIMEOUT.plusSeconds(windowSeconds));
     Polling.waitUntil("round 0 is committed", () -> run.fetchStatus().startedAt() != null);
     Polling.waitUntil(
         "the standard faults are injected",

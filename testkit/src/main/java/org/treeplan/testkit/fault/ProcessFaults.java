@@ -8,8 +8,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
-import org.treeplan.cli.local.ClusterManifest.ProcessEntry;
 import org.treeplan.cli.local.ClusterClient;
+import org.treeplan.cli.local.ClusterManifest.ProcessEntry;
 import org.treeplan.cli.local.ProcessGroup;
 
 /** Kills, pauses and restarts the processes of a manifest. */

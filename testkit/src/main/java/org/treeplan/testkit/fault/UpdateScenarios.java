@@ -44,13 +44,13 @@ record UpdateScenarios(FaultCluster cluster, FaultRun run, Random random) {
   }
 
   /**
-   * A host loses its disk while its late agents wait, and again after the final entry. It
-   * must then give the same selections from the ledger's backups.
+   * A host loses its disk while its late agents wait, and again after the final entry. It must then
+   * give the same selections from the ledger's backups.
    */
   void emptyDiskWhileWaiting() throws IOException, InterruptedException {
     ProcessEntry host = run.chooseElement(cluster.listProcesses(Role.HOST));
     startWithLateAgents(Objects.requireNonNull(host.agentIds()).subList(0, UNOPENED_COUNT));
-    
+
     restartOnEmptyDisk(host);
     run.waitForStatus("has no offline agent", status -> status.tree().offlineCount() == 0);
     cluster.processes().restartProcess(host, host.command());
@@ -68,7 +68,8 @@ record UpdateScenarios(FaultCluster cluster, FaultRun run, Random random) {
     cluster.setOfflineAgents(Set.copyOf(lateIds));
     run.openRun(OpenRunBody.Finalization.CUTOFF, JOIN_SECONDS, CUTOFF_SECONDS);
     run.waitForRound(0);
-    // An update can be counted before offset_count shows it, so too few agents for one return first.
+    // An update can be counted before offset_count shows it, so too few agents for one return
+    // first.
     cluster.setOfflineAgents(lateIds.stream().skip(UNOPENED_COUNT).collect(Collectors.toSet()));
     run.waitForStatus("has waiting agents", status -> status.offsetCount() > 0);
     cluster.setOfflineAgents(Set.of());
@@ -87,7 +88,8 @@ record UpdateScenarios(FaultCluster cluster, FaultRun run, Random random) {
         .getJson("/v1/runs/" + run.fetchStatus().id() + "/selections");
   }
 
-  private void requireFinalWaitingCount(int expectedCount) throws IOException, InterruptedException {
+  private void requireFinalWaitingCount(int expectedCount)
+      throws IOException, InterruptedException {
     run.waitForStatus("is final", RunView::isFinal);
     RunView status = run.fetchStatus();
     if (status.offsetCount() != expectedCount) {

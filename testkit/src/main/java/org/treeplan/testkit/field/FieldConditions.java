@@ -34,7 +34,6 @@ public record FieldConditions(
   public static final double LEAD_SECONDS = 60;
   public static final double WINDOW_SECONDS = 300;
 
-
   /** The default gate closure of a manual run. */
   static final double GATE_SECONDS = 120;
 
@@ -185,7 +184,10 @@ public record FieldConditions(
         plans.getDefaultIndex());
   }
 
-  /** Returns the time of the last return, submission or gate closure, unless homes revise until the cutoff. */
+  /**
+   * Returns the time of the last return, submission or gate closure, unless homes revise until the
+   * cutoff.
+   */
   OptionalDouble findLastArrivalSeconds() {
     return revisesUntilCutoff
         ? OptionalDouble.empty()

@@ -14,7 +14,8 @@ import org.treeplan.testkit.benchmark.PeakBound;
 import org.treeplan.testkit.benchmark.Workload;
 
 /**
- * Scores a run by what the homes are told to do, so that a home that waits or is left out earns nothing.
+ * Scores a run by what the homes are told to do, so that a home that waits or is left out earns
+ * nothing.
  *
  * @param plans the last plans of each home
  * @param isFixed selects the homes that the faults have kept from moving. They are scored, and
@@ -66,7 +67,7 @@ record FieldScore(List<PlanSet> plans, IntPredicate isFixed) {
     figures.put(
         "committed_gap_percent", (float) (100 * computeGap.applyAsDouble(agent -> last[agent])));
     if (gap <= TARGET_GAP && lastArrivalSeconds.isPresent()) {
-      
+
       figures.put(
           "time_to_1_percent_s",
           computeTimeToTarget(
@@ -75,7 +76,9 @@ record FieldScore(List<PlanSet> plans, IntPredicate isFixed) {
               number -> {
                 int[][] round = result.loadRound().apply(number);
                 return computeGap.applyAsDouble(
-                        agent -> predictInstruction(agent, round[agent], last[agent], result.instructions()[agent]))
+                        agent ->
+                            predictInstruction(
+                                agent, round[agent], last[agent], result.instructions()[agent]))
                     <= TARGET_GAP;
               }));
     }
@@ -126,11 +129,14 @@ record FieldScore(List<PlanSet> plans, IntPredicate isFixed) {
    * Hosts keep no instruction of an earlier round. A home that waits is scored at its default plan,
    * or at its final instruction if it waits until the end.
    */
-  private int[] predictInstruction(int agent, int[] countedWatts, int[] lastCountedWatts, int[] finalInstruction) {
+  private int[] predictInstruction(
+      int agent, int[] countedWatts, int[] lastCountedWatts, int[] finalInstruction) {
     if (isFixed.test(agent) || isCandidate(agent, countedWatts)) {
       return countedWatts;
     }
-    return Arrays.equals(countedWatts, lastCountedWatts) ? finalInstruction : FieldConditions.getDefaultWatts(plans.get(agent));
+    return Arrays.equals(countedWatts, lastCountedWatts)
+        ? finalInstruction
+        : FieldConditions.getDefaultWatts(plans.get(agent));
   }
 
   private boolean isCandidate(int agent, int[] watts) {

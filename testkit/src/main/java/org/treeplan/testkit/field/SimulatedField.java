@@ -9,10 +9,9 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.grid.Grid;
-import org.treeplan.protocol.grid.GridDefinition;
-import org.treeplan.testkit.simulation.Population;
 import org.treeplan.core.optimize.SearchSettings;
 import org.treeplan.core.plan.PlanSet;
+import org.treeplan.protocol.grid.GridDefinition;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunStatus;
@@ -21,6 +20,7 @@ import org.treeplan.protocol.runtime.Peers;
 import org.treeplan.testkit.simulation.ClusterShape;
 import org.treeplan.testkit.simulation.LinkModel;
 import org.treeplan.testkit.simulation.Observer;
+import org.treeplan.testkit.simulation.Population;
 import org.treeplan.testkit.simulation.SimulatedHost;
 import org.treeplan.testkit.simulation.Simulation;
 import org.treeplan.testkit.simulation.Violation;
@@ -73,7 +73,9 @@ public final class SimulatedField {
     RunRequest gateless =
         cluster.createRequest(
             tree, SearchSettings.create(Objective.of("peak")), toNanos(0), CUTOFF_NANOS, false);
-    request = gateless.withGateClosure(gateless.startAtMillis() + (long) (1000 * FieldConditions.GATE_SECONDS));
+    request =
+        gateless.withGateClosure(
+            gateless.startAtMillis() + (long) (1000 * FieldConditions.GATE_SECONDS));
   }
 
   /** Spreads the homes over {@code zoneCount} feeders whose limits never bind. */
@@ -85,8 +87,15 @@ public final class SimulatedField {
                   .mapToObj(
                       zone ->
                           new GridDefinition.Entry(
-                              new Grid.Node("feeder-" + zone, Grid.NO_NODE, Objective.MAX_CURVE_VALUE, Objective.MAX_CURVE_VALUE),
-                              IntStream.iterate(zone, agent -> agent < plans.size(), agent -> agent + zoneCount)
+                              new Grid.Node(
+                                  "feeder-" + zone,
+                                  Grid.NO_NODE,
+                                  Objective.MAX_CURVE_VALUE,
+                                  Objective.MAX_CURVE_VALUE),
+                              IntStream.iterate(
+                                      zone,
+                                      agent -> agent < plans.size(),
+                                      agent -> agent + zoneCount)
                                   .mapToObj(Population::formatAgentId)
                                   .toList()))
                   .toList(),

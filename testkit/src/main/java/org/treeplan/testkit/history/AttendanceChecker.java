@@ -51,7 +51,6 @@ record AttendanceChecker(String runId, Verdict verdict) {
           case LATEST_PLAN -> Set.of("waiting");
           case EARLIER_PLAN -> Set.of();
           case PROFILE -> Set.of("selected");
-          
         };
     if (status.isEmpty() || invalidStatuses.contains(status)) {
       addViolation(

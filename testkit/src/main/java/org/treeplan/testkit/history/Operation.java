@@ -77,7 +77,7 @@ record Operation(Call call, Instant invokedAt, Instant returnedAt, int status, B
   enum CountedLoad {
     LATEST_PLAN,
     EARLIER_PLAN,
-    
+
     PROFILE
   }
 
@@ -180,7 +180,6 @@ record Operation(Call call, Instant invokedAt, Instant returnedAt, int status, B
       long localCost,
       int agentCount,
       int standardProfileCount,
-      
       int movedCount,
       long hash,
       List<Long> slotHashes) {}

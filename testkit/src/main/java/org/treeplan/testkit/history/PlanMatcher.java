@@ -29,17 +29,25 @@ record PlanMatcher(RunState run, boolean hasPrices) {
                 new Match(
                     index,
                     plans.get(index).localCost(),
-                    plans.equals(versions.get(versions.size() - 1)) ? CountedLoad.LATEST_PLAN : CountedLoad.EARLIER_PLAN));
+                    plans.equals(versions.get(versions.size() - 1))
+                        ? CountedLoad.LATEST_PLAN
+                        : CountedLoad.EARLIER_PLAN));
   }
 
   private boolean isCounted(List<List<Plan>> versions, int[] plan, long[] watts) {
     int firstSlot = run.amends() == null ? 0 : run.frozenSlotCount();
     return watts.length >= run.slotCount()
-        && IntStream.range(firstSlot, Math.min(plan.length, watts.length)).allMatch(slot -> watts[slot] == plan[slot])
+        && IntStream.range(firstSlot, Math.min(plan.length, watts.length))
+            .allMatch(slot -> watts[slot] == plan[slot])
         && (hasPrices
             ? versions.stream()
                 .flatMap(List::stream)
-                .anyMatch(other -> repeatsMorning(watts, plan.length, slot -> slot < firstSlot ? watts[slot] : other.watts()[slot]))
+                .anyMatch(
+                    other ->
+                        repeatsMorning(
+                            watts,
+                            plan.length,
+                            slot -> slot < firstSlot ? watts[slot] : other.watts()[slot]))
             : repeatsMorning(watts, plan.length, slot -> watts[slot]));
   }
 

@@ -40,13 +40,12 @@ final class SelectionReducer {
         @JsonProperty("agent_id") String agentId,
         @JsonProperty("counted_as") String countedAs,
         @JsonProperty("plan_index") @Nullable Integer planIndex,
-        
         @JsonProperty("watts") long[] watts,
         @JsonProperty("lookahead_watts") long @Nullable [] lookaheadWatts) {
       return new Entry(
           agentId,
           // Only a migrated run has estimates. Index -1 matches no plan.
-"estimate".equals(countedAs) ? Integer.valueOf(-1) : planIndex,
+          "estimate".equals(countedAs) ? Integer.valueOf(-1) : planIndex,
           lookaheadWatts == null
               ? watts
               : LongStream.concat(Arrays.stream(watts), Arrays.stream(lookaheadWatts)).toArray());
@@ -59,8 +58,6 @@ final class SelectionReducer {
   private final Map<String, RunState> runsById = new ConcurrentHashMap<>();
   private final Set<List<String>> itemizedRunsAndHosts = ConcurrentHashMap.newKeySet();
   private final Map<ProfileKey, Long> profileHashes = new ConcurrentHashMap<>();
-
-  
 
   SelectionReducer(PlanCatalog catalog) {
     this.catalog = catalog;
@@ -98,18 +95,16 @@ final class SelectionReducer {
       if (index == null) {
         profiles.add(entry);
         loads.put(entry.agentId, CountedLoad.PROFILE);
-        
+
       } else {
         List<List<Plan>> versions = catalog.getVersions(run.date(), entry.agentId);
-        Optional<PlanMatcher.Match> match =
-            matcher.findPlan(versions, index, entry.watts);
+        Optional<PlanMatcher.Match> match = matcher.findPlan(versions, index, entry.watts);
         if (match.isPresent()) {
           loads.put(entry.agentId, match.get().load());
           localCost += match.get().localCost();
           movedCount += match.get().index() == 0 ? 0 : 1;
         } else {
           errors.add("agent " + entry.agentId + " differs from plan " + index + " of its file");
-        
         }
       }
       hash +=
@@ -120,8 +115,8 @@ final class SelectionReducer {
       addWatts(watts, entry);
     }
     missingIds.forEach(id -> errors.add("agent " + id + " is missing"));
-    
-    int incompleteCount = response.unresolvedAgentIds.size() ;
+
+    int incompleteCount = response.unresolvedAgentIds.size();
     Profiles reducedProfiles = reduceProfiles(host, run, profiles, watts.length, errors);
     loads.values().removeIf(CountedLoad.LATEST_PLAN::equals);
     boolean isItemized =
@@ -136,7 +131,6 @@ final class SelectionReducer {
             localCost,
             response.selections.size(),
             profiles.size(),
-            
             movedCount,
             hash,
             Arrays.stream(slotHashes).boxed().toList()),

@@ -27,7 +27,7 @@ final class CiphertextChecker {
   /** Uniform bits exceed this many standard deviations with probability below 10^-13. */
   private static final double MAX_DEVIATIONS = 8;
 
- private static final int BACKUP_NONCE_BYTES = 12;
+  private static final int BACKUP_NONCE_BYTES = 12;
 
   private record Sample(String field, boolean isMover) {}
 
@@ -44,16 +44,16 @@ final class CiphertextChecker {
   private final Map<Sample, BitCounts> bitCounts = new HashMap<>();
   private final Set<Integer> replyLengths = new HashSet<>();
   private final Set<Integer> backupLengths = new HashSet<>();
- 
 
   void checkReply(Message.MemberAnswer answer, UnmaskedReply unmasked, ReplyTruth truth) {
- Token polled = unmasked.polledToken();
+    Token polled = unmasked.polledToken();
     int agent = truth.agent();
     MaskedReply reply = answer.reply().orElseThrow();
     Token token = reply.token();
     require(truth.computeMaskChecksum() != 0, PRIVATE, () -> "agent " + agent + " has zero masks");
     Long lastNonce =
-        noncesByKey.put(ByteBuffer.wrap(answer.member().publicKey()), token.getIteration(answer.run()));
+        noncesByKey.put(
+            ByteBuffer.wrap(answer.member().publicKey()), token.getIteration(answer.run()));
     require(
         lastNonce == null || lastNonce < token.getIteration(answer.run()),
         PRIVATE,
@@ -62,12 +62,14 @@ final class CiphertextChecker {
         maskChecksums.add(truth.computeMaskChecksum()),
         PRIVATE,
         () -> "agent " + agent + " repeats a mask");
-    
+
     if (unmasked.poll().hasRounds()) {
- replyLengths.add(reply.words().length);
-}
+      replyLengths.add(reply.words().length);
+    }
     require(
-        replyLengths.size() <= 1, PRIVATE, () -> "the reply of agent " + agent + " differs from others in its length");
+        replyLengths.size() <= 1,
+        PRIVATE,
+        () -> "the reply of agent " + agent + " differs from others in its length");
     boolean isMover = truth.isMover();
     long oneCount = Arrays.stream(reply.words()).map(Long::bitCount).sum();
     addBits(new Sample("words", isMover), oneCount, Long.SIZE * reply.words().length);
@@ -86,12 +88,18 @@ final class CiphertextChecker {
   /** A token would identify its plan unless its pad and its blinding value are fresh. */
   private void checkToken(Token token, UnmaskedReply unmasked, ReplyTruth truth) {
     require(
-        isOnlyValue(tokensByNonce.computeIfAbsent(token.nonce(), unused -> new HashMap<>()), truth.agent(), token.ciphertext()),
+        isOnlyValue(
+            tokensByNonce.computeIfAbsent(token.nonce(), unused -> new HashMap<>()),
+            truth.agent(),
+            token.ciphertext()),
         PRIVATE,
         () -> "agent " + truth.agent() + " encrypts two plans with one pad");
     addWord(new Sample("token", truth.isMover()), token.ciphertext());
-    addWord(new Sample("token XOR polled token", truth.isMover()), token.ciphertext() ^ unmasked.polledToken().ciphertext());
-    long blinding = token.getBlindedChecksum() - LinearChecksum.compute(unmasked.next().toAggregate());
+    addWord(
+        new Sample("token XOR polled token", truth.isMover()),
+        token.ciphertext() ^ unmasked.polledToken().ciphertext());
+    long blinding =
+        token.getBlindedChecksum() - LinearChecksum.compute(unmasked.next().toAggregate());
     require(
         blinding != 0 && blindings.add(blinding),
         PRIVATE,
@@ -108,7 +116,8 @@ final class CiphertextChecker {
         PRIVATE,
         () -> "the backup of agent " + backup.agent() + " differs from others in its length");
     require(
-        isOnlyValue(backupsByNonce, ByteBuffer.wrap(bytes, 0, BACKUP_NONCE_BYTES), ByteBuffer.wrap(bytes)),
+        isOnlyValue(
+            backupsByNonce, ByteBuffer.wrap(bytes, 0, BACKUP_NONCE_BYTES), ByteBuffer.wrap(bytes)),
         PRIVATE,
         () -> "agent " + backup.agent() + " encrypts two backups with one nonce");
   }

@@ -8,8 +8,8 @@ import java.util.Optional;
 import java.util.Random;
 
 /**
- * Searches all linear combinations of some totals, with any coefficients, for one in which few homes
- * remain. The last total has coefficient 1, so each combination is found at its latest total.
+ * Searches all linear combinations of some totals, with any coefficients, for one in which few
+ * homes remain. The last total has coefficient 1, so each combination is found at its latest total.
  *
  * <p>A home cancels if the coefficients solve one linear equation per slot. A trial takes the homes
  * in random order, and cancels each one unless that contradicts the earlier ones. It finds a
@@ -24,7 +24,9 @@ final class CombinationSearch {
   interface Home {
     int getAgent();
 
-    /** Returns, per total, projection number {@code index} of this home's term, modulo the prime. */
+    /**
+     * Returns, per total, projection number {@code index} of this home's term, modulo the prime.
+     */
     long[] projectTerms(int index);
   }
 

@@ -21,15 +21,19 @@ import org.treeplan.testkit.simulation.check.TotalTruth;
 /**
  * Finds the fewest homes that a linear combination of a date's totals leaves in a part, per zone.
  * Each distinct energy of a home is an unknown of its own, because an observer who could cancel one
- * home's energies by their ratio would already know them. The energy of moves is exempt,
- * so only a total with an update of the energy can end a combination of that part.
+ * home's energies by their ratio would already know them. The energy of moves is exempt, so only a
+ * total with an update of the energy can end a combination of that part.
  */
 final class DisclosureAudit {
   /** A combination whose latest total is {@code total}, and in which only {@code agents} remain. */
   record Remainder(TotalTruth total, int zone, Part part, int[] agents) {
     String describe() {
       return "%s and earlier totals leave the %s of agents %s in zone %s"
-          .formatted(total.describe(), part.name().toLowerCase(Locale.ROOT), Arrays.toString(agents), zone);
+          .formatted(
+              total.describe(),
+              part.name().toLowerCase(Locale.ROOT),
+              Arrays.toString(agents),
+              zone);
     }
   }
 
@@ -88,26 +92,38 @@ final class DisclosureAudit {
     return update.isJoined()
         && earlierColumns.stream()
             .filter(column -> column.agents().get(agent))
-            .noneMatch(column -> column.total().plans()[agent].findEnergyUpdate(parts::computeEnergy).equals(update));
+            .noneMatch(
+                column ->
+                    column
+                        .total()
+                        .plans()[agent]
+                        .findEnergyUpdate(parts::computeEnergy)
+                        .equals(update));
   }
 
   private List<Column> listColumns(TotalTruth total) {
     RunGrid grid = total.run().getGrid();
     List<Column> columns =
-        Stream.generate(() -> new Column(total, new BitSet())).limit(grid.grid().getZoneCount()).toList();
+        Stream.generate(() -> new Column(total, new BitSet()))
+            .limit(grid.grid().getZoneCount())
+            .toList();
     IntStream.range(0, total.plans().length)
         .filter(isSecret)
         .forEach(agent -> columns.get(grid.getZone(agent)).agents().set(agent));
     return columns;
   }
 
-  /** Zones can differ between runs. This adds the homes of the returned columns to {@code agents}. */
+  /**
+   * Zones can differ between runs. This adds the homes of the returned columns to {@code agents}.
+   */
   private List<Column> collectOverlappingColumns(BitSet agents, List<Column> siblings) {
     List<Column> all = Stream.concat(earlierColumns.stream(), siblings.stream()).toList();
     List<Column> overlapping = new ArrayList<>();
     for (int count = -1; count < agents.cardinality(); ) {
       count = agents.cardinality();
-      overlapping = new ArrayList<>(all.stream().filter(column -> column.agents().intersects(agents)).toList());
+      overlapping =
+          new ArrayList<>(
+              all.stream().filter(column -> column.agents().intersects(agents)).toList());
       overlapping.forEach(column -> agents.or(column.agents()));
     }
     return overlapping;
@@ -139,7 +155,8 @@ final class DisclosureAudit {
                 .mapToLong(
                     column ->
                         column.agents().get(agent)
-                            ? projections.computeIfAbsent(column.total().plans()[agent], plan -> projectPlan(plan, index))
+                            ? projections.computeIfAbsent(
+                                column.total().plans()[agent], plan -> projectPlan(plan, index))
                             : 0)
                 .toArray());
       }

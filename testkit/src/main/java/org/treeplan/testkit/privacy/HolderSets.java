@@ -24,9 +24,11 @@ final class HolderSets implements Observer {
   private final List<Set<Set<Integer>>> setsByAgent;
 
   HolderSets(Simulation simulation) {
- parties = new Parties(simulation);
+    parties = new Parties(simulation);
     setsByAgent =
-        Stream.<Set<Set<Integer>>>generate(HashSet::new).limit(simulation.getShape().agentCount()).toList();
+        Stream.<Set<Set<Integer>>>generate(HashSet::new)
+            .limit(simulation.getShape().agentCount())
+            .toList();
   }
 
   @Override

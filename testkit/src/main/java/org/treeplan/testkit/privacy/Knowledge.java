@@ -22,7 +22,7 @@ final class Knowledge {
   private final RunTruth run;
   private final Parties parties;
   private final List<ReplyTruth> replies;
-  
+
   private final Map<Integer, List<int[]>> readingsByParty = new TreeMap<>();
 
   private final Map<Integer, List<ReplyTruth>> listsByFirstReply = new HashMap<>();
@@ -32,7 +32,6 @@ final class Knowledge {
     this.run = run;
     this.parties = parties;
     this.replies = replies;
-    
   }
 
   void addReply(int relayParty, ReplyTruth reply) {
@@ -78,7 +77,7 @@ final class Knowledge {
   void checkStatistics(int party, List<ReplyTruth> summed) {
     requireHiddenFromOperator(party, summed, "masks");
     int minMovers = getMinMovers(summed);
- long memberCount = summed.stream().filter(this::isSecret).count();
+    long memberCount = summed.stream().filter(this::isSecret).count();
     requireInvariant(
         memberCount == 0 || memberCount >= minMovers || hasOnlyExposedSites(summed),
         () ->
@@ -89,7 +88,7 @@ final class Knowledge {
   /** An update awaits its members, and names them to the operator. */
   void checkPunctualReplies(List<ReplyTruth> summed, Predicate<ReplyTruth> isPunctual) {
     int minMovers = getMinMovers(summed);
- long punctualCount = summed.stream().filter(this::isSecret).filter(isPunctual).count();
+    long punctualCount = summed.stream().filter(this::isSecret).filter(isPunctual).count();
     requireInvariant(
         minMovers == 1
             || summed.stream().allMatch(ReplyTruth::isUpdate)
@@ -100,8 +99,8 @@ final class Knowledge {
 
   /**
    * Returns what each party can open with all of its roles in all iterations, and checks that these
-   * sums are disjoint, consist of whole lists and have {@code min_movers} movers. Every
-   * combination of them then has as many.
+   * sums are disjoint, consist of whole lists and have {@code min_movers} movers. Every combination
+   * of them then has as many.
    */
   List<OpenedSum> verifyOpenableSums() {
     List<OpenedSum> sums = new ArrayList<>();
@@ -118,15 +117,18 @@ final class Knowledge {
                 countRepliesInWholeLists(sum) == sum.length, () -> subject + "a part of a list");
             Arrays.stream(sum).forEach(covered::set);
             if (!movers.isEmpty()) {
- sums.add(new OpenedSum(party, movers));
-}
+              sums.add(new OpenedSum(party, movers));
+            }
           }
         });
     sums.sort(Comparator.comparingInt(sum -> sum.movers().get(sum.movers().size() - 1).index()));
     return sums;
   }
 
-  /** Each part needs no change or k of them. Exposed sites hide nobody, and the energy of moves is exempt. */
+  /**
+   * Each part needs no change or k of them. Exposed sites hide nobody, and the energy of moves is
+   * exempt.
+   */
   private void checkChangeCounts(String subject, List<ReplyTruth> movers) {
     for (Part part : Part.values()) {
       long count =
@@ -136,13 +138,16 @@ final class Knowledge {
               .count();
       requireInvariant(
           count == 0 || count >= getMinMovers(movers),
-          () -> "%sa sum of %d changes of the %s".formatted(subject, count, part.name().toLowerCase(Locale.ROOT)));
+          () ->
+              "%sa sum of %d changes of the %s"
+                  .formatted(subject, count, part.name().toLowerCase(Locale.ROOT)));
     }
   }
 
   /** Returns k of the zone of {@code summed}. */
   int getMinMovers(List<ReplyTruth> summed) {
-    return run.getSpec().getMinMovers(summed.isEmpty() ? 0 : run.getGrid().getZone(summed.get(0).agent()));
+    return run.getSpec()
+        .getMinMovers(summed.isEmpty() ? 0 : run.getGrid().getZone(summed.get(0).agent()));
   }
 
   void requireInvariant(boolean condition, Supplier<String> message) {

@@ -13,15 +13,14 @@ import org.treeplan.protocol.message.Scope;
  * lengths. It also checks the lists that the operator could open with a pool's leading holders.
  */
 final class ListChecker {
-  
+
   private final Knowledge knowledge;
-  
+
   private final Map<Scope, Integer> unpaddedCounts = new HashMap<>();
   private final Map<Long, Integer> forwardedLengthsByIteration = new HashMap<>();
 
   ListChecker(Knowledge knowledge) {
     this.knowledge = knowledge;
-    
   }
 
   /**
@@ -58,15 +57,14 @@ final class ListChecker {
     }
   }
 
-  private void checkCounts(
-      RoleResult.SealedOutput output, List<ReplyTruth> pool) {
- knowledge.requireInvariant(
+  private void checkCounts(RoleResult.SealedOutput output, List<ReplyTruth> pool) {
+    knowledge.requireInvariant(
         output.lookaheadMoverCount() == 0 || !isSmallGroup(pool, ReplyTruth::isLong),
         () -> "the operator reads the lookahead count of fewer than min_movers long plans");
   }
 
   private void checkUnpaddedList(List<ReplyTruth> list, boolean hasMoves) {
-    
+
     knowledge.requireInvariant(
         list.stream().allMatch(ReplyTruth::isExposed)
             || !(isSmallGroup(list, ReplyTruth::isMover)

@@ -57,14 +57,19 @@ final class ObserverAudit implements Observer {
   @Override
   public void onSend(int from, int to, Message message, byte[] bytes) {
     if (message instanceof Message.RelayPoll poll) {
-      logsByRun.computeIfAbsent(rounds.getRun(poll.poll().getRun()), TotalLog::new).recordPoll(poll);
+      logsByRun
+          .computeIfAbsent(rounds.getRun(poll.poll().getRun()), TotalLog::new)
+          .recordPoll(poll);
     } else if (Peers.isHost(from)
         && message instanceof Message.Forwarded forwarded
         && forwarded.call() instanceof Call.RoleResponse response
         && response.result() instanceof RoleResult.RevealedRound revealed) {
-      checkRecorded(rounds.getRun(response.run()), response.sender().agent(), revealed.round().total());
+      checkRecorded(
+          rounds.getRun(response.run()), response.sender().agent(), revealed.round().total());
     }
-    new VectorScanner(vectorLengths::get, (field, vector) -> fieldsByVector.putIfAbsent(DoubleBuffer.wrap(vector), field))
+    new VectorScanner(
+            vectorLengths::get,
+            (field, vector) -> fieldsByVector.putIfAbsent(DoubleBuffer.wrap(vector), field))
         .scanRecord((Record) message);
   }
 
@@ -88,8 +93,19 @@ final class ObserverAudit implements Observer {
         simulation.getDeviceFaults().isFaulty(root)
             || totals.stream()
                 .filter(total -> getScope(total.run()).equals(getScope(run)))
-                .anyMatch(total -> Arrays.equals(total.computeWatts(), watts) || Arrays.equals(sumJoinedWatts(total), watts))
-            || Arrays.equals(watts, new TotalTruth(run, "", IntStream.range(0, run.getAgentCount()).mapToObj(run::getCountedPlan).toArray(CountedPlan[]::new)).computeWatts()),
+                .anyMatch(
+                    total ->
+                        Arrays.equals(total.computeWatts(), watts)
+                            || Arrays.equals(sumJoinedWatts(total), watts))
+            || Arrays.equals(
+                watts,
+                new TotalTruth(
+                        run,
+                        "",
+                        IntStream.range(0, run.getAgentCount())
+                            .mapToObj(run::getCountedPlan)
+                            .toArray(CountedPlan[]::new))
+                    .computeWatts()),
         Invariant.PRIVATE,
         () -> "the root of run " + run.getId() + " reveals a total whose tokens the ledger lacks");
   }
@@ -105,17 +121,25 @@ final class ObserverAudit implements Observer {
     return logsByRun.values().stream().flatMap(log -> log.listTotals().stream()).toList();
   }
 
-  /** Returns the working totals that some field shows, although the ledger has not recorded them. */
+  /**
+   * Returns the working totals that some field shows, although the ledger has not recorded them.
+   */
   List<Sighting> listUnrecordedSightings() {
     List<WorkingTotal> known =
-        rounds.getRecordedTotals().stream().map(total -> new WorkingTotal(total, 0, total.computeWatts())).toList();
+        rounds.getRecordedTotals().stream()
+            .map(total -> new WorkingTotal(total, 0, total.computeWatts()))
+            .toList();
     List<WorkingTotal> working = listWorkingTotals();
     List<Sighting> sightings = new ArrayList<>();
     fieldsByVector.forEach(
         (vector, field) -> {
-          Predicate<WorkingTotal> isShown = total -> total.computeFitError(vector.array()) <= MAX_FIT_ERROR_WATTS;
+          Predicate<WorkingTotal> isShown =
+              total -> total.computeFitError(vector.array()) <= MAX_FIT_ERROR_WATTS;
           if (known.stream().noneMatch(isShown)) {
-            working.stream().filter(isShown).findFirst().ifPresent(total -> sightings.add(new Sighting(field, total)));
+            working.stream()
+                .filter(isShown)
+                .findFirst()
+                .ifPresent(total -> sightings.add(new Sighting(field, total)));
           }
         });
     return sightings;
@@ -124,9 +148,13 @@ final class ObserverAudit implements Observer {
   /** Returns each remainder below {@code limitByMinMovers} of its zone's {@code min_movers}. */
   List<DisclosureAudit.Remainder> findRemainders(IntUnaryOperator limitByMinMovers) {
     List<TotalTruth> totals = new ArrayList<>(rounds.getRecordedTotals());
-    listUnrecordedSightings().stream().map(sighting -> sighting.total().truth()).distinct().forEach(totals::add);
+    listUnrecordedSightings().stream()
+        .map(sighting -> sighting.total().truth())
+        .distinct()
+        .forEach(totals::add);
     return IntStream.range(0, totals.size())
-        .mapToObj(index -> findRemainders(totals.subList(0, index), totals.get(index), limitByMinMovers))
+        .mapToObj(
+            index -> findRemainders(totals.subList(0, index), totals.get(index), limitByMinMovers))
         .flatMap(List::stream)
         .toList();
   }
@@ -134,15 +162,22 @@ final class ObserverAudit implements Observer {
   private List<DisclosureAudit.Remainder> findRemainders(
       List<TotalTruth> all, TotalTruth latest, IntUnaryOperator limitByMinMovers) {
     RunTruth run = latest.run();
-    List<TotalTruth> earlier = all.stream().filter(total -> getScope(total.run()).equals(getScope(run))).toList();
+    List<TotalTruth> earlier =
+        all.stream().filter(total -> getScope(total.run()).equals(getScope(run))).toList();
     int maxMinMovers =
-        earlier.stream().mapToInt(total -> total.run().getRequest().tree().minMovers()).min().orElse(Integer.MAX_VALUE);
+        earlier.stream()
+            .mapToInt(total -> total.run().getRequest().tree().minMovers())
+            .min()
+            .orElse(Integer.MAX_VALUE);
     BitSet secretAgents = new BitSet();
     IntStream.range(0, simulation.getShape().agentCount())
         .filter(agent -> !parties.isKnownToOperator(agent) && !parties.isExposed(agent, run))
         .forEach(secretAgents::set);
     return new DisclosureAudit(earlier, latest, secretAgents::get)
-        .findRemainders(zone -> limitByMinMovers.applyAsInt(Math.min(maxMinMovers, run.getSpec().getMinMovers(zone))));
+        .findRemainders(
+            zone ->
+                limitByMinMovers.applyAsInt(
+                    Math.min(maxMinMovers, run.getSpec().getMinMovers(zone))));
   }
 
   /** Returns the fewest homes in which two different working totals of one run differ. */
@@ -152,7 +187,14 @@ final class ObserverAudit implements Observer {
         .flatMapToInt(
             totals ->
                 IntStream.range(0, totals.size())
-                    .flatMap(later -> IntStream.range(0, later).map(earlier -> countDifferences(totals.get(earlier).truth(), totals.get(later).truth()))))
+                    .flatMap(
+                        later ->
+                            IntStream.range(0, later)
+                                .map(
+                                    earlier ->
+                                        countDifferences(
+                                            totals.get(earlier).truth(),
+                                            totals.get(later).truth()))))
         .filter(count -> count > 0)
         .min();
   }
@@ -160,11 +202,16 @@ final class ObserverAudit implements Observer {
   private static int countDifferences(TotalTruth first, TotalTruth second) {
     return (int)
         IntStream.range(0, first.plans().length)
-            .filter(agent -> !Arrays.equals(first.plans()[agent].getWatts(), second.plans()[agent].getWatts()))
+            .filter(
+                agent ->
+                    !Arrays.equals(
+                        first.plans()[agent].getWatts(), second.plans()[agent].getWatts()))
             .count();
   }
 
-  /** Totals are combined within a scope. Without enrolled homes, a fresh run opens all plans again. */
+  /**
+   * Totals are combined within a scope. Without enrolled homes, a fresh run opens all plans again.
+   */
   private Object getScope(RunTruth run) {
     return simulation.getShape().enrolledCount() > 0
         ? run.getRequest().date()

@@ -27,8 +27,8 @@ final class Parties {
   private final Map<ByteBuffer, Integer> partiesByKey = new HashMap<>();
 
   Parties(Simulation simulation) {
- shape = simulation.getShape();
- population = simulation.getPopulation();
+    shape = simulation.getShape();
+    population = simulation.getPopulation();
   }
 
   static String describeParty(int party) {

@@ -65,8 +65,11 @@ public final class PrivacyAudit implements Observer {
    */
   public List<OpenedSum> verifyOpenableSums() {
     List<OpenedSum> sums =
-        transcriptsByRun.values().stream().flatMap(run -> run.verifyOpenableSums().stream()).toList();
-    List<DisclosureAudit.Remainder> leaks = observer.findRemainders(DisclosureAudit::getMinHomeCount);
+        transcriptsByRun.values().stream()
+            .flatMap(run -> run.verifyOpenableSums().stream())
+            .toList();
+    List<DisclosureAudit.Remainder> leaks =
+        observer.findRemainders(DisclosureAudit::getMinHomeCount);
     Violation.require(leaks.isEmpty(), Violation.Invariant.PRIVATE, () -> leaks.get(0).describe());
     return sums;
   }

@@ -23,7 +23,6 @@ import org.treeplan.testkit.simulation.check.UnmaskedReply;
 
 /** Keeps every reply of one run, since a late reply is opened in a later iteration. */
 final class ReplyLog {
-  
 
   private final RunTruth run;
   private final Parties parties;
@@ -67,9 +66,12 @@ final class ReplyLog {
             unmasked.previous(),
             unmasked.next(),
             listChangedParts(unmasked),
-            (unmasked.next().isLong(request.getDaySlotCount()) || unmasked.previous().isLong(request.getDaySlotCount())) && !run.isDayOnly(agent),
+            (unmasked.next().isLong(request.getDaySlotCount())
+                    || unmasked.previous().isLong(request.getDaySlotCount()))
+                && !run.isDayOnly(agent),
             unmasked.isUpdate() && parties.isExposed(agent, run),
-            ReplyTruth.computeChecksum(Arrays.stream(unmasked.delta()).asLongStream().toArray(), slotCount),
+            ReplyTruth.computeChecksum(
+                Arrays.stream(unmasked.delta()).asLongStream().toArray(), slotCount),
             ReplyTruth.computeChecksum(reply.words(), slotCount));
     ciphertexts.checkReply(answer, unmasked, truth);
     replies.add(truth);
@@ -107,7 +109,8 @@ final class ReplyLog {
       Token token = sum.tokens().get(row);
       ReplyTruth reply = repliesByTag.get(token.tag());
       if (reply != null) {
-        getEntries(repliesByNonce, token.getIteration(run.getSpec().key())).put(reply.agent(), reply);
+        getEntries(repliesByNonce, token.getIteration(run.getSpec().key()))
+            .put(reply.agent(), reply);
       }
     }
   }

@@ -61,7 +61,11 @@ public record ReplyTruth(
   /** Returns the {@link Terms} whose sum is the masked reply. */
   IntStream streamTerms() {
     return IntStream.rangeClosed(0, holderSet.agents().length)
-        .map(side -> side < holderSet.agents().length ? Terms.getMaskTerm(index, side) : Terms.getDeltaTerm(index));
+        .map(
+            side ->
+                side < holderSet.agents().length
+                    ? Terms.getMaskTerm(index, side)
+                    : Terms.getDeltaTerm(index));
   }
 
   boolean isMover() {
@@ -75,7 +79,9 @@ public record ReplyTruth(
   /** Returns the change of the plan, in which a standard profile counts as zero. */
   long[] computeDelta() {
     int[] watts = next.getWatts();
-    return subtractWatts(watts, previous.isJoined() || !next.isJoined() ? previous.getWatts() : new int[watts.length]);
+    return subtractWatts(
+        watts,
+        previous.isJoined() || !next.isJoined() ? previous.getWatts() : new int[watts.length]);
   }
 
   long computeMaskChecksum() {

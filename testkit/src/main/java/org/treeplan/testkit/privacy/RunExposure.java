@@ -33,7 +33,9 @@ final class RunExposure {
         .mapToInt(remainder -> remainder.agents().length)
         .min()
         .ifPresent(count -> figures.put("min_homes_in_a_combination", count));
-    observer.findMinWorkingDifference().ifPresent(count -> figures.put("min_homes_between_working_totals", count));
+    observer
+        .findMinWorkingDifference()
+        .ifPresent(count -> figures.put("min_homes_between_working_totals", count));
     double[] errors = signals.computeErrorWatts(observer.listWorkingTotals(), recorded);
     figures.put("unpublished_totals", errors.length);
     if (errors.length > 0) {

@@ -73,9 +73,11 @@ final class RunTranscript {
       pollsByIteration.putIfAbsent(poll.poll().iteration(), poll.poll());
       topologiesByLayout.computeIfAbsent(
           poll.poll().layout(), unused -> rounds.getTopology(poll.poll()));
-    
+
     } else if (message instanceof Message.MemberAnswer answer && answer.reply().isPresent()) {
-      knowledge.addReply(parties.getParty(to), replies.recordReply(answer, rounds.getReplies().findCurrentReply().orElseThrow()));
+      knowledge.addReply(
+          parties.getParty(to),
+          replies.recordReply(answer, rounds.getReplies().findCurrentReply().orElseThrow()));
     } else if (message instanceof Message.RelayReply reply) {
       reply.sums().forEach(replies::recordRelaySum);
     } else if (message instanceof Message.Forwarded forwarded) {
@@ -268,7 +270,12 @@ final class RunTranscript {
     return summed.stream()
         .filter(reply -> reply.next().isJoined() && !reply.previous().isJoined())
         .map(reply -> reply.previous().getWatts())
-        .map(watts -> IntStream.range(0, watts.length).mapToLong(slot -> run.getRequest().getFreeze().isFrozen(slot) ? 0 : watts[slot]).toArray())
+        .map(
+            watts ->
+                IntStream.range(0, watts.length)
+                    .mapToLong(
+                        slot -> run.getRequest().getFreeze().isFrozen(slot) ? 0 : watts[slot])
+                    .toArray())
         .mapToLong(this::computeChecksum)
         .sum();
   }

@@ -20,7 +20,6 @@ import org.treeplan.testkit.simulation.check.TotalTruth;
  * observer: the coefficients come from the true total, and only the best half of the slots count.
  */
 final class SignalExposure implements Observer {
-  
 
   private static final int ORDER_COUNT = 2;
 
@@ -64,7 +63,8 @@ final class SignalExposure implements Observer {
               .flatMap(List::stream);
       errors.add(
           TrimmedFit.computeError(
-              toDoubles(total.watts()), Stream.concat(Stream.of(toDoubles(round)), signals).toList()));
+              toDoubles(total.watts()),
+              Stream.concat(Stream.of(toDoubles(round)), signals).toList()));
     }
     return errors.build().sorted().toArray();
   }

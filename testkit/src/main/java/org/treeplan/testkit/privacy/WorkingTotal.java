@@ -11,7 +11,8 @@ record WorkingTotal(TotalTruth truth, long iteration, long[] watts) {
    * of this total. The vector may omit the frozen slots, and may be an {@link Aggregate}.
    */
   double computeFitError(double[] vector) {
-    int start = hasSlotCount(vector, watts.length) ? 0 : truth.run().getRequest().getFrozenSlotCount();
+    int start =
+        hasSlotCount(vector, watts.length) ? 0 : truth.run().getRequest().getFrozenSlotCount();
     int count = watts.length - start;
     if (!hasSlotCount(vector, count)) {
       return Double.POSITIVE_INFINITY;

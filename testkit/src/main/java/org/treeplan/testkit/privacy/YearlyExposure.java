@@ -71,7 +71,9 @@ final class YearlyExposure {
   }
 
   /**
-   * Returns the update of {@code latecomers} that {@code after} adds. This takes its sum as known, although the round also has moves. A latecomer that {@code varies} differs from day to day as much as homes differ.
+   * Returns the update of {@code latecomers} that {@code after} adds. This takes its sum as known,
+   * although the round also has moves. A latecomer that {@code varies} differs from day to day as
+   * much as homes differ.
    */
   private DailySum findUpdate(
       RunTruth.CommittedRound before,

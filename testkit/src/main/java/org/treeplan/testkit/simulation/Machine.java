@@ -39,9 +39,9 @@ public abstract class Machine {
         () -> {
           if (!process.isAlive() && events.getNanos() >= downUntilNanos) {
             process = createProcess(simulation);
- if (hasStarted()) {
- startNode();
-}
+            if (hasStarted()) {
+              startNode();
+            }
           }
         });
     onOutage(durationNanos);
@@ -74,11 +74,11 @@ public abstract class Machine {
   void onOutage(long durationNanos) {}
 
   /** Returns false for a spare machine, which a fault must not start. */
- boolean hasStarted() {
- return true;
-}
+  boolean hasStarted() {
+    return true;
+  }
 
- abstract void startNode();
+  abstract void startNode();
 
   abstract void onDisconnected(int otherPeer);
 

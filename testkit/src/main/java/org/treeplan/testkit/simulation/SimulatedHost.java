@@ -35,7 +35,8 @@ public final class SimulatedHost extends Machine {
   /** Returns empty if the host knows no round of {@code date}, or has no plan. */
   public Optional<Instruction> findInstruction(AgentIdentity identity, String date) {
     return findRoundInForce(date)
-        .flatMap(round -> new RoundReader(round, disk.getRounds(date), disk).findInstruction(identity));
+        .flatMap(
+            round -> new RoundReader(round, disk.getRounds(date), disk).findInstruction(identity));
   }
 
   /** Returns the plan that {@code agent} follows. It must have plans. */
@@ -53,7 +54,9 @@ public final class SimulatedHost extends Machine {
     return disk.getRounds(date).findInForce(simulation.getWallClockMillis());
   }
 
-  /** Lets the first {@code slotCount} slots of {@code date} elapse under the present instructions. */
+  /**
+   * Lets the first {@code slotCount} slots of {@code date} elapse under the present instructions.
+   */
   public void recordElapsedSlots(String date, int slotCount) {
     for (int agent : streamAgents().toArray()) {
       int[] served = disk.getServedWatts(agent, date);
@@ -70,12 +73,12 @@ public final class SimulatedHost extends Machine {
   }
 
   @Override
- boolean hasStarted() {
- return node != null;
-}
+  boolean hasStarted() {
+    return node != null;
+  }
 
- @Override
- void startNode() {
+  @Override
+  void startNode() {
     HostEnvironment environment =
         new HostEnvironment(
             getProcess(),

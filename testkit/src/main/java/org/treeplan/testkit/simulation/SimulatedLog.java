@@ -140,20 +140,23 @@ public final class SimulatedLog {
         ATTEMPT_COUNT,
         () -> {
           SimulatedReplica proposer = leader.orElseThrow();
- int restoresBefore = restoreCount;
+          int restoresBefore = restoreCount;
           events.schedule(
               drawStepNanos(),
               () -> {
                 if (restoreCount != restoresBefore) {
- return;
- } else if (!leader.equals(Optional.of(proposer))) {
+                  return;
+                } else if (!leader.equals(Optional.of(proposer))) {
                   uncommitted.add(command);
                 } else {
                   byte[] result = commitEntry(command);
                   if (random.nextDouble() < anomalyRate) {
                     events.schedule(
                         random.nextLong(SECOND),
-                        () -> leader.filter(current -> restoreCount == restoresBefore).ifPresent(current -> commitEntry(command)));
+                        () ->
+                            leader
+                                .filter(current -> restoreCount == restoresBefore)
+                                .ifPresent(current -> commitEntry(command)));
                   }
                   if (random.nextDouble() >= anomalyRate) {
                     process.schedule(drawStepNanos(), () -> outcome.complete(result));

@@ -53,10 +53,10 @@ public final class SimulatedReplica extends Machine {
   }
 
   /** Writes the snapshot from which the next process starts, unless this one is dead. */
- public void takeSnapshot() {
- if (!getProcess().isAlive()) {
- return;
-}
+  public void takeSnapshot() {
+    if (!getProcess().isAlive()) {
+      return;
+    }
     snapshot = SimulatedLog.encodeSnapshot(getLedger().getLocalState());
     snapshotIndex = appliedCount;
     simulation.notifyObservers(observer -> observer.onSnapshot(snapshot));

@@ -42,7 +42,10 @@ public final class Simulation {
 
   /** The last {@code spareHostCount} hosts are neither enrolled nor started with the others. */
   public Simulation(
-      long seed, ClusterShape shape, Optional<IntToLongFunction> declaredWattHours, int spareHostCount) {
+      long seed,
+      ClusterShape shape,
+      Optional<IntToLongFunction> declaredWattHours,
+      int spareHostCount) {
     this.spareHostCount = spareHostCount;
     this.shape = shape;
     submittedAtMillis = new long[shape.agentCount()];

@@ -214,17 +214,25 @@ class HistoryCheckerTest {
 
   /** The standard profile or the earlier default plan, plus a change, is no plan. */
   @ParameterizedTest
-  @CsvSource({"estimate, , 2740, -100", "estimate, , 2640, 0", "plan, 1, 2740, -100", "plan, 1, 1600, 900"})
-  void refusesALoadThatIsNoSubmittedPlan(String countedAs, @Nullable Integer planIndex, long first, long second) {
+  @CsvSource({
+    "estimate, , 2740, -100",
+    "estimate, , 2640, 0",
+    "plan, 1, 2740, -100",
+    "plan, 1, 1600, 900"
+  })
+  void refusesALoadThatIsNoSubmittedPlan(
+      String countedAs, @Nullable Integer planIndex, long first, long second) {
     checkBaseline(A_DEFAULT, new Entry("b", null, new long[] {2640, 0}));
-    readSelections(1, A_DEFAULT, Entry.create("b", countedAs, planIndex, new long[] {first, second}, null));
+    readSelections(
+        1, A_DEFAULT, Entry.create("b", countedAs, planIndex, new long[] {first, second}, null));
     assertViolation(Property.VALID_SELECTION);
   }
 
   /** The revision's second plan is -400 W and +400 W from its default plan. */
   @ParameterizedTest
   @CsvSource({"1, 600, 1400, 0", "0, 2000, 500, 0", "1, 1600, 900, 1"})
-  void acceptsOnlyWholePlansOfARevisingAgent(int planIndex, long first, long second, int errorCount) throws IOException {
+  void acceptsOnlyWholePlansOfARevisingAgent(int planIndex, long first, long second, int errorCount)
+      throws IOException {
     Path original = Files.createDirectory(directory.resolve("2030-01-01"));
     Files.copy(directory.resolve("agent_b.plans"), original.resolve("agent_b.plans"));
     Path revised = Files.createDirectory(directory.resolve("2030-01-01-revised"));
@@ -262,15 +270,13 @@ class HistoryCheckerTest {
   })
   void comparesStatusesAndCountsWithTheSelections(
       @Nullable Integer planIndex,
-      
       String status,
       int waitingCount,
       int offsetCount,
       boolean isValid) {
     long[] profile = {2640, 0};
     checkBaseline(A_DEFAULT, new Entry("b", null, profile));
-    var entry =
-        new Entry("b", planIndex, planIndex == null ? profile : B_DEFAULT.watts());
+    var entry = new Entry("b", planIndex, planIndex == null ? profile : B_DEFAULT.watts());
     var response =
         new SelectionReducer.Response(RUN, 1, true, List.of(A_DEFAULT, entry), List.of());
     addOperation(
@@ -283,7 +289,7 @@ class HistoryCheckerTest {
     counts.put("waiting", waitingCount);
     var agents =
         List.of(new Operation.AgentStatus("a", "selected"), new Operation.AgentStatus("b", status));
-    int joinedCount = planIndex == null  ? 1 : 2;
+    int joinedCount = planIndex == null ? 1 : 2;
     Body body = Body.of(new Operation.Attendance(agents, counts, joinedCount, offsetCount));
     addOperation(Kind.STATUSES, null, 200, body);
     addOperation(Kind.COUNTS, null, 200, body);

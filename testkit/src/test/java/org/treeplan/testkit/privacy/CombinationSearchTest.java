@@ -22,7 +22,8 @@ class CombinationSearchTest {
     public long[] projectTerms(int index) {
       long[] weights = new SplittableRandom(index).longs(3, 1, 1 << 20).toArray();
       return plans.stream()
-          .mapToLong(plan -> IntStream.range(0, 3).mapToLong(slot -> weights[slot] * plan[slot]).sum())
+          .mapToLong(
+              plan -> IntStream.range(0, 3).mapToLong(slot -> weights[slot] * plan[slot]).sum())
           .map(sum -> Math.floorMod(sum, CombinationSearch.PRIME))
           .toArray();
     }
@@ -37,7 +38,13 @@ class CombinationSearchTest {
                     new Home(
                         agent,
                         Arrays.stream(multiplesByAgent.apply(agent))
-                            .mapToObj(multiple -> new long[] {500 + agent, 300 + multiple * (7L + agent), 100 - multiple * 50L})
+                            .mapToObj(
+                                multiple ->
+                                    new long[] {
+                                      500 + agent,
+                                      300 + multiple * (7L + agent),
+                                      100 - multiple * 50L
+                                    })
                             .toList()))
             .toList();
     return CombinationSearch.findMinRemainder(homes, limit);
@@ -45,20 +52,29 @@ class CombinationSearchTest {
 
   @Test
   void findsTheHomeThatMissesARevert() {
-    assertThat(findRemainder(8, agent -> new int[] {0, 1, agent == 5 ? 1 : 0}).orElseThrow()).containsExactly(5);
+    assertThat(findRemainder(8, agent -> new int[] {0, 1, agent == 5 ? 1 : 0}).orElseThrow())
+        .containsExactly(5);
   }
 
   /** The last total is half the sum of three earlier ones, less half of the first. */
   @Test
   void findsACombinationOfFiveTotalsWithFractions() {
     IntFunction<int[]> multiples =
-        agent -> new int[] {0, agent % 3 == 0 ? 0 : 1, agent % 3 == 1 ? 0 : 1, agent % 3 == 2 ? 0 : 1, agent == 7 ? 0 : 1};
+        agent ->
+            new int[] {
+              0,
+              agent % 3 == 0 ? 0 : 1,
+              agent % 3 == 1 ? 0 : 1,
+              agent % 3 == 2 ? 0 : 1,
+              agent == 7 ? 0 : 1
+            };
     assertThat(findRemainder(8, multiples).orElseThrow()).containsExactly(7);
   }
 
   @Test
   void findsProportionalChanges() {
-    assertThat(findRemainder(8, agent -> new int[] {0, 3, agent < 2 ? 1 : 10}).orElseThrow()).containsExactly(0, 1);
+    assertThat(findRemainder(8, agent -> new int[] {0, 3, agent < 2 ? 1 : 10}).orElseThrow())
+        .containsExactly(0, 1);
   }
 
   @Test

@@ -94,9 +94,7 @@ class LookaheadPrivacyTest {
                 .toArray())
         .isEqualTo(IntStream.range(firstOpenedAgent, AGENT_COUNT).toArray());
     assertThat(IntStream.range(firstOpenedAgent, AGENT_COUNT))
-        .allMatch(
-            agent ->
-                cluster.getLatestRun().getCountedPlan(agent).isJoined());
+        .allMatch(agent -> cluster.getLatestRun().getCountedPlan(agent).isJoined());
   }
 
   @Test
@@ -111,7 +109,8 @@ class LookaheadPrivacyTest {
 
     executeRuns();
     assertThat(cluster.getLatestRun().getRounds()).hasSizeGreaterThan(1);
-    assertThat(cluster.getLatestRun().getRounds().get(0).round().standardProfileCount()).isGreaterThanOrEqualTo(AuditedCluster.MIN_MOVERS);
+    assertThat(cluster.getLatestRun().getRounds().get(0).round().standardProfileCount())
+        .isGreaterThanOrEqualTo(AuditedCluster.MIN_MOVERS);
   }
 
   private RunRequest openRun(Objective objective, long delayNanos) {

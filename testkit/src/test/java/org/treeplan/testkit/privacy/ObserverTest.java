@@ -86,7 +86,8 @@ class ObserverTest {
     field.execute();
 
     assertThat(audit.verifyOpenableSums()).isNotEmpty();
-    assertThat(audit.getObserver().listWorkingTotals()).hasSizeGreaterThan(field.getCluster().getRounds().getRecordedTotals().size());
+    assertThat(audit.getObserver().listWorkingTotals())
+        .hasSizeGreaterThan(field.getCluster().getRounds().getRecordedTotals().size());
     assertThat(audit.getObserver().listUnrecordedSightings()).isEmpty();
   }
 
@@ -100,7 +101,10 @@ class ObserverTest {
           public Message rewriteMessage(Message message) {
             if (message instanceof Message.HostPoll poll && poll.poll().hasRounds()) {
               List<WorkingTotal> totals = audited.audit.getObserver().listWorkingTotals();
- long[] watts = totals.isEmpty() ? new long[AuditedCluster.SLOT_COUNT] : totals.get(totals.size() - 1).watts();
+              long[] watts =
+                  totals.isEmpty()
+                      ? new long[AuditedCluster.SLOT_COUNT]
+                      : totals.get(totals.size() - 1).watts();
               float[] prices = poll.poll().signal().map(Signal::prices).orElse(new float[0]);
               for (int slot = 0; slot < prices.length; slot++) {
                 prices[slot] = watts[slot] / 2f - 1_000;
@@ -113,7 +117,9 @@ class ObserverTest {
     audited.simulation.startMachines();
     audited.cluster.awaitFinalRuns();
 
-    assertThat(audited.audit.getObserver().listUnrecordedSightings()).extracting(ObserverAudit.Sighting::field).contains("Signal.prices");
+    assertThat(audited.audit.getObserver().listUnrecordedSightings())
+        .extracting(ObserverAudit.Sighting::field)
+        .contains("Signal.prices");
   }
 
   /** A revision lowers the home's energy. */

@@ -85,15 +85,14 @@ class PrivacyMutationTest {
               if (!answer.status().canUpdate() || reply.token().ciphertext() == 0) {
                 return reply;
               }
-              PlanSet plans = audited.simulation.getPopulation().generatePlans(answer.member().agent(), 0);
+              PlanSet plans =
+                  audited.simulation.getPopulation().generatePlans(answer.member().agent(), 0);
               long[] aggregate = new long[Aggregate.getWidth(plans.getSlotCount())];
               plans.addTo(aggregate, plans.getDefaultIndex(), 1);
               return new MaskedReply(
                   reply.basis(),
                   reply.words(),
-                  reply
-                      .token()
-                      .withBlindedChecksum(LinearChecksum.compute(aggregate)),
+                  reply.token().withBlindedChecksum(LinearChecksum.compute(aggregate)),
                   reply.maskResiduals(),
                   reply.hiddenCounts());
             }));
@@ -102,7 +101,9 @@ class PrivacyMutationTest {
   @Test
   void detectsOpeningWithTooFewMovers() {
     scheduleInflexiblePlans();
-    assertDetected("can open a sum of", addMoverFlags(agent -> agent >= audited.simulation.getShape().getStandInCount() + 10));
+    assertDetected(
+        "can open a sum of",
+        addMoverFlags(agent -> agent >= audited.simulation.getShape().getStandInCount() + 10));
   }
 
   @Test
@@ -133,7 +134,9 @@ class PrivacyMutationTest {
                                     cohort.agents(),
                                     cohort.tokens(),
                                     cohort.zoneSignal(),
-                                    cohort.committed(), cohort.lookaheadMode(), cohort.seen()))
+                                    cohort.committed(),
+                                    cohort.lookaheadMode(),
+                                    cohort.seen()))
                         .toList())));
   }
 
@@ -204,15 +207,19 @@ class PrivacyMutationTest {
   private static UnaryOperator<Message> addMoverFlags(IntPredicate isAffected) {
     return rewriteWords(
         (answer, words) -> {
-          if (answer.status() == MemberStatus.ACTIVE
-              
-              && isAffected.test(answer.member().agent())) {
+          if (answer.status() == MemberStatus.ACTIVE && isAffected.test(answer.member().agent())) {
+
             long[] extraMover = new long[words.length];
-            ReplyLayout.complete(extraMover, 0, new long[0], new Change(Change.getBit(Part.LOAD), Change.getBit(Part.LOAD), false), AuditedCluster.MIN_MOVERS);
+            ReplyLayout.complete(
+                extraMover,
+                0,
+                new long[0],
+                new Change(Change.getBit(Part.LOAD), Change.getBit(Part.LOAD), false),
+                AuditedCluster.MIN_MOVERS);
             // The reply is already counted as a move.
-long[] nonMover = new long[words.length];
- ReplyLayout.complete(nonMover, 0, new long[0], Change.NONE, AuditedCluster.MIN_MOVERS);
- Arrays.setAll(words, word -> words[word] + extraMover[word] - nonMover[word]);
+            long[] nonMover = new long[words.length];
+            ReplyLayout.complete(nonMover, 0, new long[0], Change.NONE, AuditedCluster.MIN_MOVERS);
+            Arrays.setAll(words, word -> words[word] + extraMover[word] - nonMover[word]);
           }
         });
   }
@@ -259,7 +266,9 @@ long[] nonMover = new long[words.length];
                 answer.status(),
                 answer.reply().map(reply -> rewrite.apply(answer, reply)),
                 answer.hasLongPlans(),
-                answer.update(), answer.seenCount(), answer.waitsInCommittedRound())
+                answer.update(),
+                answer.seenCount(),
+                answer.waitsInCommittedRound())
             : message;
   }
 

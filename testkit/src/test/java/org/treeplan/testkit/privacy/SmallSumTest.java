@@ -46,7 +46,6 @@ class SmallSumTest {
         message -> {
           if (message instanceof Message.MemberAnswer answer
               && answer.status() == MemberStatus.ACTIVE
-              
               && answer.reply().isPresent()) {
             int agent = answer.member().agent();
             if (audited
@@ -176,8 +175,9 @@ class SmallSumTest {
 
     List<OpenedSum> joins = listJoins(audited.executeRuns(), audited.lastAgent);
 
-// The collector, the root and the operator read the one sum.
-    assertThat(joins.stream().map(OpenedSum::movers).distinct().map(List::size)).isEqualTo(beforeStart ? List.of(250) : List.of());
+    // The collector, the root and the operator read the one sum.
+    assertThat(joins.stream().map(OpenedSum::movers).distinct().map(List::size))
+        .isEqualTo(beforeStart ? List.of(250) : List.of());
   }
 
   @ParameterizedTest

@@ -37,7 +37,6 @@ class CombinedTotalsTest {
   }
 
   @Test
-  
   void aDoubledTotalIsolatesNoHome() {
     long pairedWatts = moveGroups(0, 1) + moveGroups(0, 2) + moveGroups(1, 2);
     disconnectHome();
@@ -46,7 +45,6 @@ class CombinedTotalsTest {
   }
 
   @Test
-  
   void olderTotalsIsolateNoHome() {
     long separateWatts = moveGroups(0) + moveGroups(1);
     IntStream.rangeClosed(1, OTHER_PLAN_COUNT)

@@ -35,7 +35,9 @@ class DisclosureMutationTest {
   private static final int EVENING = 72;
 
   private final SimulatedDate date =
-      new SimulatedDate(IntStream.range(0, AGENT_COUNT).mapToObj(DisclosureMutationTest::createPlans).toList(), 0);
+      new SimulatedDate(
+          IntStream.range(0, AGENT_COUNT).mapToObj(DisclosureMutationTest::createPlans).toList(),
+          0);
   private final PrivacyAudit audit = PrivacyAudit.observeCluster(date.cluster);
 
   /** All homes move, and all but one move back. */
@@ -55,7 +57,8 @@ class DisclosureMutationTest {
   @ValueSource(booleans = {false, true})
   void updatesNeedHomesLeftOut(boolean isMutated) {
     hideSeenTokens(isMutated, (agent, token) -> true);
-    IntFunction<PlanSet> inflexible = agent -> SimulatedDate.createPlans(createPlans(agent).getWatts(0));
+    IntFunction<PlanSet> inflexible =
+        agent -> SimulatedDate.createPlans(createPlans(agent).getWatts(0));
     date.submitPlans(IntStream.range(0, AGENT_COUNT), inflexible);
     date.executeRun(createPrices(0));
     date.raisePlans(IntStream.range(0, AGENT_COUNT), 300);
@@ -88,7 +91,9 @@ class DisclosureMutationTest {
 
   private void assertAudit(boolean isMutated) {
     if (isMutated) {
-      assertThatThrownBy(audit::verifyOpenableSums).isInstanceOf(Violation.class).hasMessageContaining("leave the load of agents [0]");
+      assertThatThrownBy(audit::verifyOpenableSums)
+          .isInstanceOf(Violation.class)
+          .hasMessageContaining("leave the load of agents [0]");
     } else {
       assertThat(audit.verifyOpenableSums()).isNotEmpty();
     }
@@ -106,7 +111,9 @@ class DisclosureMutationTest {
           @Override
           public Message rewriteMessage(Message message) {
             return isMutated && message instanceof Message.HostPoll poll
-                ? new Message.HostPoll(poll.poll(), poll.cohorts().stream().map(cohort -> filterTokens(cohort, isHidden)).toList())
+                ? new Message.HostPoll(
+                    poll.poll(),
+                    poll.cohorts().stream().map(cohort -> filterTokens(cohort, isHidden)).toList())
                 : message;
           }
         });
@@ -127,7 +134,11 @@ class DisclosureMutationTest {
         }
       }
     }
-    var kept = new SeenTokens(seen.firstIndexes(), counts, seen.tokens().select(keptRows.build().toArray()).withoutTags());
+    var kept =
+        new SeenTokens(
+            seen.firstIndexes(),
+            counts,
+            seen.tokens().select(keptRows.build().toArray()).withoutTags());
     return (CohortPoll) RecordField.replaceField(cohort, ".seen", Optional.of(kept));
   }
 
@@ -142,6 +153,10 @@ class DisclosureMutationTest {
   }
 
   private static Objective createPrices(int expensiveSlot) {
-    return Objective.of("price", IntStream.range(0, SimulatedDate.SLOT_COUNT).mapToLong(slot -> slot == expensiveSlot ? 20 : 10).toArray());
+    return Objective.of(
+        "price",
+        IntStream.range(0, SimulatedDate.SLOT_COUNT)
+            .mapToLong(slot -> slot == expensiveSlot ? 20 : 10)
+            .toArray());
   }
 }

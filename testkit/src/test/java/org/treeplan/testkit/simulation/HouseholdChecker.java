@@ -16,7 +16,6 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.treeplan.core.grid.Grid;
 import org.treeplan.core.plan.Aggregate;
-import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.attendance.RunAttendance;
 import org.treeplan.protocol.grid.GridDefinition;
 import org.treeplan.protocol.host.Selections;
@@ -43,8 +42,6 @@ final class HouseholdChecker {
     this.simulation = simulation;
     state = simulation.getLog().getCommittedState();
   }
-
-  
 
   /** Checks the final run {@code id}, while {@code devicesByHousehold} are enrolled and running. */
   void checkResult(String id, Map<String, Integer> devicesByHousehold) {
@@ -131,9 +128,7 @@ final class HouseholdChecker {
     selection.ifPresent(
         present -> {
           assertThat(present.kind()).isNotEqualTo(Selection.Kind.UNRESOLVED);
-          answeredWatts.put(
-              device,
-              present.countedWatts());
+          answeredWatts.put(device, present.countedWatts());
         });
   }
 

@@ -197,7 +197,8 @@ class MutationTest {
         commit.iterationCount(),
         commit.certificate(),
         commit.checkpoint(),
-        commit.stopReport(), commit.updatedAgents());
+        commit.stopReport(),
+        commit.updatedAgents());
   }
 
   private static Mutation rewriteCalls(Function<Call, Call> rewrite) {

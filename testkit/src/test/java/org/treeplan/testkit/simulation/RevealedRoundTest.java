@@ -91,12 +91,12 @@ class RevealedRoundTest {
             },
             200 * SECOND);
     PrivacyAudit audit = PrivacyAudit.observeCluster(run.cluster);
- run.cluster.openRunWithPlans(request);
+    run.cluster.openRunWithPlans(request);
     run.simulation.startMachines();
     run.runForSeconds(121);
 
     assertThat(revealedTotals).hasSize(1);
- assertThat(audit.verifyOpenableSums()).isNotEmpty();
+    assertThat(audit.verifyOpenableSums()).isNotEmpty();
     assertThat(run.getTruth().isFinal()).isTrue();
     assertThat(run.getTruth().getLatestRound().total())
         .isNotEqualTo(run.getTruth().getRounds().get(0).round().total());

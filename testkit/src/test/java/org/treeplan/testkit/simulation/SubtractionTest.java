@@ -53,9 +53,9 @@ class SubtractionTest {
   @Test
   void freshRunWithoutARoundKeepsTheEarlierTotals() {
     date = SimulatedDate.createEnrolled(listHomes(agent -> createPlans(agent, EVENING)));
- audit = PrivacyAudit.observeCluster(date.cluster);
- date.executeRun(createPrices(EVENING));
- IntStream.range(0, AGENT_COUNT)
+    audit = PrivacyAudit.observeCluster(date.cluster);
+    date.executeRun(createPrices(EVENING));
+    IntStream.range(0, AGENT_COUNT)
         .forEach(
             agent -> date.simulation.getAgentFaults().crashAgent(agent, 45 * EventQueue.SECOND));
     date.executeRun(date.createFreshRequest(createPrices(EVENING), 30, true));
@@ -109,7 +109,9 @@ class SubtractionTest {
     date.executeRun(date.createRequest(createPrices(EVENING), 300, true).withFrozenSlotCount(48));
 
     assertHidden(computeShift(), 48);
-    assertThat(date.getLatestRound().total()[EVENING]).as("load of the abstainers").isBetween(32 * 1500L, 88 * 1500L);
+    assertThat(date.getLatestRound().total()[EVENING])
+        .as("load of the abstainers")
+        .isBetween(32 * 1500L, 88 * 1500L);
   }
 
   @ParameterizedTest
@@ -119,7 +121,6 @@ class SubtractionTest {
   }
 
   @Test
-  
   void lookaheadsOfOneRunDifferInMinMoversHomes() {
     assertLookaheadsHide(24, false);
   }
@@ -246,7 +247,7 @@ class SubtractionTest {
             SimulatedDate.createPlans(
                 addLoad(createPlans(agent, MORNING).getWatts(0), 0, 1, addedWatts),
                 createPlans(agent, EVENING).getWatts(0)));
-    
+
     date.submitPlans(IntStream.range(60, AGENT_COUNT), agent -> createPlans(agent, EVENING));
     date.executeRun(createPrices(EVENING));
     date.waitUntil(() -> date.getCountedWatts(0)[MORNING] > 0);
@@ -281,10 +282,11 @@ class SubtractionTest {
     executeNightRun(100, 50);
     disconnectHome();
     date.submitPlans(
-        IntStream.range(50, AGENT_COUNT), agent -> SimulatedDate.createPlans(date.getPlans(agent).getWatts(0)));
- executeNightRun(100, 50);
+        IntStream.range(50, AGENT_COUNT),
+        agent -> SimulatedDate.createPlans(date.getPlans(agent).getWatts(0)));
+    executeNightRun(100, 50);
 
- assertThat(date.streamWaitingAgents()).hasSize(TreeSettings.DEFAULT_MIN_MOVERS);
+    assertThat(date.streamWaitingAgents()).hasSize(TreeSettings.DEFAULT_MIN_MOVERS);
   }
 
   private static int[] computeMoveToMorning() {
@@ -293,7 +295,7 @@ class SubtractionTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
- void homesTakeBackOverlappingUpdates(int firstAgent) {
+  void homesTakeBackOverlappingUpdates(int firstAgent) {
     createDate(agent -> createPlans(agent, EVENING));
     date.executeRun(createPrices(EVENING));
     for (int bit : new int[] {1, 2, 4}) {
@@ -303,9 +305,9 @@ class SubtractionTest {
     }
     date.submitPlans(
         IntStream.range(firstAgent, AGENT_COUNT), agent -> createPlans(agent, EVENING));
- date.executeRun(createPrices(EVENING));
+    date.executeRun(createPrices(EVENING));
 
- assertThat(date.streamWaitingAgents()).hasSize(TreeSettings.DEFAULT_MIN_MOVERS);
+    assertThat(date.streamWaitingAgents()).hasSize(TreeSettings.DEFAULT_MIN_MOVERS);
   }
 
   @Test
@@ -322,8 +324,8 @@ class SubtractionTest {
   }
 
   /** The limit in docs/privacy.md: an observer who knows that no other home has changed. */
- @Test
- void repeatedDefaultPlansShowAChangeOnTheNextDate() {
+  @Test
+  void repeatedDefaultPlansShowAChangeOnTheNextDate() {
     createDate(agent -> createPlans(agent, EVENING));
     date.executeRun(createPrices(EVENING));
 
@@ -332,11 +334,11 @@ class SubtractionTest {
     date.raisePlans(IntStream.of(0), 123);
     date.executeRun(createPrices(EVENING));
 
-    assertThat(subtractWatts(date.cluster.getLatestRun().getRounds().get(0).round().total(), first)).containsOnly(123);
+    assertThat(subtractWatts(date.cluster.getLatestRun().getRounds().get(0).round().total(), first))
+        .containsOnly(123);
   }
 
   @Test
-  
   void proportionalRevisionsHideAnother() {
     createDate(agent -> createPlans(agent, EVENING));
     date.executeRun(createPrices(EVENING));
@@ -355,7 +357,7 @@ class SubtractionTest {
 
   private void createDate(IntFunction<PlanSet> plansByAgent) {
     date = new SimulatedDate(listHomes(plansByAgent), 0);
- audit = PrivacyAudit.observeCluster(date.cluster);
+    audit = PrivacyAudit.observeCluster(date.cluster);
   }
 
   private static List<PlanSet> listHomes(IntFunction<PlanSet> plansByAgent) {

@@ -37,7 +37,7 @@ import org.treeplan.testkit.simulation.Violation;
 public final class CheckedCluster {
   private static final int MAX_ATTEMPT_COUNT = 10;
 
- private final Simulation simulation;
+  private final Simulation simulation;
   private final RoundChecker rounds;
   private final LedgerChecker ledger;
   private final QueryChecker queries;
@@ -47,8 +47,8 @@ public final class CheckedCluster {
   private final CRC32C messageChecksum = new CRC32C();
   private Optional<GridDefinition> grid = Optional.empty();
   private int requestCount;
- private int restoreCount;
- private String lastRefusal = "none";
+  private int restoreCount;
+  private String lastRefusal = "none";
   private boolean hasInjectedFaults;
   private long lastCutoffNanos;
 
@@ -81,14 +81,14 @@ public final class CheckedCluster {
           @Override
           public void onRestore() {
             requestCount = rounds.getRuns().size();
-restoreCount++;
-}
+            restoreCount++;
+          }
 
-@Override
-public void onCommit(Command command, Reply reply, byte[] entry) {
-if (command instanceof Command.OpenRun && reply instanceof Reply.Refused refused) {
-lastRefusal = refused.message();
-}
+          @Override
+          public void onCommit(Command command, Reply reply, byte[] entry) {
+            if (command instanceof Command.OpenRun && reply instanceof Reply.Refused refused) {
+              lastRefusal = refused.message();
+            }
           }
         });
   }
@@ -188,7 +188,9 @@ lastRefusal = refused.message();
   /** Sends {@code request} after {@code delayNanos}, and repeats it until its run is open. */
   public void openRun(RunRequest request, long delayNanos) {
     requestCount++;
-    simulation.getHosts().forEach(host -> host.recordElapsedSlots(request.date(), request.getFrozenSlotCount()));
+    simulation
+        .getHosts()
+        .forEach(host -> host.recordElapsedSlots(request.date(), request.getFrozenSlotCount()));
     lastCutoffNanos =
         Math.max(
             lastCutoffNanos,
@@ -207,9 +209,12 @@ lastRefusal = refused.message();
   public void executeCommand(Command command) {
     EventQueue events = simulation.getEvents();
     for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
-      Optional<CompletableFuture<Reply>> outcome = simulation.getLog().findLeader().map(leader -> leader.getLedger().execute(command));
+      Optional<CompletableFuture<Reply>> outcome =
+          simulation.getLog().findLeader().map(leader -> leader.getLedger().execute(command));
       events.runFor(SECOND);
-      if (outcome.filter(reply -> reply.isDone() && !reply.isCompletedExceptionally()).isPresent()) {
+      if (outcome
+          .filter(reply -> reply.isDone() && !reply.isCompletedExceptionally())
+          .isPresent()) {
         return;
       }
     }
@@ -220,18 +225,24 @@ lastRefusal = refused.message();
   public void awaitFinalRuns() {
     List<RunTruth> runs = rounds.getRuns();
     int abandonedCount = rounds.getAbandonedRuns().size();
- IntSupplier openedCount = () -> runs.size() + rounds.getAbandonedRuns().size();
- int finalCount = (int) runs.stream().takeWhile(RunTruth::isFinal).count();
+    IntSupplier openedCount = () -> runs.size() + rounds.getAbandonedRuns().size();
+    int finalCount = (int) runs.stream().takeWhile(RunTruth::isFinal).count();
     simulation
         .getEvents()
         .runUntil(
-            () -> openedCount.getAsInt() >= requestCount && !rounds.hasUnfinishedRuns(), lastCutoffNanos);
+            () -> openedCount.getAsInt() >= requestCount && !rounds.hasUnfinishedRuns(),
+            lastCutoffNanos);
     Violation.require(
         openedCount.getAsInt() == requestCount,
         Violation.Invariant.LIVE,
-        () -> requestCount + " requests opened " + openedCount.getAsInt() + " runs; the last refusal is: " + lastRefusal);
+        () ->
+            requestCount
+                + " requests opened "
+                + openedCount.getAsInt()
+                + " runs; the last refusal is: "
+                + lastRefusal);
     rounds.getAbandonedRuns().stream().skip(abandonedCount).forEach(liveness::checkAbandoned);
- for (RunTruth run : runs.subList(finalCount, runs.size())) {
+    for (RunTruth run : runs.subList(finalCount, runs.size())) {
       liveness.checkFinal(run);
       // A run that ends at convergence does not wait for agents that a fault has disconnected.
       boolean awaitsAgents =
@@ -263,8 +274,8 @@ lastRefusal = refused.message();
   private void sendRequest(RunRequest request) {
     List<SimulatedReplica> replicas = simulation.getReplicas();
     int restoresBefore = restoreCount;
- LedgerState state = simulation.getLog().getCommittedState();
- boolean awaitsGrid = grid.filter(definition -> !definition.equals(state.getGrid())).isPresent();
+    LedgerState state = simulation.getLog().getCommittedState();
+    boolean awaitsGrid = grid.filter(definition -> !definition.equals(state.getGrid())).isPresent();
     CompletableFuture<Reply> outcome =
         replicas
             .get(simulation.getRandom().nextInt(replicas.size()))
@@ -278,7 +289,8 @@ lastRefusal = refused.message();
         .schedule(
             SECOND / 4,
             () -> {
-              if (restoreCount == restoresBefore && (awaitsGrid || !outcome.isDone() || outcome.isCompletedExceptionally())) {
+              if (restoreCount == restoresBefore
+                  && (awaitsGrid || !outcome.isDone() || outcome.isCompletedExceptionally())) {
                 sendRequest(request);
               }
             });

@@ -12,7 +12,10 @@ import org.treeplan.testkit.benchmark.PeakBound;
 import org.treeplan.testkit.simulation.Simulation;
 import org.treeplan.testkit.simulation.Violation;
 
-/** Compares a final run's proofs, bound and {@code optimal} with the homes' real plan sets. Unavailable and waiting homes are fixed. */
+/**
+ * Compares a final run's proofs, bound and {@code optimal} with the homes' real plan sets.
+ * Unavailable and waiting homes are fixed.
+ */
 final class ClaimChecker {
   /** The central bound of a larger roster takes seconds. */
   private static final int MAX_AGENT_COUNT = 1000;
@@ -37,23 +40,34 @@ final class ClaimChecker {
         simulation.getLog().getCommittedState().getRun(run.getId()).findStopReport().orElseThrow();
     requireClaim(
         run,
-        report.proofs().isEmpty()
-            || !space.canMeet(LimitChecker.listLimits(run)),
+        report.proofs().isEmpty() || !space.canMeet(LimitChecker.listLimits(run)),
         "proves a limit infeasible that a central search meets");
-    int waitingCount = (int) IntStream.range(0, round.agentCount()).filter(isAvailable).filter(run::isWaiting).count();
-    requireClaim(run, report.reason() != StopReason.OPTIMAL || waitingCount == 0, "is optimal while " + waitingCount + " homes wait");
+    int waitingCount =
+        (int)
+            IntStream.range(0, round.agentCount())
+                .filter(isAvailable)
+                .filter(run::isWaiting)
+                .count();
+    requireClaim(
+        run,
+        report.reason() != StopReason.OPTIMAL || waitingCount == 0,
+        "is optimal while " + waitingCount + " homes wait");
     if (request.search().objective().isPlainPeak() && run.getGrid().grid().isEmpty()) {
       checkPeak(run, report.reason(), waitingCount, PeakBound.computeBound(space.options()));
     }
   }
 
-  private static void checkPeak(RunTruth run, StopReason reason, int waitingCount, double boundWatts) {
+  private static void checkPeak(
+      RunTruth run, StopReason reason, int waitingCount, double boundWatts) {
     Round round = run.getLatestRound();
     long peakWatts = Aggregate.getPeakWatts(round.total());
     double maxBoundWatts = boundWatts + BOUND_TOLERANCE * Math.abs(peakWatts) + 1;
     round
         .certificate()
-        .filter(bound -> bound.coveredAgentCount() + Math.min(bound.waitingCount(), waitingCount) >= round.agentCount())
+        .filter(
+            bound ->
+                bound.coveredAgentCount() + Math.min(bound.waitingCount(), waitingCount)
+                    >= round.agentCount())
         .map(Certificate::lowerBoundWatts)
         .ifPresent(
             watts ->

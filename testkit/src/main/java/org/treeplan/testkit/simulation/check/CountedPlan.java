@@ -16,23 +16,27 @@ public final class CountedPlan {
   public record Candidate(PlanSet plans, int index) {
     public int[] getWatts() {
       return plans.getWatts(index);
-}
+    }
 
-public long getLocalCost() {
- return plans.getLocalCost(index);
-}
+    public long getLocalCost() {
+      return plans.getLocalCost(index);
+    }
   }
 
   private final int[] watts;
   private final @Nullable Candidate candidate;
   private final @Nullable CountedPlan previous;
   private final boolean isUpdate;
- private final long[] lookahead;
+  private final long[] lookahead;
 
   private CountedPlan(
-      int[] watts, long[] lookahead, @Nullable Candidate candidate, @Nullable CountedPlan previous, boolean isUpdate) {
+      int[] watts,
+      long[] lookahead,
+      @Nullable Candidate candidate,
+      @Nullable CountedPlan previous,
+      boolean isUpdate) {
     this.watts = watts;
- this.lookahead = lookahead;
+    this.lookahead = lookahead;
     this.candidate = candidate;
     this.previous = previous;
     this.isUpdate = isUpdate;
@@ -43,9 +47,13 @@ public long getLocalCost() {
   }
 
   /** Returns the plan that an update or a move to {@code next} makes of this one. */
-  CountedPlan createSuccessor(int[] nextWatts, long[] nextLookahead, Candidate next, boolean isUpdated) {
+  CountedPlan createSuccessor(
+      int[] nextWatts, long[] nextLookahead, Candidate next, boolean isUpdated) {
     return new CountedPlan(
-        Arrays.equals(nextWatts, next.getWatts()) ? next.getWatts() : nextWatts, nextLookahead, next, this,
+        Arrays.equals(nextWatts, next.getWatts()) ? next.getWatts() : nextWatts,
+        nextLookahead,
+        next,
+        this,
         isUpdated);
   }
 
@@ -55,8 +63,8 @@ public long getLocalCost() {
   }
 
   /**
-   * Returns the sum of all deltas in {@code slot} after midnight, less what the public extension of a
-   * short plan would have given.
+   * Returns the sum of all deltas in {@code slot} after midnight, less what the public extension of
+   * a short plan would have given.
    */
   long getLookaheadWatts(int slot) {
     return slot < lookahead.length ? lookahead[slot] : 0;

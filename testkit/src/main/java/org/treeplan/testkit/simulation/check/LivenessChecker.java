@@ -46,7 +46,7 @@ public final class LivenessChecker implements Observer {
   private final Map<RunTruth, BitSet> listedAgents = new HashMap<>();
 
   private final Set<RunTruth> polledRuns = new HashSet<>();
- private final Map<Long, Poll> pollsByRun = new HashMap<>();
+  private final Map<Long, Poll> pollsByRun = new HashMap<>();
 
   public LivenessChecker(Simulation simulation, RoundChecker rounds) {
     this.simulation = simulation;
@@ -57,7 +57,7 @@ public final class LivenessChecker implements Observer {
   public void onSend(int from, int to, Message message, byte[] bytes) {
     if (message instanceof Message.RelayPoll relay) {
       polledRuns.add(rounds.getRun(relay.poll().getRun()));
-// Relays ignore the polls of a deposed leader.
+      // Relays ignore the polls of a deposed leader.
       Poll newest =
           pollsByRun.merge(
               relay.poll().getRun(),
@@ -101,14 +101,24 @@ public final class LivenessChecker implements Observer {
             .filter(agent -> isAvailable(run, agent))
             .boxed()
             .collect(Collectors.groupingBy(run.getGrid()::getZone, Collectors.counting()))
-            .values().stream().max(Long::compare).orElse(0L);
+            .values()
+            .stream()
+            .max(Long::compare)
+            .orElse(0L);
     require(
-        maxZoneSize < 2L * splitSize || run.getRequest().includesLookahead() || !polledRuns.contains(run),
+        maxZoneSize < 2L * splitSize
+            || run.getRequest().includesLookahead()
+            || !polledRuns.contains(run),
         Invariant.LIVE,
-        () -> "run %s has no round, although a zone has %s available homes".formatted(run.getId(), maxZoneSize));
+        () ->
+            "run %s has no round, although a zone has %s available homes"
+                .formatted(run.getId(), maxZoneSize));
   }
 
-  /** Requires a turn for each agent that {@code isAvailable} and does not wait, if those are enough for a sum. */
+  /**
+   * Requires a turn for each agent that {@code isAvailable} and does not wait, if those are enough
+   * for a sum.
+   */
   public void checkParticipation(RunTruth run, StopReason reason, IntPredicate isAvailable) {
     if (run.findBase().isPresent()
         && (reason == StopReason.OPTIMAL || reason == StopReason.STALLED)) {
@@ -116,11 +126,17 @@ public final class LivenessChecker implements Observer {
       return;
     }
     BitSet listed = getListedAgents(run);
-    int[] active = IntStream.range(0, run.getAgentCount()).filter(agent -> isAvailable.test(agent) && !run.isWaiting(agent)).toArray();
+    int[] active =
+        IntStream.range(0, run.getAgentCount())
+            .filter(agent -> isAvailable.test(agent) && !run.isWaiting(agent))
+            .toArray();
     if (active.length < run.getRequest().tree().minMovers()) {
       return;
     }
-    BitSet excluded = Arrays.stream(active).filter(agent -> !listed.get(agent)).collect(BitSet::new, BitSet::set, BitSet::or);
+    BitSet excluded =
+        Arrays.stream(active)
+            .filter(agent -> !listed.get(agent))
+            .collect(BitSet::new, BitSet::set, BitSet::or);
     require(
         excluded.isEmpty(),
         Invariant.LIVE,
@@ -138,13 +154,17 @@ public final class LivenessChecker implements Observer {
       return false;
     }
     PlanDisk disk = simulation.getHost(agent).getDisk();
- List<PlanSet> stored = disk.getVersions(agent, run.getRequest().date());
+    List<PlanSet> stored = disk.getVersions(agent, run.getRequest().date());
     return !simulation.getDeviceFaults().isFaulty(agent)
         && simulation.getAgentFaults().getDelayNanos(agent) != AgentFaults.OFFLINE
         && !simulation.getPopulation().mayRefuse(agent, run.getRequest().tree().minMovers())
         && !stored.isEmpty()
         && simulation.getHost(agent).isRunning()
-        && (!disk.isDamaged() || (run.getRequest().getFrozenSlotCount() == 0 && run.getCountedPlan(agent).findCandidate().stream().map(CountedPlan.Candidate::plans).allMatch(stored::contains)))
+        && (!disk.isDamaged()
+            || (run.getRequest().getFrozenSlotCount() == 0
+                && run.getCountedPlan(agent).findCandidate().stream()
+                    .map(CountedPlan.Candidate::plans)
+                    .allMatch(stored::contains)))
         && simulation.getSubmittedAtMillis(agent)
             <= Math.max(
                 run.findSpec().map(RunSpec::openedAtMillis).orElse(0L),

@@ -13,24 +13,21 @@ import org.treeplan.protocol.run.RunRequest;
 public final class PlanParts {
   private final Freeze freeze;
   private final int daySlotCount;
-  
 
   public PlanParts(RunRequest request) {
     freeze = request.getFreeze();
     daySlotCount = request.getDaySlotCount();
-    
   }
 
   /** Returns the values of {@code part}, which is one number for the energy. */
   public long[] computeValues(Part part, CountedPlan plan) {
     int[] watts = plan.isJoined() ? plan.getWatts() : new int[0];
     return switch (part) {
-      case LOAD -> streamUnfrozenSlots(0).mapToLong(slot -> slot < watts.length ? watts[slot] : 0).toArray();
+      case LOAD ->
+          streamUnfrozenSlots(0).mapToLong(slot -> slot < watts.length ? watts[slot] : 0).toArray();
       case ENERGY -> new long[] {computeEnergy(watts)};
       case LOOKAHEAD ->
-          streamUnfrozenSlots(daySlotCount)
-              .mapToLong(plan::getLookaheadWatts)
-              .toArray();
+          streamUnfrozenSlots(daySlotCount).mapToLong(plan::getLookaheadWatts).toArray();
     };
   }
 
@@ -49,7 +46,8 @@ public final class PlanParts {
 
   public boolean differOnDeliveryDay(CountedPlan first, CountedPlan second) {
     int count = daySlotCount - freeze.firstSlot();
-    return !Arrays.equals(computeValues(Part.LOAD, first), 0, count, computeValues(Part.LOAD, second), 0, count);
+    return !Arrays.equals(
+        computeValues(Part.LOAD, first), 0, count, computeValues(Part.LOAD, second), 0, count);
   }
 
   private IntStream streamUnfrozenSlots(int firstSlot) {

@@ -78,8 +78,12 @@ public final class QueryChecker implements Observer {
 
   /** Returns the hosts of the roster of {@code run} that are up. */
   List<SimulatedHost> listRunningHosts(RunTruth run) {
-    return simulation.getHosts().subList(0, simulation.getShape().getHost(run.getAgentCount() - 1) + 1)
-        .stream().filter(Machine::isRunning).toList();
+    return simulation
+        .getHosts()
+        .subList(0, simulation.getShape().getHost(run.getAgentCount() - 1) + 1)
+        .stream()
+        .filter(Machine::isRunning)
+        .toList();
   }
 
   private void queryPeriodically() {
@@ -95,8 +99,11 @@ public final class QueryChecker implements Observer {
     RunTruth run = runs.get(Math.max(0, runs.size() - 1 - random.nextInt(2)));
     int roundCount = run.getRounds().size();
     List<SimulatedHost> hosts = simulation.getHosts();
- SimulatedHost host = hosts.get(random.nextInt(simulation.getShape().getHost(run.getAgentCount() - 1) + 1));
- queryHost(host, run,
+    SimulatedHost host =
+        hosts.get(random.nextInt(simulation.getShape().getHost(run.getAgentCount() - 1) + 1));
+    queryHost(
+        host,
+        run,
         roundCount > 0 && random.nextInt(4) == 0
             ? OptionalInt.of(random.nextInt(roundCount))
             : OptionalInt.empty(),
@@ -166,7 +173,9 @@ public final class QueryChecker implements Observer {
     } else {
       require(
           selection.kind()
-                  == (run.getRounds().get(round).planIndexes()[agent] < 0 ? Selection.Kind.STANDARD_PROFILE : Selection.Kind.PLAN)
+                  == (run.getRounds().get(round).planIndexes()[agent] < 0
+                      ? Selection.Kind.STANDARD_PROFILE
+                      : Selection.Kind.PLAN)
               && Arrays.equals(selection.countedWatts(), run.getWatts(round, agent)),
           Invariant.LINEARIZABLE,
           () -> "agent " + agent + " returned a plan that round " + round + " does not count");
@@ -183,8 +192,8 @@ public final class QueryChecker implements Observer {
                     .runChecked(
                         () -> {
                           if (invocation.run().isLost()) {
- return;
- } else if (failure == null) {
+                            return;
+                          } else if (failure == null) {
                             answerCount++;
                             checkAnswer.accept(answer);
                           } else {

@@ -56,7 +56,8 @@ public final class ReplyDecoder implements Observer {
     this.simulation = simulation;
     this.rounds = rounds;
     this.tokens = tokens;
-    homes = Stream.generate(Home::new).limit(simulation.getShape().agentCount()).toArray(Home[]::new);
+    homes =
+        Stream.generate(Home::new).limit(simulation.getShape().agentCount()).toArray(Home[]::new);
   }
 
   /** Returns the reply in the {@link Message.MemberAnswer} that is being sent. */
@@ -87,13 +88,16 @@ public final class ReplyDecoder implements Observer {
     }
     Deque<Polled> polls = homes[answer.member().agent()].polls;
     polls.removeIf(
-        polled -> polled.poll().getRun() == answer.run() && polled.poll().iteration() < answer.iteration());
+        polled ->
+            polled.poll().getRun() == answer.run()
+                && polled.poll().iteration() < answer.iteration());
     if (answer.reply().isEmpty()) {
       return;
     }
     // Two gateways can deliver one poll with different holders.
     for (Polled polled : polls) {
-      if (polled.poll().getRun() == answer.run() && polled.poll().iteration() == answer.iteration()) {
+      if (polled.poll().getRun() == answer.run()
+          && polled.poll().iteration() == answer.iteration()) {
         Optional<long[]> delta = removeMasks(polled, answer);
         current = Optional.of(decodeReply(polled, answer, delta));
         if (delta.isPresent()) {
@@ -159,7 +163,8 @@ public final class ReplyDecoder implements Observer {
   private CountedPlan applyDelta(
       RunTruth run, int agent, Polled polled, CountedPlan previous, long[] delta) {
     int slotCount = Aggregate.getSlotCount(delta);
-    Freeze freeze = polled.poll().hasRounds() ? run.getRequest().getFreeze() : new Freeze(0, slotCount);
+    Freeze freeze =
+        polled.poll().hasRounds() ? run.getRequest().getFreeze() : new Freeze(0, slotCount);
     long[] sum = delta.clone();
     if (previous.isJoined()) {
       previous.addTo(sum);
@@ -179,23 +184,32 @@ public final class ReplyDecoder implements Observer {
             polled.cohort().lookaheadMode() == LookaheadMode.DAY_ONLY
                 ? run.getRequest().getDaySlotCount()
                 : freeze.endSlot());
-    for (PlanSet plans : simulation.getPopulation().getSubmittedPlans().getVersions(agent, run.getRequest().date())) {
+    for (PlanSet plans :
+        simulation
+            .getPopulation()
+            .getSubmittedPlans()
+            .getVersions(agent, run.getRequest().date())) {
       for (int index = 0; index < plans.getPlanCount(); index++) {
         if (RunTruth.agreeInUnfrozenSlots(plans.getWatts(index), watts, compared)) {
           CountedPlan next =
-              previous.createSuccessor(watts, lookahead,
+              previous.createSuccessor(
+                  watts,
+                  lookahead,
                   new CountedPlan.Candidate(plans, index),
                   polled.poll().kind() == IterationKind.UPDATE);
-          if (Arrays.equals(next.toAggregate(), slotCount, sum.length, sum, slotCount, sum.length)) {
+          if (Arrays.equals(
+              next.toAggregate(), slotCount, sum.length, sum, slotCount, sum.length)) {
             require(
-    plans.getSlotCount() > run.getRequest().getDaySlotCount()
-        || !previous.isJoined()
- || previous.isLong(run.getRequest().getDaySlotCount())
-        || !new PlanParts(run.getRequest()).differIn(Part.LOOKAHEAD, previous, next),
-    Invariant.EXACT,
-    () -> "agent %s changes the lookahead of a short plan in run %s".formatted(agent, run.getId()));
-return next;
-}
+                plans.getSlotCount() > run.getRequest().getDaySlotCount()
+                    || !previous.isJoined()
+                    || previous.isLong(run.getRequest().getDaySlotCount())
+                    || !new PlanParts(run.getRequest()).differIn(Part.LOOKAHEAD, previous, next),
+                Invariant.EXACT,
+                () ->
+                    "agent %s changes the lookahead of a short plan in run %s"
+                        .formatted(agent, run.getId()));
+            return next;
+          }
         }
       }
     }
@@ -207,10 +221,13 @@ return next;
   }
 
   /** A short plan's delta repeats its morning after midnight, except in a move under prices. */
-  private static long[] computeLookahead(RunTruth run, Poll poll, CountedPlan previous, long[] delta, Freeze freeze) {
+  private static long[] computeLookahead(
+      RunTruth run, Poll poll, CountedPlan previous, long[] delta, Freeze freeze) {
     int daySlotCount = run.getRequest().getDaySlotCount();
-    long[] lookahead = new long[Aggregate.getSlotCount(delta) > daySlotCount ? Aggregate.getSlotCount(delta) : 0];
-    boolean repeatsMorning = poll.kind() == IterationKind.UPDATE || !run.getRequest().search().objective().isPrice();
+    long[] lookahead =
+        new long[Aggregate.getSlotCount(delta) > daySlotCount ? Aggregate.getSlotCount(delta) : 0];
+    boolean repeatsMorning =
+        poll.kind() == IterationKind.UPDATE || !run.getRequest().search().objective().isPrice();
     for (int slot = daySlotCount; slot < lookahead.length; slot++) {
       // Simulated days have no DST transition.
       long extension = repeatsMorning && !freeze.isFrozen(slot) ? delta[slot - daySlotCount] : 0;

@@ -42,7 +42,7 @@ public final class RoundChecker implements Observer {
   private final ReplyDecoder replies;
   private final List<RunTruth> runs = new ArrayList<>();
   private final List<RunTruth> abandonedRuns = new ArrayList<>();
- private final List<RunTruth> unfinishedRuns = new ArrayList<>();
+  private final List<RunTruth> unfinishedRuns = new ArrayList<>();
   private final Map<Long, RunTruth> runsByKey = new HashMap<>();
   private final List<TotalTruth> recordedTotals = new ArrayList<>();
 
@@ -58,7 +58,10 @@ public final class RoundChecker implements Observer {
     return runs;
   }
 
-  /** Returns the runs since the last restore that have ended without a round, and left an earlier result in force. */
+  /**
+   * Returns the runs since the last restore that have ended without a round, and left an earlier
+   * result in force.
+   */
   public List<RunTruth> getAbandonedRuns() {
     return abandonedRuns;
   }
@@ -120,10 +123,12 @@ public final class RoundChecker implements Observer {
             .filter(status -> status.phase() == RunPhase.FINAL)
             .map(RunStatus::number)
             .collect(Collectors.toSet());
-    runs.stream().filter(run -> !finalNumbers.contains(run.getNumber())).forEach(RunTruth::markLost);
+    runs.stream()
+        .filter(run -> !finalNumbers.contains(run.getNumber()))
+        .forEach(RunTruth::markLost);
     runs.removeIf(RunTruth::isLost);
     unfinishedRuns.clear();
- abandonedRuns.clear();
+    abandonedRuns.clear();
   }
 
   @Override
@@ -241,12 +246,19 @@ public final class RoundChecker implements Observer {
     short[] planIndexes = new short[run.getAgentCount()];
     for (int agent = 0; agent < planIndexes.length; agent++) {
       planIndexes[agent] =
-          truth.plans()[agent].findCandidate().map(CountedPlan.Candidate::index).orElse(-1).shortValue();
+          truth
+              .plans()[agent]
+              .findCandidate()
+              .map(CountedPlan.Candidate::index)
+              .orElse(-1)
+              .shortValue();
     }
     int[][] watts = Arrays.stream(truth.plans()).map(CountedPlan::getWatts).toArray(int[][]::new);
     checkFrozenSlots(run, round, watts);
     run.getRounds()
-        .add(new RunTruth.CommittedRound(round, simulation.getEvents().getNanos(), planIndexes, watts));
+        .add(
+            new RunTruth.CommittedRound(
+                round, simulation.getEvents().getNanos(), planIndexes, watts));
   }
 
   /** A token of an earlier round or run would pass the check of the replies. */

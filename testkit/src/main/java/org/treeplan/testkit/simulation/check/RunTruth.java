@@ -23,7 +23,10 @@ import org.treeplan.protocol.token.TokenTable;
 import org.treeplan.testkit.simulation.Simulation;
 import org.treeplan.testkit.simulation.Violation;
 
-/** One run as the committed log and the unmasked replies define it. A roster index is an agent number. */
+/**
+ * One run as the committed log and the unmasked replies define it. A roster index is an agent
+ * number.
+ */
 public final class RunTruth {
   /**
    * A round, the simulated time of its commit, and each agent's plan index (-1 at the standard
@@ -47,7 +50,8 @@ public final class RunTruth {
   private boolean finalized;
   private boolean lost;
 
-  RunTruth(Simulation simulation, TokenMap plansByToken, RunStatus status, Optional<RunTruth> base) {
+  RunTruth(
+      Simulation simulation, TokenMap plansByToken, RunStatus status, Optional<RunTruth> base) {
     this.simulation = simulation;
     this.plansByToken = plansByToken;
     this.base = base.orElse(null);
@@ -56,7 +60,8 @@ public final class RunTruth {
     grid = status.runGrid();
     request = status.request();
     profiles = new CountedPlan[status.agentCount()];
-    tokens = base.map(run -> run.tokens).orElse(TokenTable.create(0)).copyPrefix(status.agentCount());
+    tokens =
+        base.map(run -> run.tokens).orElse(TokenTable.create(0)).copyPrefix(status.agentCount());
     base.ifPresent(run -> dayOnlyZones = run.dayOnlyZones);
   }
 
@@ -119,7 +124,9 @@ public final class RunTruth {
     return tokens.get(agent);
   }
 
-  /** Returns what {@code token} counts. Throws unless it is the profile or a token of {@code agent}. */
+  /**
+   * Returns what {@code token} counts. Throws unless it is the profile or a token of {@code agent}.
+   */
   public CountedPlan resolveToken(int agent, Token token) {
     if (token.isJoined()) {
       return plansByToken
@@ -134,8 +141,8 @@ public final class RunTruth {
     if (profiles[agent] == null) {
       long wattHours = simulation.getPopulation().getEnrollment(agent).dailyWattHours();
       int[] watts = StandardProfile.computeWatts(request.profileShape(), wattHours);
- Arrays.fill(watts, 0, getFirstCountedSlot(agent), 0);
- profiles[agent] = CountedPlan.createProfile(watts);
+      Arrays.fill(watts, 0, getFirstCountedSlot(agent), 0);
+      profiles[agent] = CountedPlan.createProfile(watts);
     }
     return profiles[agent];
   }
@@ -152,23 +159,26 @@ public final class RunTruth {
 
   /** Returns the eligible candidates on the disk of {@code agent} now. */
   public List<CountedPlan.Candidate> listCandidates(int agent) {
-    return simulation
-        .getHost(agent)
-        .getDisk()
-        .findCandidates(agent, request)
-        .stream()
+    return simulation.getHost(agent).getDisk().findCandidates(agent, request).stream()
         .flatMap(
             latest ->
                 Arrays.stream(latest.eligibleIndexes())
-                    
                     .mapToObj(index -> new CountedPlan.Candidate(latest.plans(), index)))
         .toList();
   }
 
-  /** Returns the one of {@link #listCandidates} that the latest round counts, with its local cost. */
- public Optional<CountedPlan.Candidate> findCountedCandidate(int agent) {
-    Optional<Long> localCost = getCountedPlan(agent).findCandidate().map(CountedPlan.Candidate::getLocalCost);
-return listCandidates(agent).stream().filter(candidate -> isCounted(agent, candidate.getWatts()) && localCost.equals(Optional.of(candidate.getLocalCost()))).findFirst();
+  /**
+   * Returns the one of {@link #listCandidates} that the latest round counts, with its local cost.
+   */
+  public Optional<CountedPlan.Candidate> findCountedCandidate(int agent) {
+    Optional<Long> localCost =
+        getCountedPlan(agent).findCandidate().map(CountedPlan.Candidate::getLocalCost);
+    return listCandidates(agent).stream()
+        .filter(
+            candidate ->
+                isCounted(agent, candidate.getWatts())
+                    && localCost.equals(Optional.of(candidate.getLocalCost())))
+        .findFirst();
   }
 
   /** Returns whether {@code agent} has plans, but not the one that the latest round counts. */
@@ -176,7 +186,9 @@ return listCandidates(agent).stream().filter(candidate -> isCounted(agent, candi
     return !listCandidates(agent).isEmpty() && findCountedCandidate(agent).isEmpty();
   }
 
-  /** Returns whether the latest round counts {@code agent} at the unfrozen slots of {@code watts}. */
+  /**
+   * Returns whether the latest round counts {@code agent} at the unfrozen slots of {@code watts}.
+   */
   public boolean isCounted(int agent, int[] watts) {
     Freeze freeze = request.getFreeze();
     CountedPlan counted = getCountedPlan(agent);
@@ -196,7 +208,10 @@ return listCandidates(agent).stream().filter(candidate -> isCounted(agent, candi
   public IntStream streamChangedAgents() {
     RunTruth amended = findBase().orElseThrow();
     return IntStream.range(0, amended.getAgentCount())
-        .filter(agent -> !Arrays.equals(getCountedPlan(agent).getWatts(), amended.getCountedPlan(agent).getWatts()));
+        .filter(
+            agent ->
+                !Arrays.equals(
+                    getCountedPlan(agent).getWatts(), amended.getCountedPlan(agent).getWatts()));
   }
 
   /** A home that an amendment adds must not change the frozen slots. */
@@ -204,7 +219,9 @@ return listCandidates(agent).stream().filter(candidate -> isCounted(agent, candi
     if (base == null) {
       return 0;
     }
-    return agent < base.getAgentCount() ? base.getFirstCountedSlot(agent) : request.getFrozenSlotCount();
+    return agent < base.getAgentCount()
+        ? base.getFirstCountedSlot(agent)
+        : request.getFrozenSlotCount();
   }
 
   int getNumber() {

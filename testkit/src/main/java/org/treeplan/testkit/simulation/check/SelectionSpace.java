@@ -38,14 +38,17 @@ public record SelectionSpace(List<int[][]> options) {
    * does not wait may take each candidate that changes none of the first {@code frozenSlotCount}
    * slots.
    */
-  public static SelectionSpace createForResult(RunTruth run, int frozenSlotCount, IntPredicate canMove) {
+  public static SelectionSpace createForResult(
+      RunTruth run, int frozenSlotCount, IntPredicate canMove) {
     return new SelectionSpace(
         IntStream.range(0, run.getAgentCount())
             .mapToObj(
                 agent ->
                     Stream.concat(
                             Stream.of(run.getCountedPlan(agent).getWatts()),
-                            canMove.test(agent) ? streamAlternatives(run, agent, frozenSlotCount) : Stream.empty())
+                            canMove.test(agent)
+                                ? streamAlternatives(run, agent, frozenSlotCount)
+                                : Stream.empty())
                         .toArray(int[][]::new))
             .toList());
   }
@@ -133,7 +136,11 @@ public record SelectionSpace(List<int[][]> options) {
         .filter(candidate -> !candidate.equals(selected.get()))
         .map(candidate -> extendPlan(candidate.getWatts(), daySlotCount, counted.length))
         .filter(watts -> Arrays.equals(watts, 0, frozenSlotCount, before, 0, frozenSlotCount))
-        .map(watts -> IntStream.range(0, counted.length).map(slot -> counted[slot] - before[slot] + watts[slot]).toArray());
+        .map(
+            watts ->
+                IntStream.range(0, counted.length)
+                    .map(slot -> counted[slot] - before[slot] + watts[slot])
+                    .toArray());
   }
 
   /** A plan that ends before the horizon repeats its morning. */

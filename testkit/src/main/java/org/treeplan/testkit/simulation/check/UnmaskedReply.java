@@ -10,8 +10,8 @@ import org.treeplan.protocol.token.Token;
  * A member's reply without its masks.
  *
  * @param delta the watts in the reply. A home at its standard profile sends its whole plan
- * @param next equals {@code previous} if the reply changes nothing, or if its masks are not those of
- *     the polled holders
+ * @param next equals {@code previous} if the reply changes nothing, or if its masks are not those
+ *     of the polled holders
  */
 public record UnmaskedReply(
     Poll poll,

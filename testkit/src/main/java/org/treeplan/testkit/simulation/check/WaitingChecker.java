@@ -37,18 +37,18 @@ final class WaitingChecker implements Observer {
   /** A residual that is novel beyond doubt, in watts per slot. */
   private static final double NOVEL_WATTS = 100;
 
- /** A random split leaves out at least this many homes, whatever k is. */
- static final int MIN_SPLIT_SIZE = 8;
+  /** A random split leaves out at least this many homes, whatever k is. */
+  static final int MIN_SPLIT_SIZE = 8;
 
   private static final long RESULT_TIMEOUT_NANOS = 60 * SECOND;
 
-/** An agent's latest reply to an update. It is opened once a poll has its token. */
+  /** An agent's latest reply to an update. It is opened once a poll has its token. */
   private record Update(RunTruth run, long iteration, Token token, CountedPlan plan) {}
 
   private final Simulation simulation;
   private final RoundChecker rounds;
   private final Map<RunTruth, Integer> epochsByRun = new HashMap<>();
- private final Map<Integer, Update> sentUpdates = new HashMap<>();
+  private final Map<Integer, Update> sentUpdates = new HashMap<>();
   private final Map<Integer, Update> openedUpdates = new HashMap<>();
 
   WaitingChecker(Simulation simulation, RoundChecker rounds) {
@@ -63,7 +63,13 @@ final class WaitingChecker implements Observer {
           .getReplies()
           .findCurrentReply()
           .filter(reply -> reply.isUpdate() && reply.poll().hasRounds())
-          .map(reply -> new Update(rounds.getRun(answer.run()), answer.iteration(), answer.reply().orElseThrow().token(), reply.next()))
+          .map(
+              reply ->
+                  new Update(
+                      rounds.getRun(answer.run()),
+                      answer.iteration(),
+                      answer.reply().orElseThrow().token(),
+                      reply.next()))
           .ifPresent(update -> sentUpdates.put(answer.member().agent(), update));
     } else if (message instanceof Message.RelayPoll poll) {
       RunTruth run = rounds.getRun(poll.poll().getRun());
@@ -97,9 +103,13 @@ final class WaitingChecker implements Observer {
     int[] agents = IntStream.range(0, run.getAgentCount()).filter(isAvailable).toArray();
     Arrays.stream(agents).forEach(agent -> checkStatus(run, agent, attendance.getStatus(agent)));
     Set<Integer> waiting =
-        Arrays.stream(agents).filter(run::isWaiting).boxed().collect(Collectors.toCollection(TreeSet::new));
+        Arrays.stream(agents)
+            .filter(run::isWaiting)
+            .boxed()
+            .collect(Collectors.toCollection(TreeSet::new));
     waiting.stream()
-        .filter(agent -> countsTowardMinMovers(run, agent) && findOpenedUpdate(run, agent).isEmpty())
+        .filter(
+            agent -> countsTowardMinMovers(run, agent) && findOpenedUpdate(run, agent).isEmpty())
         .collect(Collectors.groupingBy(run.getGrid()::getZone))
         .forEach((zone, unopened) -> checkUnopened(run, zone, unopened));
     checkLastUpdate(run, waiting);
@@ -115,14 +125,20 @@ final class WaitingChecker implements Observer {
                 .formatted(run.getId(), agent, status, isWaiting ? "lack" : "have"));
   }
 
-  /** Requires that each agent that {@code isAvailable} follows a candidate: the counted one, if it has it. */
+  /**
+   * Requires that each agent that {@code isAvailable} follows a candidate: the counted one, if it
+   * has it.
+   */
   void checkInstructions(RunTruth run, IntPredicate isAvailable) {
     int[] agents = IntStream.range(0, run.getAgentCount()).filter(isAvailable).toArray();
     EventQueue events = simulation.getEvents();
     long deadlineNanos = events.getNanos() + RESULT_TIMEOUT_NANOS;
     for (int agent : agents) {
       events.runUntil(() -> knowsResult(run, agent), deadlineNanos);
-      require(knowsResult(run, agent), Invariant.LIVE, () -> "agent %s does not follow the result of run %s".formatted(agent, run.getId()));
+      require(
+          knowsResult(run, agent),
+          Invariant.LIVE,
+          () -> "agent %s does not follow the result of run %s".formatted(agent, run.getId()));
       int[] followed = simulation.getHost(agent).getFollowedWatts(agent, run.getRequest().date());
       require(
           run.isWaiting(agent)
@@ -132,13 +148,24 @@ final class WaitingChecker implements Observer {
           Invariant.REPORTED,
           () ->
               "agent %s follows %s, but run %s counts %s"
-                  .formatted(agent, Arrays.toString(followed), run.getId(), Arrays.toString(run.getCountedPlan(agent).getWatts())));
+                  .formatted(
+                      agent,
+                      Arrays.toString(followed),
+                      run.getId(),
+                      Arrays.toString(run.getCountedPlan(agent).getWatts())));
     }
   }
 
   private boolean knowsResult(RunTruth run, int agent) {
-    return simulation.getHost(agent).findRoundInForce(run.getRequest().date())
-        .filter(round -> round.isFinal() && round.runId().equals(run.getId()) && run.findSpec().filter(spec -> spec.key() != round.run()).isEmpty()).isPresent();
+    return simulation
+        .getHost(agent)
+        .findRoundInForce(run.getRequest().date())
+        .filter(
+            round ->
+                round.isFinal()
+                    && round.runId().equals(run.getId())
+                    && run.findSpec().filter(spec -> spec.key() != round.run()).isEmpty())
+        .isPresent();
   }
 
   /** Returns the update of this run that had one of the agent's present candidates. */
@@ -151,7 +178,9 @@ final class WaitingChecker implements Observer {
                     .anyMatch(
                         candidate ->
                             RunTruth.agreeInUnfrozenSlots(
-                                candidate.getWatts(), update.plan().getWatts(), run.getRequest().getFreeze())));
+                                candidate.getWatts(),
+                                update.plan().getWatts(),
+                                run.getRequest().getFreeze())));
   }
 
   /**
@@ -168,7 +197,8 @@ final class WaitingChecker implements Observer {
     long novelCount = changing.stream().filter(agent -> isNovel(run, parts, agent)).count();
     int minMovers = run.getSpec().getMinMovers(zone);
     require(
-        novelCount < minMovers && changing.size() < minMovers + 2 * Math.max(minMovers, MIN_SPLIT_SIZE),
+        novelCount < minMovers
+            && changing.size() < minMovers + 2 * Math.max(minMovers, MIN_SPLIT_SIZE),
         Invariant.LIVE,
         () ->
             "run %s never opened the new plans of agents %s in zone %s, of which %s are novel"
@@ -197,9 +227,12 @@ final class WaitingChecker implements Observer {
         basis.add(Arrays.stream(residual).map(value -> value / norm).toArray());
       }
     }
-    return seen.stream().allMatch(plan -> hasOtherEnergy(run, parts, agent, plan, NOVEL_WATTS * slotCount))
+    return seen.stream()
+            .allMatch(plan -> hasOtherEnergy(run, parts, agent, plan, NOVEL_WATTS * slotCount))
         && run.listCandidates(agent).stream()
-            .map(candidate -> computeResidual(candidate.getWatts(), freeze.firstSlot(), slotCount, basis))
+            .map(
+                candidate ->
+                    computeResidual(candidate.getWatts(), freeze.firstSlot(), slotCount, basis))
             .allMatch(residual -> computeNorm(residual) > NOVEL_WATTS * Math.sqrt(slotCount));
   }
 
@@ -207,13 +240,16 @@ final class WaitingChecker implements Observer {
       RunTruth run, PlanParts parts, int agent, CountedPlan plan, double minDifference) {
     long energy = parts.computeValues(Part.ENERGY, plan)[0];
     return run.listCandidates(agent).stream()
-        .allMatch(candidate -> Math.abs(parts.computeEnergy(candidate.getWatts()) - energy) > minDifference);
+        .allMatch(
+            candidate ->
+                Math.abs(parts.computeEnergy(candidate.getWatts()) - energy) > minDifference);
   }
 
   private static double[] computeResidual(int[] watts, int start, int count, List<double[]> basis) {
     double[] residual = Arrays.stream(watts, start, start + count).asDoubleStream().toArray();
     for (double[] axis : basis) {
-      double factor = IntStream.range(0, count).mapToDouble(slot -> residual[slot] * axis[slot]).sum();
+      double factor =
+          IntStream.range(0, count).mapToDouble(slot -> residual[slot] * axis[slot]).sum();
       Arrays.setAll(residual, slot -> residual[slot] - factor * axis[slot]);
     }
     return residual;
@@ -235,7 +271,9 @@ final class WaitingChecker implements Observer {
             .max()
             .orElse(-1);
     Map<Integer, Update> members = new HashMap<>(openedUpdates);
-    members.values().removeIf(update -> !update.run().equals(run) || update.iteration() != iteration);
+    members
+        .values()
+        .removeIf(update -> !update.run().equals(run) || update.iteration() != iteration);
     if (members.isEmpty()
         || !waiting.containsAll(members.keySet())
         || members.keySet().stream().anyMatch(agent -> findOpenedUpdate(run, agent).isEmpty())) {
@@ -249,7 +287,9 @@ final class WaitingChecker implements Observer {
         RoundChecker.computeCost(run, zoneTotals).compareTo(cost) >= 0
             || LimitChecker.raisesWorstShortfall(run, zoneTotals),
         Invariant.LIVE,
-        () -> "run %s leaves out the update of agents %s, which lowers its cost".formatted(run.getId(), members.keySet()));
+        () ->
+            "run %s leaves out the update of agents %s, which lowers its cost"
+                .formatted(run.getId(), members.keySet()));
   }
 
   private boolean countsTowardMinMovers(RunTruth run, int agent) {

@@ -63,7 +63,9 @@ final class TrafficMeter implements Observer {
               poll.iteration());
       recordMaximum(
           key.role()
-              + (poll.kind() == IterationKind.UPDATE ? "_bytes_per_update" : "_bytes_per_iteration"),
+              + (poll.kind() == IterationKind.UPDATE
+                  ? "_bytes_per_update"
+                  : "_bytes_per_iteration"),
           roleBytes.merge(key, byteCount, Long::sum));
     }
   }

@@ -191,7 +191,11 @@ public final class DeviceFaultInjector implements Observer {
       return RecordField.replaceField(
           answer,
           ".reply.words",
-          addExcess(answer.reply().orElseThrow().words(), Arrays.stream(outputs.findReply(answer).orElseThrow().delta()).asLongStream().toArray()));
+          addExcess(
+              answer.reply().orElseThrow().words(),
+              Arrays.stream(outputs.findReply(answer).orElseThrow().delta())
+                  .asLongStream()
+                  .toArray()));
     } else if (value instanceof SealedContent.Report report) {
       return RecordField.replaceField(
           report,

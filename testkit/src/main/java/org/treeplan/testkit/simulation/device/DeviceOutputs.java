@@ -14,12 +14,11 @@ import org.treeplan.testkit.simulation.check.UnmaskedReply;
 
 /** Follows role requests, to tell in which role an agent sends a message. */
 final class DeviceOutputs implements Observer {
-  
 
   private record RequestId(long run, long id) {}
 
   private final CheckedCluster cluster;
-  
+
   private final Set<RequestId> collectRequests = new HashSet<>();
 
   DeviceOutputs(CheckedCluster cluster) {
@@ -62,7 +61,13 @@ final class DeviceOutputs implements Observer {
     boolean isRound = findResult(message, RoleResult.RevealedRound.class).isPresent();
     return switch (output) {
       case JOIN, JOIN_TOKEN -> findReply(message).filter(UnmaskedReply::isUpdate).isPresent();
-      case MOVE, MOVE_TOKEN -> findReply(message).filter(reply -> !reply.isUpdate() && Arrays.stream(reply.delta()).anyMatch(watts -> watts != 0)).isPresent();
+      case MOVE, MOVE_TOKEN ->
+          findReply(message)
+              .filter(
+                  reply ->
+                      !reply.isUpdate()
+                          && Arrays.stream(reply.delta()).anyMatch(watts -> watts != 0))
+              .isPresent();
       case MEMBER_ANY_FIELD -> message instanceof Message.MemberAnswer;
       case HOLDER_CHECK, HOLDER_RESIDUAL ->
           findResult(message, RoleResult.ListChecked.class).isPresent();
@@ -84,6 +89,10 @@ final class DeviceOutputs implements Observer {
 
   /** Returns the reply in {@code message}, which is being sent. */
   Optional<UnmaskedReply> findReply(Message message) {
-    return cluster.getRounds().getReplies().findCurrentReply().filter(unused -> message instanceof Message.MemberAnswer);
+    return cluster
+        .getRounds()
+        .getReplies()
+        .findCurrentReply()
+        .filter(unused -> message instanceof Message.MemberAnswer);
   }
 }

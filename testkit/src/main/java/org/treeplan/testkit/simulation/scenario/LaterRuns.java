@@ -33,11 +33,18 @@ final class LaterRuns {
   private int enrolledAgentCount;
   private int frozenSlotCount;
 
-  /** The checkers need stable indexes, and only an amendment keeps a removed home that has joined. */
+  /**
+   * The checkers need stable indexes, and only an amendment keeps a removed home that has joined.
+   */
   private boolean hasRemovedHome;
 
   /** The last {@code spareCount} homes are not enrolled yet. */
-  LaterRuns(CheckedCluster cluster, RandomGenerator random, RunRequest first, long recoveryNanos, int spareCount) {
+  LaterRuns(
+      CheckedCluster cluster,
+      RandomGenerator random,
+      RunRequest first,
+      long recoveryNanos,
+      int spareCount) {
     this.cluster = cluster;
     this.random = random;
     this.first = first;
@@ -63,7 +70,7 @@ final class LaterRuns {
 
   private void changeRoster() {
     int agent = random.nextInt(enrolledAgentCount);
- if (random.nextBoolean() && cluster.getLatestRun().getCountedPlan(agent).isJoined()) {
+    if (random.nextBoolean() && cluster.getLatestRun().getCountedPlan(agent).isJoined()) {
       simulation.getHost(agent).killFor(AgentFaultTable.PERMANENT_NANOS);
       cluster.executeCommand(new Command.Administer(new RegistryCommand.RemoveAgent(agent)));
       hasRemovedHome = true;
@@ -72,7 +79,9 @@ final class LaterRuns {
     for (; enrolledAgentCount < simulation.getShape().agentCount(); enrolledAgentCount++) {
       int host = simulation.getShape().getHost(enrolledAgentCount);
       cluster.executeCommand(
-          new Command.Administer(population.createHostCommand(host, List.of(population.getEnrollment(enrolledAgentCount)))));
+          new Command.Administer(
+              population.createHostCommand(
+                  host, List.of(population.getEnrollment(enrolledAgentCount)))));
       simulation.startHost(host);
     }
     backup = simulation.getLog().createBackup();
@@ -86,18 +95,29 @@ final class LaterRuns {
       healNanos = openRun();
       events.runFor(RandomScenario.START_NANOS + random.nextLong(RandomScenario.START_NANOS));
     }
-    simulation.notifyObservers(observer -> observer.onFault("restore of " + backup.entryCount() + " log entries"));
+    simulation.notifyObservers(
+        observer -> observer.onFault("restore of " + backup.entryCount() + " log entries"));
     simulation.getLog().restoreBackup(backup, SECOND);
     events.runFor(Math.max(5 * SECOND, healNanos - events.getNanos()));
   }
 
   private long openRun() {
     int daySlotCount = simulation.getShape().slotCount();
-    frozenSlotCount = Math.min(daySlotCount / 2, frozenSlotCount + random.nextInt(3) * random.nextInt(1 + daySlotCount / 8));
-    Objective objective = RandomScenario.drawObjective(random, daySlotCount, first.search().objective().isPrice());
-    if (!cluster.getRounds().getRuns().isEmpty() && cluster.getLatestRun().isFinal() && first.lookahead().isEmpty() && random.nextBoolean()) {
-      SelectionSpace space = SelectionSpace.createForResult(cluster.getLatestRun(), frozenSlotCount, agent -> true);
-      objective = objective.withLimits(RandomScenario.drawCap(random, space, daySlotCount, frozenSlotCount));
+    frozenSlotCount =
+        Math.min(
+            daySlotCount / 2,
+            frozenSlotCount + random.nextInt(3) * random.nextInt(1 + daySlotCount / 8));
+    Objective objective =
+        RandomScenario.drawObjective(random, daySlotCount, first.search().objective().isPrice());
+    if (!cluster.getRounds().getRuns().isEmpty()
+        && cluster.getLatestRun().isFinal()
+        && first.lookahead().isEmpty()
+        && random.nextBoolean()) {
+      SelectionSpace space =
+          SelectionSpace.createForResult(cluster.getLatestRun(), frozenSlotCount, agent -> true);
+      objective =
+          objective.withLimits(
+              RandomScenario.drawCap(random, space, daySlotCount, frozenSlotCount));
     }
     RunRequest request =
         cluster.createRequest(
@@ -110,7 +130,9 @@ final class LaterRuns {
       request = request.withLookahead(daySlotCount / 2, objective);
     }
     // The ledger refuses a fresh run that would change the frozen slots of enrolled homes.
- if (hasRemovedHome || (frozenSlotCount > 0 && simulation.getShape().enrolledCount() > 0) || random.nextInt(5) > 0) {
+    if (hasRemovedHome
+        || (frozenSlotCount > 0 && simulation.getShape().enrolledCount() > 0)
+        || random.nextInt(5) > 0) {
       request = request.withAmendment(Amendment.REQUESTED);
     }
     request = request.withFrozenSlotCount(frozenSlotCount);
@@ -122,7 +144,7 @@ final class LaterRuns {
     }
     faults.addRoundFaults();
     if (random.nextInt(4) > 0) {
- faults.addNoise();
+      faults.addNoise();
       faults.addTemporaryFaults();
     }
     return endNanos;

@@ -31,7 +31,10 @@ public final class NamedScenarios {
     RANDOM,
     RANDOM_LONG,
     RANDOM_ENROLLED,
-    RANDOM_GRID, RANDOM_DATE, FAULT_FREE, STRAGGLERS,
+    RANDOM_GRID,
+    RANDOM_DATE,
+    FAULT_FREE,
+    STRAGGLERS,
     SUBTREE_LOSS,
     CHURN,
     OUTAGE,
@@ -145,7 +148,9 @@ public final class NamedScenarios {
 
   public static Scenario createScenario(Name name, long seed, int agentCount) {
     Scenario scenario = createWithoutGrid(name, seed, agentCount);
-    if (name == Name.GRID || name == Name.RANDOM_GRID || (name == Name.RANDOM_DATE && seed % 3 == 0)) {
+    if (name == Name.GRID
+        || name == Name.RANDOM_GRID
+        || (name == Name.RANDOM_DATE && seed % 3 == 0)) {
       scenario
           .cluster()
           .setGrid(StressGrid.createDefinition(scenario.cluster().getSimulation(), GRID_HEADROOM));
@@ -167,7 +172,10 @@ public final class NamedScenarios {
       case RANDOM,
           RANDOM_LONG,
           RANDOM_ENROLLED,
-          RANDOM_GRID, RANDOM_DATE, FAULT_FREE, HOME_LINKS,
+          RANDOM_GRID,
+          RANDOM_DATE,
+          FAULT_FREE,
+          HOME_LINKS,
           SHORT_RUN -> {}
       case STRAGGLERS -> {
         rotateStragglers();

@@ -25,7 +25,9 @@ public record ProtocolStep(Class<?> type, Poll poll, int cohort, int agent) {
           RoleTask.Collect.class,
           RoleResult.SealedOutput.class,
           RoleTask.Decide.class,
-          RoleResult.Decision.class, RoleTask.Reveal.class, RoleResult.RevealedRound.class);
+          RoleResult.Decision.class,
+          RoleTask.Reveal.class,
+          RoleResult.RevealedRound.class);
 
   public int getRoot() {
     return poll.grant().grant().root();

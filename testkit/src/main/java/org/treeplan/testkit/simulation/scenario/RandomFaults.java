@@ -113,9 +113,7 @@ final class RandomFaults {
     }
   }
 
-  /**
-   * Loses the root, the leader or the disk of a host that is polled at one step of an update.
-   */
+  /** Loses the root, the leader or the disk of a host that is polled at one step of an update. */
   private void addUpdateFault() {
     Fault fault = UPDATE_FAULTS.get(random.nextInt(UPDATE_FAULTS.size()));
     Class<?> type = ProtocolStep.TYPES.get(random.nextInt(ProtocolStep.TYPES.size()));
@@ -136,11 +134,17 @@ final class RandomFaults {
   void addRoundFaults() {
     IntStream.range(0, random.nextInt(3)).forEach(unused -> addUpdateFault());
     for (int remaining = random.nextInt(3); remaining > 0; remaining--) {
-      steps.addTrigger(random.nextInt(1, 4), step -> step.type() == RoleResult.RevealedRound.class, step -> loseTotal());
+      steps.addTrigger(
+          random.nextInt(1, 4),
+          step -> step.type() == RoleResult.RevealedRound.class,
+          step -> loseTotal());
     }
   }
 
-  /** The leader fails before the total reaches it. A home goes offline, so that a repetition lacks it. */
+  /**
+   * The leader fails before the total reaches it. A home goes offline, so that a repetition lacks
+   * it.
+   */
   private void loseTotal() {
     long remainingNanos = getExtendedHealNanos() - simulation.getEvents().getNanos();
     if (remainingNanos > SECOND) {
@@ -173,17 +177,25 @@ final class RandomFaults {
     }
   }
 
-  /** Adds a fault at a random time of the run or of its search, or at the sender or receiver of a random protocol step. */
+  /**
+   * Adds a fault at a random time of the run or of its search, or at the sender or receiver of a
+   * random protocol step.
+   */
   void addFault(long maxDurationNanos) {
     Fault fault = FAULTS.get(random.nextInt(FAULTS.size()));
     if (random.nextInt(4) == 0) {
       StepObserver.scheduleAfterMove(
           simulation,
           drawLogUniform(random, MILLISECOND, 2 * SECOND),
-          () -> injectFault(fault, random.nextInt(agentCount), maxDurationNanos, getExtendedHealNanos()));
+          () ->
+              injectFault(
+                  fault, random.nextInt(agentCount), maxDurationNanos, getExtendedHealNanos()));
       return;
     } else if (random.nextInt(3) == 0) {
-      simulation.getEvents().schedule(random.nextLong(2 * RandomScenario.START_NANOS),
+      simulation
+          .getEvents()
+          .schedule(
+              random.nextLong(2 * RandomScenario.START_NANOS),
               () -> injectTimedFault(fault, random.nextInt(agentCount), maxDurationNanos));
       return;
     }

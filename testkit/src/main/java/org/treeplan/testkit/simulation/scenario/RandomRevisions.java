@@ -39,11 +39,19 @@ record RandomRevisions(Simulation simulation, RandomGenerator random) {
     return day.withWatts(
         index ->
             IntStream.range(0, daySlotCount + nightSlotCount)
-                .map(slot -> slot < daySlotCount ? day.getWatts(index)[slot] : night[slot - daySlotCount] + (slot % 3 == index % 3 ? 1000 + agent : 0))
+                .map(
+                    slot ->
+                        slot < daySlotCount
+                            ? day.getWatts(index)[slot]
+                            : night[slot - daySlotCount]
+                                + (slot % 3 == index % 3 ? 1000 + agent : 0))
                 .toArray());
   }
 
-  /** Schedules one change of 1, about k, about 2k, half or all of the homes within {@code maxDelayNanos}. */
+  /**
+   * Schedules one change of 1, about k, about 2k, half or all of the homes within {@code
+   * maxDelayNanos}.
+   */
   void scheduleChange(RunRequest request, long maxDelayNanos) {
     int agentCount = simulation.getShape().agentCount();
     int minMovers = request.tree().minMovers();
@@ -58,12 +66,15 @@ record RandomRevisions(Simulation simulation, RandomGenerator random) {
     for (int agent : agents.subList(0, Math.min(agentCount, sizes[random.nextInt(sizes.length)]))) {
       simulation
           .getEvents()
-          .schedule(startNanos + random.nextLong(spreadNanos), () -> applyChange(kind, agent, request.date(), age, firstSlot));
+          .schedule(
+              startNanos + random.nextLong(spreadNanos),
+              () -> applyChange(kind, agent, request.date(), age, firstSlot));
     }
   }
 
   private void applyChange(Kind kind, int agent, String date, int age, int firstSlot) {
-    List<PlanSet> versions = simulation.getPopulation().getSubmittedPlans().getVersions(agent, date);
+    List<PlanSet> versions =
+        simulation.getPopulation().getSubmittedPlans().getVersions(agent, date);
     if (kind == Kind.OPT_OUT || kind == Kind.OPT_IN) {
       simulation.setOptedOut(agent, date, kind == Kind.OPT_OUT);
     } else if (!versions.isEmpty()) {
@@ -86,7 +97,10 @@ record RandomRevisions(Simulation simulation, RandomGenerator random) {
     int end = start < daySlotCount ? daySlotCount : slotCount;
     int meanWatts = random.nextInt(-MAX_NOISE_WATTS, MAX_NOISE_WATTS) / 3;
     for (int slot = start; slot < end; slot++) {
-      change[slot] = kind == Kind.ONE_WATT ? -1 : meanWatts + random.nextInt(-MAX_NOISE_WATTS, MAX_NOISE_WATTS);
+      change[slot] =
+          kind == Kind.ONE_WATT
+              ? -1
+              : meanWatts + random.nextInt(-MAX_NOISE_WATTS, MAX_NOISE_WATTS);
     }
     if (kind == Kind.RETIMED) {
       change[start] -= Arrays.stream(change).sum();
@@ -96,7 +110,10 @@ record RandomRevisions(Simulation simulation, RandomGenerator random) {
 
   private static PlanSet addWatts(PlanSet plans, int[] change) {
     return plans.withWatts(
-        index -> IntStream.range(0, change.length).map(slot -> plans.getWatts(index)[slot] + change[slot]).toArray());
+        index ->
+            IntStream.range(0, change.length)
+                .map(slot -> plans.getWatts(index)[slot] + change[slot])
+                .toArray());
   }
 
   private static PlanSet rotatePlans(PlanSet plans) {

@@ -54,8 +54,9 @@ final class RandomScenario {
   private final long recoveryNanos;
 
   /**
-   * {@code RANDOM_DATE} has a k of 8 to 32, and more runs and prices than the others. Enrolled homes
-   * are the whole roster in half of the seeds that have any, and at least half of it in the others.
+   * {@code RANDOM_DATE} has a k of 8 to 32, and more runs and prices than the others. Enrolled
+   * homes are the whole roster in half of the seeds that have any, and at least half of it in the
+   * others.
    */
   RandomScenario(long seed, NamedScenarios.Name name) {
     recoveryNanos = (name == NamedScenarios.Name.RANDOM_LONG ? 300 : 30) * SECOND;
@@ -63,13 +64,20 @@ final class RandomScenario {
     deviceRandom = new SplittableRandom(~seed).split();
     planRandom = new SplittableRandom(Long.reverse(seed)).split();
     isLarge = name == NamedScenarios.Name.RANDOM_DATE;
-    boolean hasEnrolledHomes = name == NamedScenarios.Name.RANDOM_ENROLLED || (isLarge && random.nextBoolean());
+    boolean hasEnrolledHomes =
+        name == NamedScenarios.Name.RANDOM_ENROLLED || (isLarge && random.nextBoolean());
     minMovers = isLarge ? 8 << random.nextInt(3) : random.nextInt(hasEnrolledHomes ? 2 : 1, 5);
-    agentCount = isLarge ? random.nextInt(5 * minMovers, 10 * minMovers) : (int) RandomFaults.drawLogUniform(random, 16, 64);
+    agentCount =
+        isLarge
+            ? random.nextInt(5 * minMovers, 10 * minMovers)
+            : (int) RandomFaults.drawLogUniform(random, 16, 64);
     slotCount = isLarge ? 24 : 8;
     nightSlotCount = planRandom.nextInt(4) == 0 ? slotCount / 2 : 0;
     ClusterShape shape = drawShape(hasEnrolledHomes);
-    spareCount = shape.enrolledCount() == agentCount ? planRandom.nextInt(2) * planRandom.nextInt(1, MAX_SPARE_COUNT + 1) : 0;
+    spareCount =
+        shape.enrolledCount() == agentCount
+            ? planRandom.nextInt(2) * planRandom.nextInt(1, MAX_SPARE_COUNT + 1)
+            : 0;
     cluster = new CheckedCluster(new Simulation(seed, shape, Optional.empty(), spareCount));
     simulation = cluster.getSimulation();
     revisions = new RandomRevisions(simulation, planRandom);
@@ -85,9 +93,16 @@ final class RandomScenario {
             10_000_000,
             random.nextInt(4) == 0 ? 0.01 : 0);
     ClusterShape shape =
-        new ClusterShape(agentCount, hostCount, random.nextInt((hostCount - 8) / 2 + 1), random.nextInt(4) == 0 ? 5 : 3, slotCount, link);
+        new ClusterShape(
+            agentCount,
+            hostCount,
+            random.nextInt((hostCount - 8) / 2 + 1),
+            random.nextInt(4) == 0 ? 5 : 3,
+            slotCount,
+            link);
     return hasEnrolledHomes
-        ? shape.withEnrolledHomes(random.nextBoolean() ? agentCount : random.nextInt(agentCount / 2, agentCount))
+        ? shape.withEnrolledHomes(
+            random.nextBoolean() ? agentCount : random.nextInt(agentCount / 2, agentCount))
         : shape;
   }
 
@@ -99,7 +114,12 @@ final class RandomScenario {
     submitFirstPlans(request.date());
     // A gate is postponed for at most half of the window, which the period of a long fault exceeds.
     RandomFaults faults =
-        new RandomFaults(simulation, random, request.date(), healNanos, request.finalizeWhenConverged() || hasLongFault ? 0 : recoveryNanos / 2);
+        new RandomFaults(
+            simulation,
+            random,
+            request.date(),
+            healNanos,
+            request.finalizeWhenConverged() || hasLongFault ? 0 : recoveryNanos / 2);
     if (random.nextInt(10) > 0) {
       faults.addNoise();
       faults.addPermanentFaults();
@@ -116,7 +136,8 @@ final class RandomScenario {
       faults.addRoundFaults();
     }
     LaterRuns later = new LaterRuns(cluster, planRandom, request, recoveryNanos, spareCount);
-    int laterCount = isLarge ? planRandom.nextInt(2, 6) : planRandom.nextInt(2) * planRandom.nextInt(1, 4);
+    int laterCount =
+        isLarge ? planRandom.nextInt(2, 6) : planRandom.nextInt(2) * planRandom.nextInt(1, 4);
     return new Scenario(cluster, healNanos, Collections.nCopies(laterCount, later::openNextRun));
   }
 
@@ -127,9 +148,12 @@ final class RandomScenario {
     double longShare = planRandom.nextBoolean() ? 1 : planRandom.nextDouble();
     for (int index = 0; index < agentCount; index++) {
       int agent = index;
-      PlanSet plans = revisions.createPlans(agent, planRandom.nextDouble() < longShare ? nightSlotCount : 0);
+      PlanSet plans =
+          revisions.createPlans(agent, planRandom.nextDouble() < longShare ? nightSlotCount : 0);
       if (agent < lateCount) {
-        simulation.getEvents().schedule(lateNanos, () -> simulation.submitPlans(agent, date, plans));
+        simulation
+            .getEvents()
+            .schedule(lateNanos, () -> simulation.submitPlans(agent, date, plans));
       } else {
         simulation.submitPlans(agent, date, plans);
       }
@@ -159,7 +183,10 @@ final class RandomScenario {
             delayNanos + START_NANOS,
             healNanos + (awaitsFirstRun ? 2 : 1) * recoveryNanos,
             random.nextInt(4) == 0);
-    request = request.withGateClosure(request.startAtMillis() + random.nextInt(2) * random.nextLong((FAULT_NANOS - START_NANOS) / MILLISECOND));
+    request =
+        request.withGateClosure(
+            request.startAtMillis()
+                + random.nextInt(2) * random.nextLong((FAULT_NANOS - START_NANOS) / MILLISECOND));
     if (nightSlotCount > 0) {
       request = request.withLookahead(nightSlotCount, objective);
     }
@@ -170,18 +197,27 @@ final class RandomScenario {
   /** Prices come from three curves, so that a later run can repeat the moves of an earlier one. */
   static Objective drawObjective(RandomGenerator random, int slotCount, boolean hasPrices) {
     return hasPrices
-        ? Objective.of("price", new SplittableRandom(random.nextInt(3)).longs(slotCount, 1, Objective.PRICE_SCALE).toArray())
+        ? Objective.of(
+            "price",
+            new SplittableRandom(random.nextInt(3))
+                .longs(slotCount, 1, Objective.PRICE_SCALE)
+                .toArray())
         : Objective.of(random.nextInt(4) == 0 ? "variance" : "peak");
   }
 
   /** A quarter of the caps cannot be met. */
-  static Limits drawCap(RandomGenerator random, SelectionSpace space, int slotCount, int frozenSlotCount) {
-    return RandomLimits.createForTotal(random).drawLimits(space, slotCount, frozenSlotCount, random.nextInt(4) > 0).totalLimits();
+  static Limits drawCap(
+      RandomGenerator random, SelectionSpace space, int slotCount, int frozenSlotCount) {
+    return RandomLimits.createForTotal(random)
+        .drawLimits(space, slotCount, frozenSlotCount, random.nextInt(4) > 0)
+        .totalLimits();
   }
 
   private SelectionSpace createInitialSpace() {
     return SelectionSpace.createForPlans(
-        IntStream.range(0, agentCount).mapToObj(agent -> simulation.getPopulation().generatePlans(agent, 0)).toList(),
+        IntStream.range(0, agentCount)
+            .mapToObj(agent -> simulation.getPopulation().generatePlans(agent, 0))
+            .toList(),
         slotCount,
         slotCount);
   }
@@ -190,7 +226,9 @@ final class RandomScenario {
     boolean hasOnlyStandIns = simulation.getShape().enrolledCount() == 0;
     return new TreeSettings(
         random.nextInt(2, 5),
-        minMovers == 1 && random.nextInt(5) == 0 ? 1 : random.nextInt(Math.max(4, minMovers), agentCount / 3 + 1),
+        minMovers == 1 && random.nextInt(5) == 0
+            ? 1
+            : random.nextInt(Math.max(4, minMovers), agentCount / 3 + 1),
         minMovers,
         random.nextLong(),
         hasOnlyStandIns && random.nextInt(4) == 0,
