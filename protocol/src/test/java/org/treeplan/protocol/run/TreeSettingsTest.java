@@ -72,7 +72,7 @@ class TreeSettingsTest {
   void openingPolicyRequiresMinMovers() {
     OpeningPolicy policy = TreeSettings.create(12, 512, 20, 1).toOpeningPolicy();
 
-    assertThat(policy.canOpenMoves(new SumSize(512, 0, 512, 20, 20, 0, 0, 0))).isTrue();
-    assertThat(policy.canOpenMoves(new SumSize(512, 0, 512, 19, 19, 0, 0, 0))).isFalse();
+    assertThat(policy.canOpenDelta(new SumSize(512, 0, 512, 20, 20, 0, 0, 0))).isTrue();
+    assertThat(policy.canOpenDelta(new SumSize(512, 0, 512, 19, 19, 0, 0, 0))).isFalse();
   }
 }

@@ -185,13 +185,19 @@ class InstructionTest {
     assertThat(run.getTruth().getRounds()).isNotEmpty();
     assertThat(findRound(AGENT).orElseThrow().runId()).isEqualTo(firstId);
 
-    run.getHost(0).crashFor(PERMANENT_NANOS);
+    // Round 0 of a fresh run leaves out a random group.
+    int offlineAgent =
+        IntStream.range(0, AGENT)
+            .filter(agent -> run.getTruth().getCountedPlan(agent).isJoined())
+            .findFirst()
+            .orElseThrow();
+    run.getHost(offlineAgent).crashFor(PERMANENT_NANOS);
     run.waitUntil(run.getTruth()::isFinal);
     run.runForSeconds(2);
     assertThat(findRound(AGENT).orElseThrow().runId()).isEqualTo(run.getTruth().getId());
     run.runForSeconds(12);
-    assertThat(findRound(0).orElseThrow().runId()).isEqualTo(run.getTruth().getId());
-    assertFollowsCountedPlan(0);
+    assertThat(findRound(offlineAgent).orElseThrow().runId()).isEqualTo(run.getTruth().getId());
+    assertFollowsCountedPlan(offlineAgent);
   }
 
   @ParameterizedTest
