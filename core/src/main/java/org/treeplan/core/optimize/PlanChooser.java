@@ -31,8 +31,7 @@ public final class PlanChooser {
   /**
    * Returns the index of the plan to propose, and overwrites the start of {@code statistics}.
    *
-   * @param inheritedIndex the plan in the result that an amendment starts from, or {@link
-   *     #NO_PLAN}
+   * @param inheritedIndex the plan in the result that an amendment starts from, or {@link #NO_PLAN}
    */
   public int choosePlan(
       MemberSignal signal,

@@ -184,7 +184,9 @@ final class Certifier {
             .ifPresent(
                 watts ->
                     addCertificate(
-                        new Certificate(watts, outcome.countCoveredAgents(), outcome.waitingCount()), outcome.activeAgentCount()));
+                        new Certificate(
+                            watts, outcome.countCoveredAgents(), outcome.waitingCount()),
+                        outcome.activeAgentCount()));
       }
     }
     hasHeardAll = outcome.isComplete();
@@ -228,7 +230,12 @@ final class Certifier {
                 getWeights(limit))
             .filter(watts -> watts > 0);
     if (shortfallWatts.isPresent() && outcome.isComplete()) {
-      proofs.add(new LimitProof(limit.nodeIndex(), shortfallWatts.get(), outcome.countCoveredAgents(), outcome.waitingCount()));
+      proofs.add(
+          new LimitProof(
+              limit.nodeIndex(),
+              shortfallWatts.get(),
+              outcome.countCoveredAgents(),
+              outcome.waitingCount()));
     }
     if (shortfallWatts.isEmpty()) {
       unprovableLimits.add(limit);

@@ -114,7 +114,10 @@ public final class SearchLoop {
     return hasEndedPhase;
   }
 
-  /** Returns whether {@code totals} meet the limits, and have an estimated gap of at most {@code share}. */
+  /**
+   * Returns whether {@code totals} meet the limits, and have an estimated gap of at most {@code
+   * share}.
+   */
   public boolean isWithinGap(List<long[]> totals, double share) {
     ApproximateCost cost = problem.computeCost(totals);
     Progress progress = phases.getProgress();
@@ -141,8 +144,7 @@ public final class SearchLoop {
     certifier.recordRegrets(zoneTotals, outcome, needsAllReplies());
     zoneTotals = copyTotals(outcome.zoneTotals());
     Optional<ApproximateCost> cost =
-        Optional.of(problem.computeCost(zoneTotals))
-            .filter(unused -> permitsRound(zoneTotals));
+        Optional.of(problem.computeCost(zoneTotals)).filter(unused -> permitsRound(zoneTotals));
     if (cost.filter(value -> value.compareTo(phases.getProgress().best()) < 0).isPresent()) {
       certifier.setBestTotals(zoneTotals);
     }
@@ -158,7 +160,8 @@ public final class SearchLoop {
             outcome.replyCount() > (1 + MIN_REPLY_RISE) * recentReplyCount,
             outcome.isComplete()));
     hasEndedPhase =
-        previous.isSearching() && (!isSearching() || phases.getSchedule().startsPhaseAfter(previous));
+        previous.isSearching()
+            && (!isSearching() || phases.getSchedule().startsPhaseAfter(previous));
     recentReplyCount =
         Double.isNaN(recentReplyCount)
             ? outcome.replyCount()

@@ -194,7 +194,9 @@ class SearchLoopTest {
     runUntilStopped(PEAK_WATTS, AGENT_COUNT, 4000);
 
     assertThat(loop.getStopReport())
-        .contains(new StopReport(StopReason.LIMIT_INFEASIBLE, List.of(new LimitProof(0, 6000, AGENT_COUNT, 0))));
+        .contains(
+            new StopReport(
+                StopReason.LIMIT_INFEASIBLE, List.of(new LimitProof(0, 6000, AGENT_COUNT, 0))));
 
     loop = createLoop(PEAK, grid, 200, PEAK_WATTS);
 

@@ -15,7 +15,9 @@ import org.treeplan.protocol.host.HostQueries;
 /** Reads the plans of a request, as JSON or CSV. */
 final class SubmissionParser {
   private static final List<String> CSV_PARAMETERS =
-      Stream.concat(CsvOptions.PARAMETER_NAMES.stream(), Stream.of("next_run", "elapsed", "overlap")).toList();
+      Stream.concat(
+              CsvOptions.PARAMETER_NAMES.stream(), Stream.of("next_run", "elapsed", "overlap"))
+          .toList();
 
   private final HostQueries host;
 

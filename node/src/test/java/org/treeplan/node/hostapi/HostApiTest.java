@@ -198,7 +198,11 @@ class HostApiTest {
     rounds = new RoundFiles(roundDirectory);
     server =
         new TestServer(
-            new HostApi(config, host, new HomePlans(config, store, rounds), new SignInRoute("", directory)));
+            new HostApi(
+                config,
+                host,
+                new HomePlans(config, store, rounds),
+                new SignInRoute("", directory)));
   }
 
   @AfterEach

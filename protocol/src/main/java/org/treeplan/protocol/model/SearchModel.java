@@ -225,8 +225,8 @@ public final class SearchModel {
             statistics.clone(),
             activeCount,
             /* optOutCount= */ 0,
- /* waitingCount= */ 0,
- hasLateReplies));
+            /* waitingCount= */ 0,
+            hasLateReplies));
     iteration++;
     if (loop.needsReshuffle()) {
       drawCohorts(random.nextLong());
@@ -283,7 +283,9 @@ public final class SearchModel {
       for (List<Integer> pool : formPools(batches)) {
         Batch sum = sumBatches(pool.stream().map(batches::get).toList());
         SumSize size =
-            pool.stream().map(cohort -> countSum(cohort, batches)).reduce(SumSize.EMPTY, SumSize::add);
+            pool.stream()
+                .map(cohort -> countSum(cohort, batches))
+                .reduce(SumSize.EMPTY, SumSize::add);
         if (settings.toOpeningPolicy().canOpenDelta(size) && !isDropped()) {
           offered.get(awaits ? pool.get(0) : tree.getOpeningNode(pool.get(0))).add(sum);
         }

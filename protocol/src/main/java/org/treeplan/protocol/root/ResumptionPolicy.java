@@ -5,8 +5,8 @@ import org.treeplan.protocol.message.RoleTask;
 import org.treeplan.protocol.run.RunSpec;
 
 /**
- * Decides when returning homes restart the search. Many homes do so at once. A few wait
- * for convergence and for their share of the day's iterations, which bounds traffic and exposure.
+ * Decides when returning homes restart the search. Many homes do so at once. A few wait for
+ * convergence and for their share of the day's iterations, which bounds traffic and exposure.
  */
 final class ResumptionPolicy {
 
@@ -34,8 +34,7 @@ final class ResumptionPolicy {
 
   boolean shouldResume(RoleTask.Decide task, SearchLoop loop) {
     returnedCount += task.memberCounts().returnedCount();
-    boolean resumes =
-        returnedCount >= significantCount || (returnedCount > 0 && isDue(task, loop));
+    boolean resumes = returnedCount >= significantCount || (returnedCount > 0 && isDue(task, loop));
     if (resumes) {
       lastResumptionMillis = task.millisUntilFinal();
     }

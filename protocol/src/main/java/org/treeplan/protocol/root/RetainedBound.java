@@ -17,9 +17,11 @@ record RetainedBound(Optional<Certificate> proven, int changeCount) {
   /** Each new coverage takes a round, so {@code changeCount} is rounded up to a power of two. */
   Optional<Certificate> findCertificate() {
     int fixedCount = changeCount == 0 ? 0 : Integer.highestOneBit(2 * changeCount - 1);
-    return proven
-        .map(
-            bound ->
-                new Certificate(bound.lowerBoundWatts(), Math.max(0, bound.coveredAgentCount() - fixedCount), bound.waitingCount()));
+    return proven.map(
+        bound ->
+            new Certificate(
+                bound.lowerBoundWatts(),
+                Math.max(0, bound.coveredAgentCount() - fixedCount),
+                bound.waitingCount()));
   }
 }

@@ -213,7 +213,9 @@ public final class Root {
     if (isAwaitingUpdate(task)) {
       return updates.isBackingOff(task) ? State.IDLE : selectUpdateState();
     }
-    if (state == State.PREPARING_UPDATE && search.hasSearchRound() && memberCounts.updateCount() > 0) {
+    if (state == State.PREPARING_UPDATE
+        && search.hasSearchRound()
+        && memberCounts.updateCount() > 0) {
       return State.UPDATING;
     }
     if (resumption.shouldResume(task, loop)) {

@@ -35,7 +35,9 @@ final class Search {
   private static final Codec<SearchState> CHECKPOINT_CODEC = Codec.of(SearchState.class);
   private static final double GOOD_GAP = 0.01;
 
-  /** A better total is published once this share of the remaining time has passed without a round. */
+  /**
+   * A better total is published once this share of the remaining time has passed without a round.
+   */
   private static final double MAX_UNPUBLISHED_SHARE = 0.25;
 
   private final RunSpec spec;
@@ -50,7 +52,9 @@ final class Search {
   private boolean isInherited;
   private boolean hasSearchRound;
 
-  /** The time until the run closes at the first decision on the last round's total, or 0 before it. */
+  /**
+   * The time until the run closes at the first decision on the last round's total, or 0 before it.
+   */
   private long lastRoundMillis;
 
   /** Whether a proof may have fixed an absent home at another plan than the best total has. */
@@ -236,7 +240,7 @@ final class Search {
     Optional<Certificate> proven =
         loop.getCertificate().filter(bound -> bound.lowerBoundWatts() <= peakWatts);
     boolean isProofOfLastRound =
- hasCertifiedLastRound || (rounds.isAtLastRound() && loop.isStopped());
+        hasCertifiedLastRound || (rounds.isAtLastRound() && loop.isStopped());
     hasCertifiedLastRound = false;
     if (source.isPresent() || (proven.isPresent() && isProofOfLastRound)) {
       retainedBound = new RetainedBound(proven, 0);

@@ -8,7 +8,10 @@ import org.treeplan.protocol.run.RunSpec;
  * a few waiting homes get only a few updates. Times are in milliseconds until the run closes.
  */
 final class UpdatePolicy {
-  /** This many updates are opened as soon as they are possible, if the search has not begun or has stopped. */
+  /**
+   * This many updates are opened as soon as they are possible, if the search has not begun or has
+   * stopped.
+   */
   private static final int PROMPT_UPDATE_COUNT = 3;
 
   /** A stream of revisions must not keep a run from ending at convergence. */
@@ -25,7 +28,9 @@ final class UpdatePolicy {
   private static final long FIRST_BACKOFF_MILLIS = 250;
   private static final int MAX_BACKOFF_SHIFT = 5;
 
-  /** After this many failed attempts in a row, neither the search nor the result waits for another. */
+  /**
+   * After this many failed attempts in a row, neither the search nor the result waits for another.
+   */
   private static final int MAX_AWAITED_ATTEMPTS = 8;
 
   private final double significantCount;
@@ -60,7 +65,9 @@ final class UpdatePolicy {
 
   /** Returns whether the first round of the search should wait for an update. */
   boolean isRequiredAtGate(RoleTask.Decide task) {
-    return task.memberCounts().updateCount() > 0 && openedCount < PROMPT_UPDATE_COUNT && isAwaited();
+    return task.memberCounts().updateCount() > 0
+        && openedCount < PROMPT_UPDATE_COUNT
+        && isAwaited();
   }
 
   /** Returns whether an update is due now or after a backoff. */

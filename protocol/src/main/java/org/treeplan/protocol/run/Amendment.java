@@ -1,6 +1,5 @@
 package org.treeplan.protocol.run;
 
-
 /**
  * The result that a run continues. The ledger sets both keys when it opens the run, and leaves them
  * 0 if the date has no result to continue.

@@ -12,17 +12,17 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.message.MemberCounts;
+import org.treeplan.protocol.message.Order;
 import org.treeplan.protocol.message.ReplyLayout;
 import org.treeplan.protocol.message.RoleResult;
 import org.treeplan.protocol.message.RoleTask;
 import org.treeplan.protocol.message.RoundProposal;
 import org.treeplan.protocol.message.SealedContent;
-import org.treeplan.protocol.message.Order;
 import org.treeplan.protocol.run.RunSpec;
-import org.treeplan.protocol.timing.Timeouts;
 import org.treeplan.protocol.run.RunState;
 import org.treeplan.protocol.run.TestSpecs;
 import org.treeplan.protocol.run.ZoneTotals;
+import org.treeplan.protocol.timing.Timeouts;
 import org.treeplan.protocol.tree.Collector;
 
 class RootTest {
@@ -60,8 +60,7 @@ class RootTest {
             List.of(joins), new long[ReplyLayout.STATISTICS_WIDTH], AGENT_COUNT);
 
     RoleResult.Decision decision =
-        root.decide(
-            createTask(READY, 0), Optional.of(new Collector.Outcome(report, List.of())));
+        root.decide(createTask(READY, 0), Optional.of(new Collector.Outcome(report, List.of())));
 
     assertThat(decision.action()).isEqualTo(RoleResult.Action.RELOAD);
     assertThat(decision.approvedPools()).containsExactly(0, 1);
@@ -74,7 +73,8 @@ class RootTest {
 
   @Test
   void aNewRootAwaitsEveryHomeAndOpensTheirUpdateBeforeItSearches() {
-    Order rollCall = root.decide(createLoadTask(true, JOINED), Optional.empty()).order().orElseThrow();
+    Order rollCall =
+        root.decide(createLoadTask(true, JOINED), Optional.empty()).order().orElseThrow();
 
     assertThat(rollCall.kind()).isEqualTo(IterationKind.ROLL_CALL);
     assertThat(rollCall.waitNanos()).isEqualTo(Timeouts.MAX_LATENCY_NANOS);
@@ -82,13 +82,21 @@ class RootTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1000, 100, 500000, false", "0, 100, 500000, true", "0, 89, 500000, false", "0, 90, 500000, true", "0, 89, 100000, true"})
+  @CsvSource({
+    "1000, 100, 500000, false",
+    "0, 100, 500000, true",
+    "0, 89, 500000, false",
+    "0, 90, 500000, true",
+    "0, 89, 100000, true"
+  })
   void theGateClosesAtItsTimeUnlessManyHomesAreDisconnected(
       long millisUntilGate, int presentCount, long millisUntilFinal, boolean isDue) {
     RunSpec spec = TestSpecs.createSpec(false);
     var gate = new Gate(spec.withRequest(spec.request().withGateClosure(200_000)));
     var counts = new MemberCounts(presentCount, AGENT_COUNT, presentCount, 0, 0, 0, 0, 0, 0);
-    var task = new RoleTask.Decide(Optional.empty(), counts, Optional.empty(), 0, millisUntilGate, millisUntilFinal);
+    var task =
+        new RoleTask.Decide(
+            Optional.empty(), counts, Optional.empty(), 0, millisUntilGate, millisUntilFinal);
 
     assertThat(gate.isDue(task, false)).isEqualTo(isDue);
   }
@@ -152,7 +160,12 @@ class RootTest {
 
   private static RoleTask.Decide createTask(MemberCounts memberCounts, long millisUntilStart) {
     return new RoleTask.Decide(
-        Optional.empty(), memberCounts, Optional.empty(), millisUntilStart, millisUntilStart, MILLIS_UNTIL_FINAL);
+        Optional.empty(),
+        memberCounts,
+        Optional.empty(),
+        millisUntilStart,
+        millisUntilStart,
+        MILLIS_UNTIL_FINAL);
   }
 
   private static RoleTask.Decide createLoadTask(boolean isRound, MemberCounts memberCounts) {
@@ -160,7 +173,8 @@ class RootTest {
         Optional.of(createBaseline(isRound)),
         memberCounts,
         Optional.empty(),
-        0, 0,
+        0,
+        0,
         MILLIS_UNTIL_FINAL);
   }
 

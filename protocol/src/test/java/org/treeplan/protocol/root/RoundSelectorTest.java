@@ -79,6 +79,13 @@ class RoundSelectorTest {
     return WorkingTotals.createFromRound(
         TestSpecs.createSpec(false),
         new RoundProposal(
-            total, 0, 0, Optional.empty(), new byte[0], ZoneTotals.NONE, new long[0], Optional.empty()));
+            total,
+            0,
+            0,
+            Optional.empty(),
+            new byte[0],
+            ZoneTotals.NONE,
+            new long[0],
+            Optional.empty()));
   }
 }

@@ -31,7 +31,8 @@ class UpdatePolicyTest {
 
   @Test
   void aStreamOfRevisionsLetsARunEndAtConvergence() {
-    assertThat(listUpdateSeconds(new UpdatePolicy(TestSpecs.createSpec(true)), 50, true)).hasSize(6);
+    assertThat(listUpdateSeconds(new UpdatePolicy(TestSpecs.createSpec(true)), 50, true))
+        .hasSize(6);
   }
 
   @Test
@@ -48,7 +49,8 @@ class UpdatePolicyTest {
   }
 
   /** Returns the seconds until the close at which updates open, with one iteration per second. */
-  private static List<Integer> listUpdateSeconds(UpdatePolicy policy, int updateCount, boolean isStopped) {
+  private static List<Integer> listUpdateSeconds(
+      UpdatePolicy policy, int updateCount, boolean isStopped) {
     List<Integer> times = new ArrayList<>();
     for (int seconds = 400; seconds > 0; seconds--) {
       RoleTask.Decide task = createTask(updateCount, seconds);
@@ -61,7 +63,9 @@ class UpdatePolicyTest {
   }
 
   private static RoleTask.Decide createTask(int updateCount, int secondsUntilClose) {
-    var counts = new MemberCounts(100, 100, 100 - updateCount, 0, updateCount, updateCount, 0, 0, 0);
-    return new RoleTask.Decide(Optional.empty(), counts, Optional.empty(), 0, 0, 1000L * secondsUntilClose);
+    var counts =
+        new MemberCounts(100, 100, 100 - updateCount, 0, updateCount, updateCount, 0, 0, 0);
+    return new RoleTask.Decide(
+        Optional.empty(), counts, Optional.empty(), 0, 0, 1000L * secondsUntilClose);
   }
 }

@@ -12,28 +12,31 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.assertj.core.api.SoftAssertions;
-import java.util.Set;
-import java.util.stream.Collectors;
-import org.treeplan.core.optimize.Certificate;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.treeplan.testkit.benchmark.PeakBound;
-import org.treeplan.testkit.benchmark.Workload;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.treeplan.core.optimize.Certificate;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.core.search.StopReason;
 import org.treeplan.core.search.StopReport;
 import org.treeplan.protocol.attendance.AgentStatus;
 import org.treeplan.protocol.attendance.RunAttendance;
+import org.treeplan.testkit.benchmark.PeakBound;
+import org.treeplan.testkit.benchmark.Workload;
 
-/** A bound, a proof and {@code optimal} cover the connected homes that do not wait, and count those that do. */
+/**
+ * A bound, a proof and {@code optimal} cover the connected homes that do not wait, and count those
+ * that do.
+ */
 @Execution(ExecutionMode.CONCURRENT)
 class ClaimCoverageTest {
   private static final int AGENT_COUNT = 600;
@@ -338,13 +341,17 @@ class ClaimCoverageTest {
     return date;
   }
 
-  private static void assertClaimsFixWaitingHomes(SimulatedDate date, int agentCount, int waitingCount) {
+  private static void assertClaimsFixWaitingHomes(
+      SimulatedDate date, int agentCount, int waitingCount) {
     Certificate bound = date.getLatestRound().certificate().orElseThrow();
     assertThat(bound.coveredAgentCount()).isEqualTo(agentCount - waitingCount);
     assertThat(bound.waitingCount()).isEqualTo(waitingCount);
     assertThat(date.getStopReport().reason()).isNotEqualTo(StopReason.OPTIMAL);
     assertThat(date.getStopReport().proofs())
-        .allMatch(proof -> proof.waitingCount() == waitingCount && proof.coveredAgentCount() == agentCount - waitingCount);
+        .allMatch(
+            proof ->
+                proof.waitingCount() == waitingCount
+                    && proof.coveredAgentCount() == agentCount - waitingCount);
   }
 
   private static void assertBoundIsTight(SimulatedDate date) {

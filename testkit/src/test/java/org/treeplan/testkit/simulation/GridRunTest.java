@@ -5,19 +5,19 @@ import static org.treeplan.testkit.simulation.EventQueue.SECOND;
 import static org.treeplan.testkit.simulation.scenario.StressGrid.FEEDER_ZONE;
 import static org.treeplan.testkit.simulation.scenario.StressGrid.ZONE_COUNT;
 
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
-import java.util.ArrayList;
-import java.util.Arrays;
-import org.treeplan.protocol.message.Message;
-import org.treeplan.protocol.message.IterationKind;
 import org.junit.jupiter.api.Test;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.grid.Grid;
 import org.treeplan.core.optimize.SearchSettings;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.core.plan.PlanSet;
+import org.treeplan.protocol.message.IterationKind;
+import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.run.Amendment;
 import org.treeplan.protocol.run.Round;
 import org.treeplan.protocol.run.RunRequest;
@@ -64,7 +64,9 @@ class GridRunTest {
             if (message instanceof Message.RelayPoll relayed
                 && relayed.poll().kind() == IterationKind.UPDATE
                 && relayed.poll().hasRounds()) {
-              relayed.cohorts().forEach(cohort -> Arrays.stream(cohort.agents()).forEach(polledAgents::add));
+              relayed
+                  .cohorts()
+                  .forEach(cohort -> Arrays.stream(cohort.agents()).forEach(polledAgents::add));
             }
           }
         });
@@ -72,7 +74,8 @@ class GridRunTest {
     executeWithLateAgents(isLate);
 
     assertThat(polledAgents)
-        .containsExactlyInAnyOrderElementsOf(IntStream.range(0, AGENT_COUNT).filter(isLate).boxed().toList());
+        .containsExactlyInAnyOrderElementsOf(
+            IntStream.range(0, AGENT_COUNT).filter(isLate).boxed().toList());
   }
 
   @Test

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.treeplan.testkit.simulation.EventQueue.SECOND;
 
 import java.util.Arrays;
-import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -54,7 +53,8 @@ class RevisionStreamTest {
                     .schedule(
                         agent * SECOND / 3,
                         () ->
-                            simulation.submitPlans(agent, request.date(), createRevision(agent, addedWatts))));
+                            simulation.submitPlans(
+                                agent, request.date(), createRevision(agent, addedWatts))));
 
     cluster.awaitFinalRuns();
 
@@ -62,7 +62,8 @@ class RevisionStreamTest {
     RunTruth run = cluster.getLatestRun();
     long waitingCount = IntStream.range(0, AGENT_COUNT).filter(run::isWaiting).count();
     assertThat(waitingCount).isLessThanOrEqualTo(maxWaitingCount);
-    assertThat(run.getLatestRound().certificate().orElseThrow().waitingCount()).isEqualTo(waitingCount);
+    assertThat(run.getLatestRound().certificate().orElseThrow().waitingCount())
+        .isEqualTo(waitingCount);
   }
 
   /** Returns the agent's plans with 3% and {@code addedWatts} more load in every slot. */
@@ -72,7 +73,9 @@ class RevisionStreamTest {
         IntStream.range(0, plans.getPlanCount())
             .mapToObj(
                 index ->
-                    Arrays.stream(plans.getWatts(index)).map(watts -> watts * 103 / 100 + addedWatts).toArray())
+                    Arrays.stream(plans.getWatts(index))
+                        .map(watts -> watts * 103 / 100 + addedWatts)
+                        .toArray())
             .toArray(int[][]::new),
         new long[plans.getPlanCount()],
         plans.getDefaultIndex());

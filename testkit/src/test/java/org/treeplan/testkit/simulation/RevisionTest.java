@@ -5,7 +5,6 @@ import static org.treeplan.testkit.simulation.EventQueue.SECOND;
 
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -95,7 +94,8 @@ class RevisionTest {
 
     assertThat(updatingAgents.stream()).isEmpty();
     assertThat(run.getTruth().isWaiting(AGENT)).isTrue();
-    assertThat(run.getHost(AGENT).getFollowedWatts(AGENT, run.request.date())).isEqualTo(createWatts(1));
+    assertThat(run.getHost(AGENT).getFollowedWatts(AGENT, run.request.date()))
+        .isEqualTo(createWatts(1));
   }
 
   @Test

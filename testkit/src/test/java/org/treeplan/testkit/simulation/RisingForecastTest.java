@@ -8,14 +8,14 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
-import org.treeplan.protocol.run.RunRequest;
-import org.treeplan.core.search.StopReason;
-import org.treeplan.core.optimize.Certificate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.treeplan.core.optimize.Certificate;
 import org.treeplan.core.plan.PlanSet;
+import org.treeplan.core.search.StopReason;
+import org.treeplan.protocol.run.RunRequest;
 
 /** Nine homes in ten revise upward between round 0 and gate closure, 120 s later. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -83,7 +83,8 @@ class RisingForecastTest {
     assertThat(date.streamWaitingAgents()).hasSize(REVISING_COUNT);
     assertThat(date.getStatus().waitingCount()).isEqualTo(REVISING_COUNT);
     assertThat(date.getStopReport().reason()).isNotEqualTo(StopReason.OPTIMAL);
-    assertThat(date.getLatestRound().certificate().map(Certificate::waitingCount)).contains(REVISING_COUNT);
+    assertThat(date.getLatestRound().certificate().map(Certificate::waitingCount))
+        .contains(REVISING_COUNT);
 
     date.executeRun(SimulatedDate.PEAK);
 
@@ -120,7 +121,10 @@ class RisingForecastTest {
   private static void startRunWithGate(SimulatedDate date) {
     RunRequest request = date.createRequest(SimulatedDate.PEAK, 300, false);
     date.cluster.openRun(request.withGateClosure(request.startAtMillis() + 120_000), 0);
-    date.waitUntil(() -> !date.cluster.getRounds().getRuns().isEmpty() && !date.cluster.getLatestRun().getRounds().isEmpty());
+    date.waitUntil(
+        () ->
+            !date.cluster.getRounds().getRuns().isEmpty()
+                && !date.cluster.getLatestRun().getRounds().isEmpty());
   }
 
   private void scheduleRevisions(int startSeconds, int durationSeconds, int addedWatts) {
