@@ -48,7 +48,7 @@ class RoundSynchronizerTest {
   private final List<Request> requests = new ArrayList<>();
   private final LedgerClient ledger =
       new LedgerClient(
-          scheduler, List.of(-1), () -> -1, this::answerRequest, new SplittableRandom(1));
+          scheduler, () -> List.of(-1), () -> -1, this::answerRequest, new SplittableRandom(1));
   private MemoryStore store = new MemoryStore();
   private List<PlanSet> versions = List.of(PLANS);
   private List<Command.Backup> backups = List.of();
