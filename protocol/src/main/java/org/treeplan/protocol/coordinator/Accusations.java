@@ -24,6 +24,22 @@ final class Accusations {
   private final Map<Integer, Set<Integer>> accusersByAccused = new HashMap<>();
   private final Map<Integer, Set<Integer>> disputingHoldersByMember = new HashMap<>();
 
+  private final Set<Integer> implausibleAccusers = new HashSet<>();
+
+  /**
+   * Returns whether an accusation is evidence. It is none if the accuser has used the input anyway,
+   * names an agent that has sent it nothing, or fails on the input of many agents alike.
+   */
+  boolean checkEvidence(
+      int accuser, Set<Integer> senders, Set<Integer> accused, boolean hasDeclined) {
+    boolean failsOnAll = accused.equals(senders) && senders.size() >= CONFIRMING_ACCUSER_COUNT;
+    boolean isEvidence = hasDeclined && senders.containsAll(accused) && !failsOnAll;
+    if (!isEvidence) {
+      implausibleAccusers.add(accuser);
+    }
+    return isEvidence;
+  }
+
   /** Records an accusation, and returns whether it confirms those of two other agents. */
   boolean recordAccusation(int accuser, int accused) {
     Set<Integer> accusers = accusersByAccused.computeIfAbsent(accused, unused -> new HashSet<>());
@@ -51,6 +67,7 @@ final class Accusations {
 
   /** Returns whether {@code agent} has made an accusation that nobody has confirmed. */
   boolean isAccuser(int agent) {
-    return accusersByAccused.values().stream().anyMatch(accusers -> accusers.contains(agent));
+    return implausibleAccusers.contains(agent)
+        || accusersByAccused.values().stream().anyMatch(accusers -> accusers.contains(agent));
   }
 }

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -168,6 +169,14 @@ final class Attendance {
 
   MemberStatus getStatus(int agent) {
     return statuses[agent];
+  }
+
+  /** Records that {@code accuser} has found the sealed input of some of its senders damaged. */
+  void recordAccusations(
+      int accuser, Set<Integer> senders, Set<Integer> accused, boolean hasDeclined) {
+    if (accusations.checkEvidence(accuser, senders, accused, hasDeclined)) {
+      accused.forEach(agent -> recordAccusation(accuser, agent));
+    }
   }
 
   void recordAccusation(int accuser, int accused) {

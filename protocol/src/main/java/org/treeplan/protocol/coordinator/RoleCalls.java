@@ -8,8 +8,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -88,14 +90,23 @@ final class RoleCalls {
       drops.recordDrop(DropReason.OUT_OF_TURN);
     } else if (drops.check(run.getHost(pending.agent()) == host, DropReason.WRONG_SENDER)) {
       pendingById.remove(response.id());
-      for (int agent : response.faultyAgents()) {
-        if (agent == pending.agent()) {
-          run.attendance.excludeFaulty(agent, "its private key does not match its public key");
-        } else if (Arrays.stream(pending.senders()).anyMatch(sender -> sender == agent)) {
-          run.attendance.recordAccusation(pending.agent(), agent);
-        }
-      }
+      recordAccusations(pending, response);
       pending.onResult().accept(response.result());
+    }
+  }
+
+  private void recordAccusations(Pending pending, Call.RoleResponse response) {
+    Set<Integer> accused =
+        Arrays.stream(response.faultyAgents()).boxed().collect(Collectors.toSet());
+    if (accused.contains(pending.agent())) {
+      run.attendance.excludeFaulty(
+          pending.agent(), "its private key does not match its public key");
+    } else if (!accused.isEmpty()) {
+      run.attendance.recordAccusations(
+          pending.agent(),
+          Arrays.stream(pending.senders()).boxed().collect(Collectors.toSet()),
+          accused,
+          response.result() instanceof RoleResult.Declined);
     }
   }
 

@@ -57,7 +57,7 @@ final class AgentRoles {
                 request.run(),
                 request.id(),
                 context.getKey().getParty(),
-                result,
+                faultyAgents.isEmpty() ? result : new RoleResult.Declined(),
                 faultyAgents.stream().mapToInt(Integer::intValue).toArray());
     Optional<Call.RoleResponse> known = responsesById.get(request.id());
     if (known != null) {

@@ -22,7 +22,8 @@ public sealed interface Call {
   /**
    * Agent to coordinator.
    *
-   * @param faultyAgents senders of sealed input that failed its checks, or the agent itself
+   * @param faultyAgents senders of sealed input that failed its checks, or the agent itself. With
+   *     any, the result is {@link RoleResult.Declined}
    */
   record RoleResponse(long run, long id, Party sender, RoleResult result, int[] faultyAgents)
       implements Call {}

@@ -110,6 +110,7 @@ public final class Collector {
 
   private void openPool(RoleTask.MaskedPool pool) {
     long[] words = pool.words().clone();
+    boolean hasAllMasks = true;
     for (Sealed sealed : pool.masks()) {
       Optional<SealedContent.ReleasedMasks> released =
           openInput(
@@ -117,11 +118,13 @@ public final class Collector {
               Role.HOLDER,
               SealedContent.ReleasedMasks.class,
               content -> Holder.isIntact(content.masks(), words.length));
-      if (released.isEmpty()) {
-        return;
-      }
-      long[] masks = released.get().masks().words();
-      Arrays.setAll(words, index -> words[index] - masks[index]);
+      // Every input is opened, because a collector that fails on all of them is the faulty device.
+      hasAllMasks &= released.isPresent();
+      released.ifPresent(
+          content -> Arrays.setAll(words, index -> words[index] - content.masks().words()[index]));
+    }
+    if (!hasAllMasks) {
+      return;
     }
     long[] poolStatistics = ReplyLayout.getStatisticsSection(words);
     // The last word balances the checksum, which thereby also covers the member count.

@@ -54,6 +54,17 @@ class LookaheadTest {
     assertThat(Arrays.stream(finishRun()).sum()).isEqualTo(AGENT_COUNT * (96 * 500 + 8 * 3000));
   }
 
+  /** Only 7 homes differ from their morning, and the other long plans would not hide them. */
+  @Test
+  void longPlansThatRepeatTheirMorningKeepNoHomeOut() {
+    submitPlans(0, 7, 48, 24, 18);
+    submitPlans(7, AGENT_COUNT, 48, 18, 20, 22);
+    openRun(Objective.of("peak"));
+
+    assertThat(finishRun()).hasSize(96);
+    assertThat(run.getTruth().getLatestRound().standardProfileCount()).isZero();
+  }
+
   @Test
   void removesTheLookaheadWhenTheLongPlansAreReplacedBeforeTheStart() {
     submitLongPlans(0, AGENT_COUNT);

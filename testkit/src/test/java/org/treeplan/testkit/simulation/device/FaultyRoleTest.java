@@ -6,7 +6,8 @@ import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.treeplan.core.optimize.Certificate;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.protocol.message.Message;
@@ -28,20 +29,9 @@ class FaultyRoleTest {
   private final DeviceFaultTable faults = homes.simulation.getDeviceFaults();
   private final StepObserver steps = new StepObserver();
 
-  @Test
-  void twoFaultyCollectorsDoNotConvictAHolder() {
-    assertAccusedHolderIsNotNamed(2);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "a third accusation of a role's work convicts the accused",
-      withExceptions = AssertionError.class)
-  void threeFaultyCollectorsDoNotConvictAHolder() {
-    assertAccusedHolderIsNotNamed(3);
-  }
-
-  private void assertAccusedHolderIsNotNamed(int collectorCount) {
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 4})
+  void faultyCollectorsDoNotConvictAHolder(int collectorCount) {
     int[] holder = {-1};
     steps.addTrigger(
         1,

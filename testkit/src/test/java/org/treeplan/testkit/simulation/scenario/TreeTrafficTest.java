@@ -5,6 +5,7 @@ import static org.treeplan.testkit.simulation.EventQueue.SECOND;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
@@ -23,9 +24,11 @@ import org.treeplan.protocol.timing.AdaptiveTimeout;
 import org.treeplan.testkit.simulation.AgentFaultTable;
 import org.treeplan.testkit.simulation.ClusterShape;
 import org.treeplan.testkit.simulation.LinkModel;
+import org.treeplan.testkit.simulation.Mutation;
 import org.treeplan.testkit.simulation.Observer;
 import org.treeplan.testkit.simulation.Simulation;
 import org.treeplan.testkit.simulation.check.CheckedCluster;
+import org.treeplan.testkit.simulation.device.RecordField;
 
 /** Runs 13 cohorts at fanout 3, so cohort 1 is the parent of cohorts 2 to 4. */
 class TreeTrafficTest {
@@ -85,6 +88,38 @@ class TreeTrafficTest {
                 .health()
                 .failedCohortCount())
         .isEqualTo(3);
+  }
+
+  @Test
+  void aMoveDoesNotPollTheCohortsThatTheRootSkips() {
+    BitSet skipped = BitSet.valueOf(new long[] {0b11000});
+    Set<Integer> polledCohorts = new HashSet<>();
+    simulation.setMutation(
+        new Mutation() {
+          @Override
+          public Message rewriteMessage(Message message) {
+            if (message instanceof Message.RelayPoll relay
+                && relay.poll().kind() == IterationKind.MOVE
+                && relay.rules().waitNanos() == 0) {
+              relay.cohorts().forEach(cohort -> polledCohorts.add(cohort.cohort()));
+            }
+            return message instanceof Message.Forwarded forwarded
+                    && forwarded.call() instanceof Call.RoleResponse response
+                    && response.result() instanceof RoleResult.Decision decision
+                    && decision
+                        .order()
+                        .filter(
+                            order -> order.kind() == IterationKind.MOVE && order.waitNanos() == 0)
+                        .isPresent()
+                ? (Message)
+                    RecordField.replaceField(message, ".call.result.order.skippedCohorts", skipped)
+                : message;
+          }
+        });
+
+    executeRun();
+
+    assertThat(polledCohorts).hasSize(11).doesNotContain(3, 4);
   }
 
   private void silenceHolders(Set<Integer> cohorts) {
