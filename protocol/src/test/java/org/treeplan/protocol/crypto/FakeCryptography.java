@@ -3,9 +3,13 @@ package org.treeplan.protocol.crypto;
 import java.util.Arrays;
 import java.util.Optional;
 
-/** Accepts only {@link #VALID_SIGNATURE}, agrees one secret with every peer, and seals nothing. */
+/**
+ * Accepts only {@link #createValidSignature}, agrees one secret with every peer, and seals nothing.
+ */
 public final class FakeCryptography implements Cryptography {
-  public static final byte[] VALID_SIGNATURE = {1};
+  public static byte[] createValidSignature() {
+    return new byte[] {1};
+  }
 
   @Override
   public byte[] computePublicKey(byte[] privateKey) {
@@ -30,6 +34,6 @@ public final class FakeCryptography implements Cryptography {
 
   @Override
   public boolean isSignedByLedger(byte[] message, byte[] signature) {
-    return Arrays.equals(signature, VALID_SIGNATURE);
+    return Arrays.equals(signature, createValidSignature());
   }
 }

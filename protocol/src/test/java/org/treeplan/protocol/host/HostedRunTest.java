@@ -39,7 +39,7 @@ class HostedRunTest {
   private static final int HOST = 1;
   private static final int AGENT = HOST * TestSpecs.AGENTS_PER_HOST;
   private static final byte[] SEED_SHARE = new byte[Keys.KEY_BYTES];
-  private static final byte[] VALID_SIGNATURE = FakeCryptography.VALID_SIGNATURE;
+  private static final byte[] VALID_SIGNATURE = FakeCryptography.createValidSignature();
 
   private final ManualScheduler scheduler = new ManualScheduler();
   private final RecordingNetwork network = new RecordingNetwork();

@@ -354,7 +354,7 @@ public final class TestHome implements PlanSource {
   private SignedGrant createGrant() {
     return new SignedGrant(
         new Grant(run, 1, 0, SEED_SHARE, 0, slots.getRequest().includesLookahead()),
-        FakeCryptography.VALID_SIGNATURE);
+        FakeCryptography.createValidSignature());
   }
 
   public static TokenTable createTable(List<Token> tokens) {
