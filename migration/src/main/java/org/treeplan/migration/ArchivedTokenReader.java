@@ -14,13 +14,12 @@ import org.treeplan.protocol.member.Selection;
 public final class ArchivedTokenReader {
   private ArchivedTokenReader() {}
 
-  /** {@code versions} are the plan sets of the agent with {@code secret}, newest first. */
-  public static Selection resolveToken(
-      ArchivedToken archived, byte[] secret, List<PlanSet> versions) {
+  /** {@code versions} are the agent's plan sets, newest first. */
+  public static Selection resolveToken(ArchivedToken archived, List<PlanSet> versions) {
     TokenArchive.Restored restored = TokenArchive.restoreToken(archived);
     var reader =
         new SelectionReader(
-            new AgentIdentity(archived.agent(), secret, PlanSet.MAX_WATTS),
+            new AgentIdentity(archived.getAgent(), archived.getSecret(), PlanSet.MAX_WATTS),
             versions,
             archived.run(),
             restored.request());

@@ -62,10 +62,14 @@ final class RunConverter {
         request,
         RunRequest.class,
         Map.of(
-            "amendment", amendment,
-            "gateClosureMillis", gateClosureMillis,
+            "amendment",
+            amendment,
+            "gateClosureMillis",
+            gateClosureMillis,
+            "gateFollowsStart",
+            false,
             "freezesLookahead",
-                request.amendment().filter(old -> old.freezesNextDay()).isPresent()));
+            request.amendment().filter(old -> old.freezesNextDay()).isPresent()));
   }
 
   private LedgerImport.Run createRun(long nowMillis) {
@@ -176,6 +180,8 @@ final class RunConverter {
                         Map.of(
                             "waitingCount",
                             status.waitingCount(),
+                            "revertedCount",
+                            0,
                             "hasOnlyLongPlans",
                             stored.hasOnlyLongPlans())));
     Optional<AttendanceCounts> counts =

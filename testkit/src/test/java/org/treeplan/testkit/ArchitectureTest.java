@@ -28,6 +28,8 @@ class ArchitectureTest {
         .definedBy("org.treeplan.core..")
         .layer("protocol")
         .definedBy("org.treeplan.protocol..")
+        .layer("migration")
+        .definedBy("org.treeplan.migration..")
         .layer("node")
         .definedBy("org.treeplan.node..")
         .layer("cli")
@@ -38,10 +40,38 @@ class ArchitectureTest {
         .mayNotAccessAnyLayer()
         .whereLayer("protocol")
         .mayOnlyAccessLayers("core")
-        .whereLayer("node")
+        .whereLayer("migration")
         .mayOnlyAccessLayers("core", "protocol")
+        .whereLayer("node")
+        .mayOnlyAccessLayers("core", "protocol", "migration")
         .whereLayer("cli")
         .mayOnlyAccessLayers("core", "protocol", "node")
+        .check(CLASSES);
+  }
+
+  @Test
+  void onlyTheUpgradeHooksUseTheMigrationModule() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackages("org.treeplan.migration..", "org.treeplan.node.upgrade..")
+        .and()
+        .haveNameNotMatching(
+            "org\\.treeplan\\.node\\.(process\\.LedgerProcess|plans\\.PlanStore|raft\\.Envelope)")
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage("org.treeplan.migration..")
+        .check(CLASSES);
+  }
+
+  @Test
+  void frozenCodeUsesNoCurrentRules() {
+    noClasses()
+        .that()
+        .resideInAPackage("org.treeplan.migration.frozen..")
+        .should()
+        .dependOnClassesThat()
+        .haveNameMatching(
+            "org\\.treeplan\\.(core\\.(optimize|search)|protocol\\.(?!schema|runtime|ledger\\.AppendBuffer)).*")
         .check(CLASSES);
   }
 
@@ -109,6 +139,9 @@ class ArchitectureTest {
             "org.treeplan.protocol.member..",
             "org.treeplan.protocol.host..",
             "org.treeplan.protocol.model..",
+            "org.treeplan.migration",
+            "org.treeplan.migration.frozen.host..",
+            "org.treeplan.node.upgrade..",
             "org.treeplan.node.plans..",
             "org.treeplan.node.hostapi..",
             "org.treeplan.cli..",

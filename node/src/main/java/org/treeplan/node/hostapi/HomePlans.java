@@ -17,7 +17,6 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.core.plan.PlanSet;
-import org.treeplan.migration.ArchivedTokenReader;
 import org.treeplan.node.config.AgentConfig;
 import org.treeplan.node.config.HostConfig;
 import org.treeplan.node.plans.Eligibility;
@@ -144,8 +143,7 @@ public final class HomePlans implements PlanSource, HomeStates {
 
   @Override
   public Selection resolveArchivedToken(ArchivedToken token, String date) {
-    return ArchivedTokenReader.resolveToken(
-        token, getAgent(token.agent()).secret(), getVersions(token.agent(), date));
+    return store.resolveArchivedToken(token, date);
   }
 
   @Override

@@ -29,9 +29,12 @@ import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.treeplan.core.plan.PlanSet;
+import org.treeplan.migration.ArchivedTokenReader;
 import org.treeplan.node.plans.VersionTerms.OptOut;
 import org.treeplan.node.storage.DurableFiles;
+import org.treeplan.protocol.member.ArchivedToken;
 import org.treeplan.protocol.member.PlanSource;
+import org.treeplan.protocol.member.Selection;
 import org.treeplan.protocol.runtime.RefusedException;
 
 /**
@@ -128,6 +131,11 @@ public final class PlanStore implements PlanSource {
   public List<PlanSet> getVersions(int agent, String date) {
     DateStore store = dates.get(date);
     return store == null ? List.of() : store.listPlans(agent);
+  }
+
+  @Override
+  public Selection resolveArchivedToken(ArchivedToken token, String date) {
+    return ArchivedTokenReader.resolveToken(token, getVersions(token.getAgent(), date));
   }
 
   @Override

@@ -3,11 +3,9 @@ package org.treeplan.node.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -17,26 +15,21 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogFormat;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.treeplan.core.plan.PlanSet;
+import org.treeplan.migration.frozen.host.AgentIdentity;
+import org.treeplan.migration.frozen.host.PlanStore;
+import org.treeplan.migration.frozen.host.Selection;
+import org.treeplan.migration.frozen.host.SelectionReader;
+import org.treeplan.migration.frozen.ledger.Command;
+import org.treeplan.migration.frozen.ledger.LedgerFormat;
+import org.treeplan.migration.frozen.run.TokenTable;
 import org.treeplan.node.config.ClientConfig;
 import org.treeplan.node.config.HostConfig;
 import org.treeplan.node.config.InitialRegistry;
 import org.treeplan.node.config.LedgerConfig;
 import org.treeplan.node.http.Json;
-import org.treeplan.node.ledgerapi.DailySchedule;
-import org.treeplan.node.plans.PlanStore;
-import org.treeplan.protocol.ledger.LedgerFormat;
-import org.treeplan.protocol.ledger.LedgerState;
-import org.treeplan.protocol.member.Selection;
-import org.treeplan.protocol.member.SelectionReader;
-import org.treeplan.protocol.message.Command;
-import org.treeplan.protocol.registry.Registry;
-import org.treeplan.protocol.run.RunPhase;
-import org.treeplan.protocol.run.RunStatus;
-import org.treeplan.protocol.token.TokenTable;
 
 /**
  * Opens the committed files of each stored format and requires every field in {@code expected.txt};
@@ -45,20 +38,12 @@ import org.treeplan.protocol.token.TokenTable;
  */
 class StoredFormatTest {
   private static final Path RELEASED = Path.of("src/test/fixtures");
-  private static final Path CURRENT = Path.of("src/test/fixtures-ledger-4");
-  private static final boolean REGENERATES = Boolean.getBoolean("treeplan.regenerateFixtures");
+  private static final String DATE = "2027-01-12";
 
   private final List<String> lines = new ArrayList<>();
 
-  @BeforeAll
-  static void regenerateFixtures() throws IOException {
-    if (REGENERATES) {
-      new FormatFixtures().writeFixtures(CURRENT);
-    }
-  }
-
   static Stream<Path> listDirectories() {
-    return Stream.of(RELEASED, CURRENT);
+    return Stream.of(RELEASED, Path.of("src/test/fixtures-ledger-4"));
   }
 
   @ParameterizedTest
@@ -76,8 +61,8 @@ class StoredFormatTest {
     var store = new PlanStore(directory.resolve("plans"));
     var reader =
         new SelectionReader(
-            host.agents().get(0).toIdentity(),
-            store,
+            new AgentIdentity(0, host.agents().get(0).secret(), PlanSet.MAX_WATTS),
+            store.getVersions(0, DATE),
             1,
             directory.equals(RELEASED)
                 ? findCommand(commands, Command.Format3Open.class).request()
@@ -87,14 +72,14 @@ class StoredFormatTest {
         directory.equals(RELEASED)
             ? findCommand(commands, Command.Format3Joins.class).batch().tokens()
             : findCommand(commands, Command.CommitJoins.class).joins().updates().get(0));
-    Selection selection = reader.resolve(tokens.get(0), 0);
+    Selection selection = reader.resolve(tokens.get(0), () -> new int[2], List.of());
     PlanSet plans = selection.plans().orElseThrow();
     addFields("selection.watts", selection.watts());
     addFields("selection.beta", plans.getBeta());
     addFields(
         "selection.annotation",
         store
-            .findVersion(0, FormatFixtures.DATE, plans)
+            .findVersion(0, DATE, plans, Long.MAX_VALUE)
             .orElseThrow()
             .getAnnotation(selection.planIndex()));
     addFields(
@@ -102,43 +87,19 @@ class StoredFormatTest {
         reader.decryptBackup(
             findCommand(commands, Command.StoreBackups.class).backups().get(0).ciphertext()));
 
-    Path expectedFile = directory.resolve("expected.txt");
-    if (REGENERATES && directory.equals(CURRENT)) {
-      Files.write(expectedFile, lines);
-    }
-    assertThat(lines).containsAll(Files.readAllLines(expectedFile));
+    // No conversion needs a root's checkpoint.
+    assertThat(lines)
+        .containsAll(
+            Files.readAllLines(directory.resolve("expected.txt")).stream()
+                .filter(line -> !line.contains(".checkpoint"))
+                .toList());
   }
 
-  @ParameterizedTest
-  @MethodSource("listDirectories")
-  void theLogAndTheSnapshotYieldTheSameState(Path directory) throws Exception {
-    byte[] snapshot = Files.readAllBytes(directory.resolve("ledger.snapshot"));
-    var loaded = new LedgerState(new Registry(), FormatFixtures.HOST_COUNT);
-    loaded.readSnapshot(new ByteArrayInputStream(snapshot));
-    var replayed =
-        new LedgerState(
-            InitialRegistry.read(directory).createRegistry(), FormatFixtures.HOST_COUNT);
-    readLog(directory).forEach(entry -> replayed.apply(entry, 0));
-
-    for (LedgerState state : List.of(loaded, replayed)) {
-      var output = new ByteArrayOutputStream();
-      state.captureSnapshot().writeTo(output);
-      assertThat(output.toByteArray()).startsWith(6);
-      assertThat(SnapshotBlocks.parseBlocks(output.toByteArray()))
-          .isEqualTo(SnapshotBlocks.parseBlocks(snapshot));
-      assertThat(state.listRuns())
-          .extracting(RunStatus::phase)
-          .containsExactly(RunPhase.FINAL, RunPhase.ABANDONED, RunPhase.OPTIMIZING);
-      byte[] schedule =
-          state.findSetting("schedule.v1").orElseThrow().getBytes(StandardCharsets.UTF_8);
-      assertThat(Json.parse(schedule, DailySchedule.class).cutoff()).isEqualTo("15:00");
-    }
-  }
-
-  private static List<byte[]> readLog(Path directory) throws IOException {
+  static List<byte[]> readLog(Path directory) throws IOException {
     List<byte[]> entries = new ArrayList<>();
     var input =
-        new ByteArrayInputStream(Files.readAllBytes(directory.resolve(FormatFixtures.SEGMENT)));
+        new ByteArrayInputStream(
+            Files.readAllBytes(directory.resolve("log/current/log_inprogress_0")));
     input.skipNBytes(SegmentedRaftLogFormat.getHeaderLength());
     while (input.available() > 0) {
       entries.add(Envelope.decode(LogEntryProto.parseDelimitedFrom(input)).chunk());

@@ -60,7 +60,7 @@ public final class RoundReader {
   public Selection resolveSelection(AgentIdentity identity, Supplier<int[]> computeProfile) {
     int agent = identity.getNumber();
     if (round.archive().isPresent()) {
-      return resolveArchivedToken(agent, computeProfile);
+      return resolveArchivedToken(identity, computeProfile);
     }
     if (!isJoined(identity)) {
       return new Selection(
@@ -122,15 +122,16 @@ public final class RoundReader {
     }
     return round
         .findToken(agent)
-        .map(token -> resolveArchivedToken(agent, noProfile))
+        .map(token -> resolveArchivedToken(identity, noProfile))
         .filter(selection -> selection.planIndex() >= 0)
         .map(selection -> new Named(selection, slots.countSelection(selection)));
   }
 
-  private Selection resolveArchivedToken(int agent, Supplier<int[]> computeProfile) {
+  private Selection resolveArchivedToken(AgentIdentity identity, Supplier<int[]> computeProfile) {
+    int agent = identity.getNumber();
     var token =
         new ArchivedToken(
-            agent,
+            identity,
             round.run(),
             round.confirmation().round(),
             round.findToken(agent).orElseThrow(),

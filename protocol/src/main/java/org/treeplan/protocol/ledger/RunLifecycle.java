@@ -157,6 +157,7 @@ final class RunLifecycle {
     boolean isSeparate =
         !isEnrolled
             && (spec.request().amendment().isEmpty()
+                || runs.findResult(date).filter(RunRecord::isConverted).isPresent()
                 || runs.findNewest(date, RunPhase::isActive).isPresent());
     Optional<RunRecord> earlier =
         runs.findNewest(

@@ -107,6 +107,10 @@ public final class AgentIdentity {
     return deriveKey(label, LocalDate.parse(date).toEpochDay());
   }
 
+  byte[] getSecret() {
+    return secret.clone();
+  }
+
   private byte[] deriveKey(String label, long... context) {
     return Keys.deriveKey(secret, label, context);
   }

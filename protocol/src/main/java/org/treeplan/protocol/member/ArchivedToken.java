@@ -13,10 +13,19 @@ import org.treeplan.protocol.token.Token;
  * @param profile returns what the round counts at the agent's standard profile
  */
 public record ArchivedToken(
-    int agent,
+    AgentIdentity identity,
     long run,
     int round,
     Token token,
     RunArchive archive,
     List<byte[]> backups,
-    Supplier<int[]> profile) {}
+    Supplier<int[]> profile) {
+  public int getAgent() {
+    return identity.getNumber();
+  }
+
+  /** The earlier releases have their own key derivation. */
+  public byte[] getSecret() {
+    return identity.getSecret();
+  }
+}

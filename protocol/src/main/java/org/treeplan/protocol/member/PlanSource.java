@@ -26,7 +26,7 @@ public interface PlanSource {
 
   /** Resolves a token of the ISO {@code date} that an earlier release has written. */
   default Selection resolveArchivedToken(ArchivedToken token, String date) {
-    return Selection.createUnresolved(token.agent());
+    return Selection.createUnresolved(token.getAgent());
   }
 
   /**

@@ -21,7 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * (home-0).
  */
 @ParameterizedClass
-@ValueSource(strings = {"commit-0a661ae", "commit-25b67d8"})
+@ValueSource(strings = {"commit-0a661ae", "commit-25b67d8", "commit-61810fa6"})
 class AmendedDayUpgradeIT {
   private static final int FROZEN_SLOT_COUNT = 13;
 
@@ -45,31 +45,34 @@ class AmendedDayUpgradeIT {
   }
 
   @Test
-  void storedDataOpensAndOpenRunFinishesWithExactTotal() throws Exception {
+  void storedDataOpensAndOpenRunEndsWithExactTotal() throws Exception {
     deployment.replayLogs();
 
     assertStoredDay(true);
-    deployment.advanceToCutoff();
 
     Map<String, JsonNode> selections = deployment.assertExactFinalTotal(deployment.openDate, 1);
     assertThat(selections).hasSize(11);
     for (String home : selections.keySet()) {
       assertInstructionIsACandidate(home, deployment.openDate);
     }
+
+    deployment.restartAfterConversion();
+    assertStoredDay(true);
   }
 
   @Test
-  void amendedDayIsAmendedAgain() throws Exception {
+  void convertedResultIsReplacedOnlyByAFreshRun() throws Exception {
     deployment.startProcesses();
-    String date = deployment.finalDate;
+    String date = deployment.openDate;
 
-    deployment.amendResult();
+    assertThat(deployment.repeatRun(1, date, " --min-movers 2")).contains("fresh");
+    deployment.repeatRun(0, date, " --min-movers 2 --fresh");
 
-    for (var selection : deployment.assertExactFinalTotal(date, 3).entrySet()) {
-      String home = selection.getKey();
-      assertFrozenSlots(home, "selection", selection.getValue());
-      assertFrozenSlots(home, "instruction", deployment.getFromHome(home, "instruction", date));
-    }
+    assertThat(deployment.assertExactFinalTotal(date, 2).values())
+        .extracting(selection -> selection.get("counted_as").asText())
+        .contains("plan")
+        .doesNotContain("estimate");
+    assertStoredDay(true);
   }
 
   @Test

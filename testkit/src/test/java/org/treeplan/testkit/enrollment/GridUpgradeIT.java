@@ -17,7 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Starts the current code on 2,000 stand-ins of an earlier release, in two enforced feeders. */
 @ParameterizedClass
-@ValueSource(strings = {"commit-0a661ae", "commit-25b67d8"})
+@ValueSource(strings = {"commit-0a661ae", "commit-25b67d8", "commit-61810fa6"})
 class GridUpgradeIT {
   @Parameter private String release;
 
@@ -39,20 +39,18 @@ class GridUpgradeIT {
   }
 
   @Test
-  void storedResultIsAmendedAndOpenRunFinishesWithExactNodeTotals() throws Exception {
+  void storedRunsAndARepetitionHaveExactNodeTotals() throws Exception {
     deployment.replayLogs();
     deployment.assertResponses(path -> true);
     assertExactNodeTotals(deployment.finalDate, 1);
 
-    deployment.amendResult();
+    assertExactNodeTotals(deployment.openDate, 1);
+
+    deployment.repeatRun(0, deployment.finalDate, "");
     assertExactNodeTotals(deployment.finalDate, 2);
 
-    deployment.processes.waitUntil(
-        () ->
-            deployment.getLatestRound(deployment.openDate + "-1").get("peak_watts").asLong()
-                < 1_300_000);
-    deployment.advanceToCutoff();
-    assertExactNodeTotals(deployment.openDate, 1);
+    assertThat(deployment.getLatestRound(deployment.finalDate + "-2").get("peak_watts").asLong())
+        .isLessThan(1_300_000);
   }
 
   /** Even agents are in the node north, and odd ones in south. */

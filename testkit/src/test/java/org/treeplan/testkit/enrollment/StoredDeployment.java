@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,6 +21,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
+import org.assertj.core.api.SoftAssertions;
 import org.treeplan.cli.client.ApiClient;
 import org.treeplan.node.config.AgentConfig;
 
@@ -27,7 +29,7 @@ import org.treeplan.node.config.AgentConfig;
 final class StoredDeployment implements AutoCloseable {
   /** A removed setting, values that a restart renews, and text for the operator. */
   private static final Set<String> IGNORED_FIELDS =
-      Set.of("relays", "tree", "confirmed_at", "warnings");
+      Set.of("relays", "tree", "confirmed_at", "version", "warnings");
 
   private static final Pattern ADDRESS = Pattern.compile("127\\.0\\.0\\.1:\\d+");
   private static final ObjectMapper MAPPER = new ObjectMapper();
@@ -68,24 +70,48 @@ final class StoredDeployment implements AutoCloseable {
   }
 
   void startProcesses() throws Exception {
+    startReplicas();
+    startHosts();
+    processes.waitUntil(() -> ledger.getJson("/health").isObject());
+  }
+
+  void startReplicas() throws IOException {
     for (String replica : replicas) {
       processes.startProcess("ledger", replica);
     }
+  }
+
+  void startHosts() throws Exception {
     for (String host : hosts) {
       processes.startProcess("host", host);
       clients.put(host, processes.createHostClient(host));
     }
-    for (ApiClient client : clients.values()) {
-      processes.waitUntil(() -> client.getJson("/health").isObject());
+    for (String host : hosts) {
+      processes.waitUntil(() -> clients.get(host).getJson("/health").isObject());
+    }
+  }
+
+  /** Kills the processes once each replica has replaced its earlier log, and starts them again. */
+  void restartAfterConversion() throws Exception {
+    for (String replica : replicas) {
+      Path data = root.resolve(replica + "/data");
+      processes.waitUntil(() -> Files.exists(data.resolve("format-7")) && hasSnapshot(replica));
+      assertThat(data.resolve("raft-before-upgrade")).doesNotExist();
+    }
+    Stream.concat(replicas.stream(), hosts.stream()).forEach(processes::killProcess);
+    startProcesses();
+  }
+
+  private boolean hasSnapshot(String replica) throws IOException {
+    try (Stream<Path> files = Files.walk(root.resolve(replica + "/data/raft"))) {
+      return files.anyMatch(file -> file.getFileName().toString().startsWith("snapshot"));
     }
   }
 
   /** Starts the processes, whose replicas have no snapshot and thus replay their whole logs. */
   void replayLogs() throws Exception {
     for (String replica : replicas) {
-      try (Stream<Path> files = Files.walk(root.resolve(replica))) {
-        assertThat(files).noneMatch(file -> file.getFileName().toString().startsWith("snapshot"));
-      }
+      assertThat(hasSnapshot(replica)).isFalse();
     }
     startProcesses();
   }
@@ -102,23 +128,16 @@ final class StoredDeployment implements AutoCloseable {
     Files.move(root.resolve(process + "/data"), root.resolve(process + "/lost-data"));
   }
 
-  /** Amends the result of {@link #finalDate} for the lowest variance, and waits for the end. */
-  void amendResult() {
-    processes.runAsOperator(
-        "run --cost variance --finalize converged --wait --date %s --cutoff %s"
-            .formatted(finalDate, startTime.plusSeconds(300)));
+  /** Runs {@code date} for the lowest variance until it converges, and returns the output. */
+  String repeatRun(int expectedStatus, String date, String options) {
+    return processes.runCommand(
+        expectedStatus,
+        "run --credentials ~/operator --cost variance --finalize converged --wait --date %s --cutoff %s%s"
+            .formatted(date, startTime.plusSeconds(600), options));
   }
 
-  /** Waits until the open run iterates, and restarts the replicas 15 s before its cutoff. */
-  void advanceToCutoff() throws Exception {
-    String path = "/v1/runs/" + openDate + "-1";
-    processes.waitUntil(() -> ledger.getJson(path).path("tree").path("reply_count").asInt() > 0);
-    processes.setWallClock(
-        Instant.parse(ledger.getJson(path).get("cutoff").asText()).minusSeconds(15));
-    replicas.forEach(processes::killProcess);
-    for (String replica : replicas) {
-      processes.startProcess("ledger", replica);
-    }
+  void putToHome(String home, String route, String date, Object body) throws Exception {
+    clients.get(home).sendRequest("PUT", "/v1/agents/" + home + "/" + route + "/" + date, body);
   }
 
   JsonNode getLatestRound(String run) throws IOException, InterruptedException {
@@ -156,13 +175,24 @@ final class StoredDeployment implements AutoCloseable {
 
   /** Repeats each recorded request whose path {@code isIncluded}, and compares the response. */
   void assertResponses(Predicate<String> isIncluded) throws Exception {
+    var softly = new SoftAssertions();
     for (JsonNode expected : expectedResponses) {
       String path = expected.get("path").asText();
       if (isIncluded.test(path)) {
+        JsonNode body = expected.get("body").deepCopy();
+        if (path.startsWith("/v1/runs/" + openDate)) {
+          // The conversion ends the open run, perhaps at this round.
+          ((ObjectNode) body).remove("final");
+        }
+        if (path.contains("/selection/") && isOptedOut(path)) {
+          // An opt-out no longer counts as a submission.
+          ((ObjectNode) body).remove("has_newer_plans");
+        }
         assertContains(
-            path, clients.get(expected.get("server").asText()).getJson(path), expected.get("body"));
+            softly, path, clients.get(expected.get("server").asText()).getJson(path), body);
       }
     }
+    softly.assertAll();
   }
 
   /** Returns the body that the earlier release returned for {@code path}. */
@@ -178,6 +208,18 @@ final class StoredDeployment implements AutoCloseable {
   @Override
   public void close() throws IOException {
     processes.close();
+  }
+
+  private boolean isOptedOut(String selectionPath) {
+    return expectedResponses
+        .valueStream()
+        .filter(
+            expected ->
+                expected
+                    .get("path")
+                    .asText()
+                    .equals(selectionPath.replace("/selection/", "/opt-out/")))
+        .anyMatch(expected -> expected.get("body").get("opted_out").asBoolean());
   }
 
   private List<String> listProcesses(String configFile) throws IOException {
@@ -212,23 +254,27 @@ final class StoredDeployment implements AutoCloseable {
   }
 
   /** Requires equal values, but allows fields that {@code expected} lacks. */
-  private static void assertContains(String path, JsonNode actual, JsonNode expected) {
+  private static void assertContains(
+      SoftAssertions softly, String path, JsonNode actual, JsonNode expected) {
     if (expected.isObject()) {
       for (var field : expected.properties()) {
         if (!IGNORED_FIELDS.contains(field.getKey())) {
           assertContains(
-              path + "." + field.getKey(), actual.path(field.getKey()), field.getValue());
+              softly, path + "." + field.getKey(), actual.path(field.getKey()), field.getValue());
         }
       }
     } else if (expected.isArray()) {
-      assertThat(actual.size()).as(path).isEqualTo(expected.size());
+      softly.assertThat(actual.size()).as(path).isEqualTo(expected.size());
       for (int index = 0; index < expected.size(); index++) {
-        assertContains(path + "[" + index + "]", actual.path(index), expected.get(index));
+        assertContains(softly, path + "[" + index + "]", actual.path(index), expected.get(index));
       }
     } else if (expected.isNumber() && actual.isNumber()) {
-      assertThat(actual.decimalValue()).as(path).isEqualByComparingTo(expected.decimalValue());
+      softly
+          .assertThat(actual.decimalValue())
+          .as(path)
+          .isEqualByComparingTo(expected.decimalValue());
     } else {
-      assertThat(actual.toString()).as(path).isEqualTo(expected.toString());
+      softly.assertThat(actual.toString()).as(path).isEqualTo(expected.toString());
     }
   }
 }

@@ -32,28 +32,29 @@ class UpgradeIT {
   }
 
   @Test
-  void storedDataOpensAndOpenRunFinishesWithExactTotal() throws Exception {
+  void storedDataOpensAndOpenRunEndsWithExactTotal() throws Exception {
     deployment.startProcesses();
     deployment.assertResponses(path -> true);
     assertCredentials();
-
-    deployment.advanceToCutoff();
 
     assertCountedAtPlans(deployment.assertExactFinalTotal(deployment.openDate, 1));
   }
 
   @Test
-  void storedResultIsAmended() throws Exception {
+  void laterRunOfAConvertedDateStartsFromTheDefaultPlans() throws Exception {
     deployment.startProcesses();
     String date = deployment.finalDate;
     String runPath = "/v1/runs/" + date + "-2";
 
-    deployment.amendResult();
+    deployment.repeatRun(0, date, "");
 
-    assertThat(deployment.ledger.getJson(runPath).get("amends").asText()).isEqualTo(date + "-1");
+    assertThat(deployment.ledger.getJson(runPath).get("amends").isNull()).isTrue();
     assertThat(deployment.ledger.getJson(runPath + "/rounds/0").get("total_watts"))
-        .isEqualTo(deployment.getLatestRound(date + "-1").get("total_watts"));
-    assertCountedAtPlans(deployment.assertExactFinalTotal(date, 2));
+        .isNotEqualTo(deployment.getLatestRound(date + "-1").get("total_watts"));
+    Map<String, JsonNode> selections = deployment.assertExactFinalTotal(date, 2);
+    // The enrolled homes are too few to hide each other in a new round 0.
+    selections.keySet().removeIf(agent -> agent.startsWith("home-"));
+    assertCountedAtPlans(selections);
   }
 
   @Test

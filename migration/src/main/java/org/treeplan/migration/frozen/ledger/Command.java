@@ -91,9 +91,7 @@ public sealed interface Command {
   record AddStoredBatch(long run, int epoch, SubtractedBatch batch) implements Fenced {}
 
   /** Precedes the root's disclosure of a total; see {@link RoundNotice}. */
-  record RecordSketches(long run, int epoch, long[] sketches) implements Fenced {
-    /** Creates the command as ledger format 5 logged it. */
-  }
+  record RecordSketches(long run, int epoch, long[] sketches) implements Fenced {}
 
   /** {@link ReleaseBatches} without the members, in a log of ledger format 4. */
   record OpenJoins(long run, int epoch) implements Fenced {}
