@@ -21,7 +21,10 @@ public final class LocalRun {
   private final RunClient ledger;
   private final String id;
 
-  /** Opens a run with the date and the settings in {@code body}; by default a fresh one. */
+  /**
+   * Opens a run with the date and the settings in {@code body}; by default a fresh one. An earlier
+   * gate closure moves to the start.
+   */
   public LocalRun(
       ClusterClient cluster, OpenRunBody body, Duration joinTimeout, Duration timeToCutoff)
       throws IOException, InterruptedException {
@@ -30,6 +33,9 @@ public final class LocalRun {
     body.fresh = Objects.requireNonNullElse(body.fresh, true);
     body.startAt = now.plus(joinTimeout);
     body.cutoff = now.plus(timeToCutoff);
+    if (body.gateClosure != null && body.gateClosure.isBefore(body.startAt)) {
+      body.gateClosure = body.startAt;
+    }
     ledger = new RunClient(cluster.getLedgerClient());
     id = ledger.openRun(body);
   }

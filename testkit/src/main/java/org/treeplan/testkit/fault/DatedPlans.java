@@ -58,9 +58,10 @@ record DatedPlans(LocalCluster cluster, LocalDate date) {
                         "values",
                         Arrays.copyOfRange(watts, firstSlot, watts.length)))
             .toList();
-    cluster
-        .getClient(cluster.getManifest().findHost(agentId))
-        .sendRequest("PUT", "/v1/agents/" + agentId + "/plans/" + date, Map.of("plans", schedules));
+    // Whole plans replace the imported ones, whose elapsed slots differ.
+ String query = firstSlot == 0 ? "?elapsed=ignore" : "";
+ cluster.getClient(cluster.getManifest().findHost(agentId))
+        .sendRequest("PUT", "/v1/agents/" + agentId + "/plans/" + date + query, Map.of("plans", schedules));
   }
 
   /** About half of the homes can move their load past midnight. The others' plans end there. */

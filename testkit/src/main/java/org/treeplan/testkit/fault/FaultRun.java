@@ -61,7 +61,7 @@ final class FaultRun {
     body.date = date;
     body.finalize = finalization;
     body.fanout = FANOUT;
-    body.gateClosure = OffsetDateTime.now(ZoneOffset.UTC).plusSeconds(joinSeconds);
+    body.gateClosure = OffsetDateTime.now(ZoneOffset.UTC);
     body.seed = (long) random.nextInt(Integer.MAX_VALUE);
     LocalRun run =
         LocalRun.open(
