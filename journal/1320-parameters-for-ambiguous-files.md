@@ -15,7 +15,7 @@ starts. Valid files have the same cells, so no further pattern can decide these,
 | 269 lines that compared the columns' sums, peaks, base loads and names | Several columns need a `cost` row or `columns=plans`. So does energy that falls at most once, apart from zeros |
 | The date order with the shorter span, or the one that has the requested date | `date_order`, if both orders are valid and differ |
 | Any header without a known word for "end" holds starts | Only known words hold starts; otherwise `timestamps` |
-| Phrases in which "export" describes the file; a title's date means nothing | The title counts, unless `title=ignore` |
+| Phrases in which "export" describes the file; a title's date means nothing | The title counts, unless `title=ignore`. Only `Exported: <date>` is skipped: refusing it failed an ordinary export |
 | Five patterns for the labels of a limit's rows | Any column that varies needs a row filter or `--all-rows` |
 
 **Cost.** Of the corpus's valid files, 23 that were read without a parameter now need one, and slash dates need one on the first 12 days of a

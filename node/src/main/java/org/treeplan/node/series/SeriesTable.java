@@ -60,8 +60,12 @@ public record SeriesTable(
           "(?im)(?:^|; )(?:# ?)?(?:all )?(?:values|figures|consumption|waarden|verbruik|werte|verbrauch|angaben)"
               + "(?: are)? in [km]?wh p(?:er|ro) [\\w -]{1,20}\\.?(?=$| ;)");
 
+  /** When the file was written, which names neither the date of its rows nor a direction. */
+  private static final Pattern CREATION_DATE =
+      Pattern.compile("(?i)\\b(exported|generated|created)( on| at)?\\W+\\d+[-./]\\d+[-./]\\d+");
+
   public SeriesTable {
-    title = notation.ignoresTitle() ? "" : title;
+    title = notation.ignoresTitle() ? "" : CREATION_DATE.matcher(title).replaceAll("");
   }
 
   /** Returns the stated decimal separator, or infers it from the cells of {@code valueColumns}. */

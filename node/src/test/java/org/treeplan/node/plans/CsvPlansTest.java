@@ -52,7 +52,7 @@ class CsvPlansTest {
         SHEET.replace("cost,", "-,-,-\ncost,"),
         SHEET.replace("time", "Uhrzeit"),
         SHEET.replace("time", ""),
-        "Exported,2027-01-12 00:00\n" + SHEET + "Source: my meter",
+        "Exported,2027-01-11 14:00\n" + SHEET + "Source: my meter",
         SHEET.replace("usual (kW),late (W)", "usual,late\n,kW,W"),
         SHEET + "Total,120,1104",
         SHEET.replace("\n", ",Remarks\n"),

@@ -128,7 +128,7 @@ class InputCorpusTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"Exported,2027-02-16 14:00", "Plan for 16.02.2027", "16 February 2027"})
+  @ValueSource(strings = {"Date,2027-02-16 14:00", "Plan for 16.02.2027", "16 February 2027"})
   void readsUndatedRowsBelowAnotherDateOnlyIfTheTitleIsIgnored(String title) {
     String text = title + "\ntime,kW\n" + TestDays.joinItems(24, "\n", hour -> hour + ":00,1");
     DeliveryDay day = TestDays.createDay("2027-02-17");

@@ -54,6 +54,7 @@ class AmbiguousCurveTest {
             "16:00,19:00,150\n00:00,01:00,9"),
         arguments(UPPER, "from,to,kW\n00:00+03:00,03:00+03:00,9", "22:00,01:00,9"),
         arguments(UPPER, "hour,limit\n-,MW\n" + formatIndexedRows(24, "5"), "00:00,24:00,5000"),
+        arguments(UPPER, "# Exported: 2021-08-25\nfrom,to,kW\n17:00,20:00,150", "17:00,20:00,150"),
         arguments(UPPER, "VAN,TOT,KW\n17:00,20:00,150", "17:00,20:00,150"),
         arguments(UPPER, "Zeitfenster NT\nvon,bis,kW\n17:00,20:00,150", "17:00,20:00,150"),
         arguments(
