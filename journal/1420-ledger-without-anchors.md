@@ -54,3 +54,8 @@ The ledger refuses a bound above the round's peak, unless the round violates a l
 
 It was first resolved to an instant, 2 minutes after `start_at`. But `run --cutoff PT1H` starts as soon as all homes have plans, 30 minutes before its `start_at`, and
 then did nothing for 32 minutes. A default gate now moves forward with an early round 0. One that the operator has named stays.
+
+## Round 0 overtook the previous date's result
+
+On real processes, the next date's total at 01:00 was 208 kW instead of 400 kW. Its round 0 was polled within 50 ms of the previous date's final entry, before the run list had told the hosts,
+so their plans lacked the moved load. A fixed pause was the earlier remedy, at 30 s. Now a host that knows a closed run of the previous date fetches that result before it answers round 0.

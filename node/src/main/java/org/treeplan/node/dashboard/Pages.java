@@ -38,6 +38,7 @@ public final class Pages {
           "cutoff",
           "started_at",
           "finalized_at",
+          "gate_closure",
           "warnings");
 
   /**

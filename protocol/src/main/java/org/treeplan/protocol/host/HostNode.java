@@ -27,7 +27,9 @@ import org.treeplan.protocol.authority.RunAuthority;
 import org.treeplan.protocol.member.AgentIdentity;
 import org.treeplan.protocol.member.RunHistory;
 import org.treeplan.protocol.message.Call;
+import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.message.Message;
+import org.treeplan.protocol.message.Poll;
 import org.treeplan.protocol.message.Query;
 import org.treeplan.protocol.message.Reply;
 import org.treeplan.protocol.privacy.RosterPolicy;
@@ -135,12 +137,7 @@ public final class HostNode implements HostQueries {
       return;
     }
     if (message instanceof Message.HostPoll poll) {
-      withRun(
-          poll.poll().getRun(),
-          run -> {
-            run.receivePoll(poll);
-            synchronizer.recordPoll(run.getPolledTokens());
-          });
+      receivePoll(poll);
     } else if (message instanceof Message.RunList list) {
       receiveRunList(list);
     } else if (message instanceof Message.Forwarded forwarded
@@ -277,6 +274,30 @@ public final class HostNode implements HostQueries {
     }
 
     uplink.send(new Message.Forwarded(replica, request));
+  }
+
+  private void receivePoll(Message.HostPoll message) {
+    Poll poll = message.poll();
+    Consumer<HostedRun> deliver =
+        run -> {
+          run.receivePoll(message);
+          synchronizer.recordPoll(run.getPolledTokens());
+        };
+    if (poll.hasRounds() || poll.kind() != IterationKind.UPDATE) {
+      withRun(poll.getRun(), deliver);
+      return;
+    }
+    withRun(
+        poll.getRun(),
+        run -> {
+          // A separate task, so that the future does not hide its exceptions.
+          var unused =
+              synchronizer
+                  .loadPreviousResult(run.getSpec().request())
+                  .whenComplete(
+                      (loaded, failure) ->
+                          scheduler.execute(() -> withRun(poll.getRun(), deliver)));
+        });
   }
 
   private void receiveRunList(Message.RunList list) {

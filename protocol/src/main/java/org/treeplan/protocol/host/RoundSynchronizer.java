@@ -1,5 +1,6 @@
 package org.treeplan.protocol.host;
 
+import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -147,6 +148,24 @@ final class RoundSynchronizer {
     return request.findBase().filter(base -> !backups.hasRestored(base)).isPresent()
         ? fetchResult(request.date())
         : CompletableFuture.completedFuture(request);
+  }
+
+  /**
+   * Completes, on any thread, once the plans of {@code request} have the load that the previous
+   * date moves past midnight. Round 0 follows that date's final entry at once, and may overtake the
+   * run list.
+   */
+  CompletableFuture<?> loadPreviousResult(RunRequest request) {
+    String date = LocalDate.parse(request.date()).minusDays(1).toString();
+    boolean isPending =
+        listedRuns.stream()
+            .filter(run -> run.isClosed() && run.id().startsWith(date))
+            .anyMatch(
+                run ->
+                    getState(run.run()).resultDate == null || getState(run.run()).closed != null);
+    CompletableFuture<?> fetched =
+        isPending ? fetchResult(date) : CompletableFuture.completedFuture(date);
+    return fetched.thenCompose(result -> store.runAfterUpdates(() -> {}));
   }
 
   private CompletableFuture<Reply.Tokens> fetchTokens(Query.RoundSelector selector) {

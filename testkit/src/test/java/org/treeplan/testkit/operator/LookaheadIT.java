@@ -1,8 +1,8 @@
 package org.treeplan.testkit.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.treeplan.cli.client.ApiClient;
 import org.treeplan.cli.client.RunClient;
 import org.treeplan.cli.local.ClusterClient;
 import org.treeplan.cli.local.ClusterManifest;
@@ -40,8 +41,8 @@ class LookaheadIT {
       for (int agent = LONG_PLAN_COUNT; agent < AGENT_COUNT; agent++) {
         submitPlans(hosts, agent, 25, 19, 21, 23);
       }
-      assertThatThrownBy(() -> submitPlans(hosts, 0, 49, 19, 40))
-          .hasMessageContaining("6.00 kWh more than the default plan");
+      assertThat(submitPlans(hosts, 0, 49, 19, 40)).contains("6.00 kWh more than the default plan");
+      submitPlans(hosts, 0, 49, 19, 21, 23, 25);
 
       String output =
           cluster.readOutput(
@@ -88,8 +89,9 @@ class LookaheadIT {
         plans.map(watts -> Arrays.stream(watts).asLongStream().toArray()).toList());
   }
 
-  private static void submitPlans(ClusterClient hosts, int agent, int hourCount, int... startHours)
-      throws Exception {
+  /** Returns the receipt. */
+  private static String submitPlans(
+      ClusterClient hosts, int agent, int hourCount, int... startHours) throws Exception {
     var plans =
         Arrays.stream(startHours)
             .mapToObj(
@@ -106,8 +108,9 @@ class LookaheadIT {
                             .map(hour -> hour == startHour || hour == startHour + 1 ? 3500 : 500)
                             .toArray()))
             .toList();
-    hosts
-        .getClient(hosts.getManifest().findHost(Integer.toString(agent)))
-        .sendRequest("PUT", "/v1/agents/" + agent + "/plans/" + DATE, Map.of("plans", plans));
+    ApiClient host = hosts.getClient(hosts.getManifest().findHost(Integer.toString(agent)));
+    return new String(
+        host.sendRequest("PUT", "/v1/agents/" + agent + "/plans/" + DATE, Map.of("plans", plans)),
+        StandardCharsets.UTF_8);
   }
 }

@@ -25,6 +25,9 @@ class WaitingHomesIT {
   private static final String DATE = OperatorCluster.DATE;
   private static final String RUN_PATH = "/v1/runs/" + DATE + "-1";
 
+  /** Lowers the peak, and is far enough from zero to be a novel plan. */
+  private static final int NOVEL_WATTS = 150;
+
   @TempDir Path directory;
 
   @Test
@@ -56,11 +59,11 @@ class WaitingHomesIT {
       List<String> firstIds = agentIds.subList(0, TreeSettings.DEFAULT_MIN_MOVERS - 1);
 
       for (String agentId : firstIds) {
-        submitFlatPlan(cluster, agentId, 1);
+        submitFlatPlan(cluster, agentId, NOVEL_WATTS);
       }
       waitForWaitingHomes(cluster, firstIds);
 
-      submitFlatPlan(cluster, agentIds.get(firstIds.size()), 1);
+      submitFlatPlan(cluster, agentIds.get(firstIds.size()), NOVEL_WATTS);
       waitForWaitingHomes(cluster, List.of());
     }
   }
@@ -87,9 +90,9 @@ class WaitingHomesIT {
       Polling.waitUntil("the run is final", () -> runs.getRun(DATE + "-1").isFinal());
 
       assertThat(cluster.readOutput("status"))
-          .contains(
-              "40 homes whose plans came after gate closure",
-              "To count them even at a higher cost, amend the day");
+          // The update opens as soon as 32 of them wait.
+          .containsPattern("(3[2-9]|40) homes whose plans came after gate closure")
+          .contains("To count them even at a higher cost, amend the day", "40 homes waiting");
       cluster.readOutput("run --cutoff PT55M --date " + DATE);
       Polling.waitUntil(
           "the rise is counted",
@@ -126,7 +129,7 @@ class WaitingHomesIT {
             for (String agentId : host.agentIds()) {
               JsonNode answer =
                   cluster.getJson(host, "/v1/agents/" + agentId + "/selection/" + DATE);
-              if (!answer.get("source").asText().equals("selection")) {
+              if (answer.get("has_newer_plans").asBoolean()) {
                 waitingIds.add(agentId);
               }
             }
