@@ -4,7 +4,6 @@ import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.util.Map;
 import java.util.Optional;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -34,7 +33,7 @@ record DayPlan(
     Eligibility eligibility,
     int planIndex,
     PlanCurve curve,
-    SortedMap<Integer, String> exclusions,
+    Map<Integer, String> exclusions,
     int nowSecond) {
   DeliveryDay getDay() {
     return eligibility.dates().day();

@@ -70,14 +70,20 @@ final class HomeBackups {
       }
       PlanVersion restored = backup.toVersion();
       PlanCurve instruction = restored.getCurve(0, day.slotSeconds());
-      Optional<PlanVersion> own = schedule.findVersion(agent, day).filter(v -> !v.isRestored());
-      boolean isOwnLater =
-          own.filter(
-                  version ->
-                      version.getTerms().requestMillis() > backup.terms().requestMillis()
-                          || store.hasStoredRequest(agent.number(), date))
-              .isPresent();
-      int second = own.map(version -> findFirstOwnSecond(day, version, isOwnLater)).orElse(-1);
+      Optional<PlanVersion> own =
+          schedule.findVersion(agent, day).filter(current -> !current.isRestored());
+      // A request to this process follows whatever the disk has lost, by any clock.
+      Optional<Long> laterMillis =
+          own.flatMap(
+              kept ->
+                  store
+                      .findFirstRequestMillis(agent.number(), date)
+                      .or(
+                          () ->
+                              Optional.of(kept.getTerms().requestMillis())
+                                  .filter(millis -> millis > backup.terms().requestMillis())));
+      boolean isOwnLater = laterMillis.isPresent();
+      int second = findFirstOwnSecond(day, laterMillis);
       PlanVersion version =
           own.filter(kept -> isOwnLater || hasSameSubmission(kept, restored))
               .map(kept -> continueBackup(agent, day, kept, restored, isOwnLater, second))
@@ -107,7 +113,10 @@ final class HomeBackups {
         served.putPlan(
             date,
             record
-                .withCurve(curve, isOwnLater ? record.planIndex() : -1)
+                .withCurve(
+                    curve,
+                    version,
+                    isOwnLater && record.follows(own.orElseThrow()) ? record.planIndex() : -1)
                 .withBackupMillis(backup.numberMillis()));
       }
       editor.changeVersions(agent, day, latest -> latest);
@@ -116,13 +125,13 @@ final class HomeBackups {
   }
 
   /** Returns the second from which this disk has served its own plans. */
-  private int findFirstOwnSecond(DeliveryDay day, PlanVersion version, boolean isOwnLater) {
+  private int findFirstOwnSecond(DeliveryDay day, Optional<Long> requestMillis) {
     Instant now = schedule.getNow();
     return HomeSchedule.toSecond(
         day,
-        isOwnLater
-            ? Instant.ofEpochMilli(Math.min(version.getTerms().requestMillis(), now.toEpochMilli()))
-            : now.minusNanos(System.nanoTime() - startNanos));
+        requestMillis
+            .map(millis -> Instant.ofEpochMilli(Math.min(millis, now.toEpochMilli())))
+            .orElseGet(() -> now.minusNanos(System.nanoTime() - startNanos)));
   }
 
   /**
@@ -139,9 +148,15 @@ final class HomeBackups {
     VersionTerms backedUp = restored.getTerms();
     VersionTerms terms = own.getTerms();
     if (hasSameSubmission(own, restored)) {
-      terms = backedUp.carryOver().map(terms::withCarryOver).orElse(terms);
+      terms =
+          backedUp
+              .carryOver()
+              .map(terms::withCarryOver)
+              .orElse(terms)
+              .withSource(
+                  backedUp.source().withRestoredIndex(Optional.empty()), terms.continuation());
     }
-    if (!isOwnLater || isUnrevokedOptOut(terms, backedUp)) {
+    if (!isOwnLater || isUnrevokedOptOut(own.getTerms(), backedUp)) {
       terms =
           terms.withRequest(
               Math.max(terms.requestMillis(), backedUp.requestMillis()), backedUp.optOut());

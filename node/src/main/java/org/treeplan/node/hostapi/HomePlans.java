@@ -165,23 +165,16 @@ public final class HomePlans implements PlanSource, HomeStates {
   public CompletableFuture<?> prepareRun(
       RunRequest request, long openedAtMillis, Executor scheduler) {
     return store
-        .loadDate(request.date(), Runnable::run)
-        .handle(
-            (unused, failure) ->
-                store.runOnLoader(
-                    () -> {
-                      for (AgentConfig agent : config.agents()) {
-                        applyUpdate(
-                            request.date(),
-                            () ->
-                                getServices()
-                                    .editor()
-                                    .activateReservedPlans(agent, request, openedAtMillis));
-                      }
-                    },
-                    scheduler))
-        .thenCompose(activation -> activation)
-        .thenCompose(unused -> store.loadDate(request.date(), scheduler));
+        .runOnLoader(() -> activateReservedPlans(request, openedAtMillis), Runnable::run)
+        .thenComposeAsync(activated -> store.loadDate(request.date(), scheduler), scheduler);
+  }
+
+  private void activateReservedPlans(RunRequest request, long openedAtMillis) {
+    PlanEditor editor = getServices().editor();
+    for (AgentConfig agent : config.agents()) {
+      applyUpdate(
+          request.date(), () -> editor.activateReservedPlans(agent, request, openedAtMillis));
+    }
   }
 
   @Override

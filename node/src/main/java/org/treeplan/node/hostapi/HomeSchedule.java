@@ -6,8 +6,8 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -137,7 +137,7 @@ record HomeSchedule(ClusterConfig cluster, HostQueries host, PlanStore store, Ro
     }
     PlanVersion version = found.get();
     int slotSeconds = getSlotSeconds(version, day, round);
-    var eligibility = new Eligibility(version, slotSeconds, findReadableDates(agent, day));
+    var eligibility = new Eligibility(version, slotSeconds, findReadableDates(agent, day, version));
     var chooser =
         new CandidateChooser(
             eligibility,
@@ -153,7 +153,7 @@ record HomeSchedule(ClusterConfig cluster, HostQueries host, PlanStore store, Ro
     int nowSecond = getNowSecond(day, stored);
     int followedIndex = served.follows(version) ? served.planIndex() : -1;
     int firstSecond = startsAnew || served.curve().isPresent() ? 0 : getFirstSecond(version);
-    SortedMap<Integer, String> exclusions =
+    Map<Integer, String> exclusions =
         firstSecond > 0
             ? listFirstExclusions(eligibility, chooser, firstSecond)
             : eligibility.listExclusions(followedIndex, nowSecond + 1);
@@ -168,7 +168,9 @@ record HomeSchedule(ClusterConfig cluster, HostQueries host, PlanStore store, Ro
 
     int index = instruction.plan().planIndex();
     PlanCurve candidate = version.getCurve(index, slotSeconds);
-    boolean isServed = index == followedIndex && candidate.hashCode() == served.candidateHash();
+    boolean isServed =
+        index == followedIndex
+            && version.computeChecksum(index, slotSeconds) == served.candidateChecksum();
     PlanCurve curve =
         isServed
             ? served.curve().orElse(candidate)
@@ -189,7 +191,7 @@ record HomeSchedule(ClusterConfig cluster, HostQueries host, PlanStore store, Ro
   }
 
   /** Before its first plans, a home has followed their counted plan, or else their default plan. */
-  private static SortedMap<Integer, String> listFirstExclusions(
+  private static Map<Integer, String> listFirstExclusions(
       Eligibility eligibility, CandidateChooser chooser, int firstSecond) {
     PlanVersion version = eligibility.version();
     Instruction free =
@@ -252,7 +254,7 @@ record HomeSchedule(ClusterConfig cluster, HostQueries host, PlanStore store, Ro
         version.getTerms().source().submittedMillis(),
         version.getTerms().requestMillis(),
         plan.planIndex(),
-        version.getCurve(plan.planIndex(), plan.getSlotSeconds()).hashCode(),
+        version.computeChecksum(plan.planIndex(), plan.getSlotSeconds()),
         plan.round().map(KnownRound::run).orElse(0L),
         plan.round().flatMap(known -> known.findRoundNumber(plan.agent())).orElse(0),
         plan.nowSecond(),
@@ -306,13 +308,19 @@ record HomeSchedule(ClusterConfig cluster, HostQueries host, PlanStore store, Ro
                 }));
   }
 
-  /** An unreadable file of the next date must not withhold this date's instruction. */
-  private AdjacentDates findReadableDates(AgentConfig agent, DeliveryDay day) {
+  /**
+   * An unreadable file of the next date must not withhold this date's instruction. Imported plans
+   * name no device, so they need not load that date.
+   */
+  private AdjacentDates findReadableDates(AgentConfig agent, DeliveryDay day, PlanVersion version) {
     try {
-      return findAdjacentDates(agent, day);
+      if (!version.isImported()) {
+        return findAdjacentDates(agent, day);
+      }
     } catch (RefusedException unreadable) {
-      return new AdjacentDates(day, DEFAULT_NIGHT_SECONDS, getNightSeconds(day), Optional.empty());
+      LOG.debug("Cannot read the dates next to {}", day.date(), unreadable);
     }
+    return new AdjacentDates(day, DEFAULT_NIGHT_SECONDS, getNightSeconds(day), Optional.empty());
   }
 
   /** A run with a short lookahead must not cancel the loads that a date has planned after it. */

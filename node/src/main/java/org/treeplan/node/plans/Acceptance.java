@@ -1,8 +1,8 @@
 package org.treeplan.node.plans;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.treeplan.core.calendar.DeliveryDay;
@@ -124,7 +124,7 @@ public record Acceptance(
    * load that it lacks there, so it yields to one that continues the load.
    */
   private void excludeInterruptions(
-      PlanVersion draft, List<PlanCurve> curves, SortedMap<Integer, String> reasons) {
+      PlanVersion draft, List<PlanCurve> curves, Map<Integer, String> reasons) {
     if (instruction.isEmpty() || comparedSecond == IGNORES_ELAPSED || fixedSecond < 0) {
       return;
     }
@@ -205,7 +205,7 @@ public record Acceptance(
   }
 
   /** Returns the refusal, if the submission has not stated its overlap or no candidate remains. */
-  private Optional<String> excludeConflicts(PlanVersion draft, SortedMap<Integer, String> reasons) {
+  private Optional<String> excludeConflicts(PlanVersion draft, Map<Integer, String> reasons) {
     Submission submitted = draft.getSubmitted();
     Optional<String> first = Optional.empty();
     for (int index = 0; index < submitted.plans().getPlanCount(); index++) {
@@ -225,7 +225,7 @@ public record Acceptance(
 
   /** Returns why the default plan is excluded, if all plans are. */
   private static Optional<String> describeDefaultPlan(
-      Submission submitted, SortedMap<Integer, String> reasons) {
+      Submission submitted, Map<Integer, String> reasons) {
     int index = submitted.plans().getDefaultIndex();
     return reasons.size() < submitted.plans().getPlanCount()
         ? Optional.empty()

@@ -1,8 +1,8 @@
 package org.treeplan.node.plans;
 
 import java.util.Arrays;
+import java.util.Map;
 import java.util.Optional;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.treeplan.core.plan.PlanSet;
@@ -18,7 +18,7 @@ public record Eligibility(PlanVersion version, int slotSeconds, AdjacentDates da
    *
    * @param followedIndex the candidate that the home has followed until {@code endSecond}, or -1
    */
-  public SortedMap<Integer, String> listExclusions(int followedIndex, int endSecond) {
+  public Map<Integer, String> listExclusions(int followedIndex, int endSecond) {
     var accepted = new TreeMap<Integer, String>();
     version
         .getTerms()
@@ -37,7 +37,7 @@ public record Eligibility(PlanVersion version, int slotSeconds, AdjacentDates da
     return reasons.size() < planCount ? reasons : accepted;
   }
 
-  public int[] listEligible(SortedMap<Integer, String> exclusions) {
+  public int[] listEligible(Map<Integer, String> exclusions) {
     return IntStream.range(0, version.getPlans().getPlanCount())
         .filter(index -> !exclusions.containsKey(index))
         .toArray();

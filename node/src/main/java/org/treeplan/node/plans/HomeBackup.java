@@ -44,7 +44,7 @@ public record HomeBackup(
             own.stepSeconds(),
             Optional.empty()),
         terms.withSource(
-            terms.source().withRestoredIndex(version.toSubmittedIndex(planIndex)),
+            terms.source().withRestoredIndex(Optional.of(version.toSubmittedIndex(planIndex))),
             new Continuation(0, fixedSecond, Optional.of(served), List.of())));
   }
 

@@ -13,7 +13,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -63,7 +62,7 @@ public final class PlanStore implements PlanSource {
   private final Path directory;
   private final Map<String, DateStore> dates = new ConcurrentHashMap<>();
   private final Object[] agentLocks = Stream.generate(Object::new).limit(64).toArray();
-  private final Set<Map.Entry<Integer, String>> requestedDates = ConcurrentHashMap.newKeySet();
+  private final Map<Map.Entry<Integer, String>, Long> firstRequests = new ConcurrentHashMap<>();
   private volatile String latestJoinDate = "";
   private volatile ToIntFunction<String> countElapsedSlots = date -> 0;
 
@@ -254,7 +253,7 @@ public final class PlanStore implements PlanSource {
             .writeSegment(
                 entries, false, () -> countElapsedSlots.applyAsInt(date) == elapsedCount)) {
           if (getRequestMillis(added) != getRequestMillis(latest)) {
-            requestedDates.add(Map.entry(agent, date));
+            firstRequests.putIfAbsent(Map.entry(agent, date), getRequestMillis(added));
           }
           return added;
         }
@@ -263,9 +262,9 @@ public final class PlanStore implements PlanSource {
     throw new IOException("a slot ended during each of " + MAX_WRITE_ATTEMPTS + " syncs");
   }
 
-  /** Returns whether this process has stored a new request number for the agent and date. */
-  public boolean hasStoredRequest(int agent, String date) {
-    return requestedDates.contains(Map.entry(agent, date));
+  /** Returns the first request number that this process has stored for the agent and date. */
+  public Optional<Long> findFirstRequestMillis(int agent, String date) {
+    return Optional.ofNullable(firstRequests.get(Map.entry(agent, date)));
   }
 
   /**
@@ -277,7 +276,8 @@ public final class PlanStore implements PlanSource {
         && IntStream.range(0, added.size())
             .allMatch(index -> latest.get(index).isEquivalentTo(added.get(index)))
         && (added.isEmpty() || !openDate(date).hasFailedWrite(agent))
-        && (getRequestMillis(latest) == getRequestMillis(added) || hasStoredRequest(agent, date));
+        && (getRequestMillis(latest) == getRequestMillis(added)
+            || findFirstRequestMillis(agent, date).isPresent());
   }
 
   /** Returns the number of the latest request among {@code versions}, or 0. */
@@ -346,7 +346,7 @@ public final class PlanStore implements PlanSource {
       Path path = directory.resolve(date);
       if (isExpired(path, now)) {
         dates.remove(date);
-        requestedDates.removeIf(request -> request.getValue().equals(date));
+        firstRequests.keySet().removeIf(request -> request.getValue().equals(date));
         DurableFiles.deleteRecursively(path);
       }
     }

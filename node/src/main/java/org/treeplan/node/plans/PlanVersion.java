@@ -1,17 +1,21 @@
 package org.treeplan.node.plans;
 
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.node.plans.VersionTerms.Continuation;
 import org.treeplan.node.plans.VersionTerms.OptOut;
+import org.treeplan.protocol.schema.Codec;
 
 /**
  * A submission, and the plans that its host derives from it and offers to runs. Every version holds
  * the whole submission, so an opt-out or a carry-over loses nothing. Immutable.
  */
 public final class PlanVersion {
+  private static final Codec<PlanCurve> CURVE_CODEC = Codec.of(PlanCurve.class);
+
   private final Submission submitted;
   private final VersionTerms terms;
   private final PlanSet plans;
@@ -63,6 +67,14 @@ public final class PlanVersion {
         .instruction()
         .map(earlier -> continueCurve(earlier, Math.max(startSecond, second), carried))
         .orElse(carried);
+  }
+
+  /** Returns a checksum of {@link #getCurve}, or 0 for imported plans, which never change. */
+  public int computeChecksum(int planIndex, int slotSeconds) {
+    return isImported()
+        ? 0
+        : SegmentFile.computeChecksum(
+            ByteBuffer.wrap(CURVE_CODEC.encode(getCurve(planIndex, slotSeconds))));
   }
 
   /** Returns {@code plan} with the values that {@code served} has before {@code second}. */

@@ -8,7 +8,7 @@ import java.util.Optional;
  * @param curve empty for imported plans, whose candidate has the same values
  * @param submittedMillis identifies the submission that {@code planIndex} refers to
  * @param planIndex -1 if the curve is of no stored candidate
- * @param candidateHash of that candidate's curve, which changes with its carry-over
+ * @param candidateChecksum of that candidate's curve, which changes with its carry-over
  * @param run the key of the run that was in force, or 0
  * @param elapsedSecond the host's time, which a slow clock must not lower
  * @param backupMillis numbers the latest backup that this disk has written or read
@@ -19,7 +19,7 @@ public record ServedPlan(
     long submittedMillis,
     long requestMillis,
     int planIndex,
-    int candidateHash,
+    int candidateChecksum,
     long run,
     int round,
     int elapsedSecond,
@@ -45,7 +45,7 @@ public record ServedPlan(
         submittedMillis,
         requestMillis,
         planIndex,
-        candidateHash,
+        candidateChecksum,
         run,
         round,
         second,
@@ -59,7 +59,7 @@ public record ServedPlan(
         submittedMillis,
         requestMillis,
         planIndex,
-        candidateHash,
+        candidateChecksum,
         run,
         round,
         elapsedSecond,
@@ -67,11 +67,11 @@ public record ServedPlan(
   }
 
   /** Returns this record with a curve that the next instruction continues. */
-  public ServedPlan withCurve(PlanCurve other, int index) {
+  public ServedPlan withCurve(PlanCurve other, PlanVersion version, int index) {
     return new ServedPlan(
         agent,
         Optional.of(other),
-        submittedMillis,
+        version.getTerms().source().submittedMillis(),
         requestMillis,
         index,
         0,

@@ -22,6 +22,7 @@ final class VersionEntry {
 
   final SegmentName segment;
   final boolean isReserved;
+  private final boolean isOptedOut;
   final long byteCount;
   boolean isPinned;
 
@@ -35,6 +36,7 @@ final class VersionEntry {
     this.file = file;
     this.isPinned = isPinned;
     isReserved = version.isReserved();
+    isOptedOut = version.isOptedOut();
     byteCount = version.getSubmitted().countBytes();
     boolean isShared = segment.agent().isEmpty();
     plansHash = isShared ? 0 : hashPlans(version.getPlans());
@@ -53,8 +55,10 @@ final class VersionEntry {
     return (retained != null || plansHash == hashPlans(plans)) && getVersion().hasPlans(plans);
   }
 
+  /** An opt-out keeps the counted version, so that damage to its own file loses no counted plan. */
   boolean isRetainedBeside(PlanVersion newer) {
-    return !isReserved && (newer.isReserved() || (isPinned && !hasPlans(newer.getPlans())));
+    boolean isReplaced = isOptedOut == newer.isOptedOut() && hasPlans(newer.getPlans());
+    return !isReserved && (newer.isReserved() || (isPinned && !isReplaced));
   }
 
   /** Throws a {@link RefusedException} if an evicted version cannot be read. */

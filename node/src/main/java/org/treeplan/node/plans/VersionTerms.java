@@ -52,9 +52,8 @@ public record VersionTerms(
       Overlap overlap,
       boolean continuesPower,
       Optional<Integer> restoredIndex) {
-    Source withRestoredIndex(int index) {
-      return new Source(
-          submittedMillis, digest, slotSeconds, overlap, continuesPower, Optional.of(index));
+    public Source withRestoredIndex(Optional<Integer> index) {
+      return new Source(submittedMillis, digest, slotSeconds, overlap, continuesPower, index);
     }
   }
 

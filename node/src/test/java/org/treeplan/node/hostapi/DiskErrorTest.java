@@ -131,6 +131,20 @@ class DiskErrorTest extends HomeRoutesFixture {
   }
 
   @Test
+  void anOptOutKeepsItsPlansIfTheCountedVersionIsDamaged() throws IOException {
+    putPlans(TODAY, -1, 18, 2);
+    commitPlan(1);
+    setOptOut(TODAY, true);
+
+    Files.write(directory.resolve("plans/2027-02-02/000000000001-0.segment"), new byte[9]);
+    restartHost();
+
+    assertThat(getInstruction(TODAY).get("default").asBoolean()).isTrue();
+    setOptOut(TODAY, false);
+    assertChargingHours(2);
+  }
+
+  @Test
   void aDamagedRevisionKeepsItsInstructionUntilNewPlansArrive() throws IOException {
     putPlans(TODAY, -1, 18, 4);
     commitPlan(1);

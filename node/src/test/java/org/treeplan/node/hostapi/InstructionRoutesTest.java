@@ -144,7 +144,7 @@ class InstructionRoutesTest extends HomeRoutesFixture {
     assertThat(sendRequest("PUT", "opt-out/" + TODAY.date(), "").get("opted_out").asBoolean())
         .isTrue();
     assertThat(listScheduledHours()).containsExactly(29);
-    assertThat(store.getVersions(0, TODAY.date().toString())).hasSize(30);
+    assertThat(store.getVersions(0, TODAY.date().toString())).hasSize(31);
   }
 
   @Test

@@ -115,6 +115,21 @@ class LostDiskTest extends HomeRoutesFixture {
   }
 
   @Test
+  void theBackupReplacesNothingThatARollingOptimizerHasServedOffline() throws IOException {
+    putPlans(TODAY, -1, 21);
+    commitPlan(0);
+    setHour(10);
+    loseDisk();
+    putPlans(TODAY, -1, 12);
+    setHour(14);
+    submitPlans(200, TODAY, "", planCharge(TODAY, 14, DEVICE));
+
+    readBackups();
+
+    assertChargingHours(12);
+  }
+
+  @Test
   void aRevisionCannotRepeatALoadOfTheBackup() throws IOException {
     putPlans(TODAY, -1, 18, 2);
     commitPlan(1);
