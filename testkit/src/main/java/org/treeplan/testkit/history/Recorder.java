@@ -123,7 +123,8 @@ public final class Recorder implements Closeable {
       return;
     }
     RunState run = chooseRun();
-    if (drawBoolean(0.05)) {
+    // A fleet's routes belong to the testkit, and take the operator's token.
+    if (drawBoolean(0.05) && !deployment.operatorToken().equals(host.token())) {
       String agentId = chooseElement(host.getAgentIds());
       client.sendUnauthorizedQueries(host, run, agentId, chooseForeignToken(host, agentId));
     } else {
