@@ -26,7 +26,7 @@ final class CommandSet implements ReplicatedLog.StateMachine {
    * The first byte of an entry of a restore or a membership change; no command id starts with it.
    */
   private static final byte LEDGER_FORMAT_VERSION =
-      LedgerFormat.encodeCommand(new Command.MarkRestored())[0];
+      LedgerFormat.encodeCommand(new Command.MarkRestored(0))[0];
 
   private static final Codec<ReplicaSet> REPLICAS_CODEC = Codec.of(ReplicaSet.class);
 
