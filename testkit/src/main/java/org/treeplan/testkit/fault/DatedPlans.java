@@ -58,10 +58,9 @@ record DatedPlans(LocalCluster cluster, LocalDate date) {
                         "values",
                         Arrays.copyOfRange(watts, firstSlot, watts.length)))
             .toList();
-    // Whole plans replace the imported ones, whose elapsed slots differ.
- String query = firstSlot == 0 ? "?elapsed=ignore" : "";
+    // The elapsed slots have served the imported plans, which differ.
  cluster.getClient(cluster.getManifest().findHost(agentId))
-        .sendRequest("PUT", "/v1/agents/" + agentId + "/plans/" + date + query, Map.of("plans", schedules));
+        .sendRequest("PUT", "/v1/agents/" + agentId + "/plans/" + date + "?elapsed=ignore", Map.of("plans", schedules));
   }
 
   /** About half of the homes can move their load past midnight. The others' plans end there. */

@@ -186,8 +186,8 @@ final class FaultRun {
   /** Waits until some agents of each host are instructed to follow their final selections. */
   void waitForInstructions() throws IOException, InterruptedException {
     RunView status = fetchStatus();
-    // An amendment counts a join at other values in the frozen slots.
-    int firstSlot = status.amends() == null ? 0 : status.frozenSlotCount();
+    // The frozen slots count an earlier plan or the standard profile.
+    int firstSlot = status.frozenSlotCount();
     for (ProcessEntry host : cluster.listProcesses(Role.HOST)) {
       var client = cluster.local().getClient(host);
       List<String> agentIds = Objects.requireNonNull(host.agentIds());

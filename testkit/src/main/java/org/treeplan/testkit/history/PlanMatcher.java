@@ -9,8 +9,8 @@ import org.treeplan.testkit.history.Operation.RunState;
 import org.treeplan.testkit.history.PlanCatalog.Plan;
 
 /**
- * Finds the plan of an agent's files that explains its counted load. It ignores the frozen slots of
- * an amendment, which {@link AmendmentChecker} compares with its base.
+ * Finds the plan of an agent's files that explains its counted load. It ignores the frozen slots,
+ * which hold what the home was told. {@link AmendmentChecker} compares them with the base.
  *
  * @param hasPrices whether a short plan keeps the morning of an earlier choice as its lookahead
  */
@@ -35,7 +35,7 @@ record PlanMatcher(RunState run, boolean hasPrices) {
   }
 
   private boolean isCounted(List<List<Plan>> versions, int[] plan, long[] watts) {
-    int firstSlot = run.amends() == null ? 0 : run.frozenSlotCount();
+    int firstSlot = run.frozenSlotCount();
     return watts.length >= run.slotCount()
         && IntStream.range(firstSlot, Math.min(plan.length, watts.length))
             .allMatch(slot -> watts[slot] == plan[slot])
