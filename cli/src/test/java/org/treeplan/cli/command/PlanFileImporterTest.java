@@ -45,12 +45,12 @@ class PlanFileImporterTest {
 
   @Test
   void appliesAnEarlierOptOut() throws IOException {
-    new PlanStore(storeDirectory).setOptOut(1, DATE, true, version -> version);
+    new PlanStore(storeDirectory).storeOptOut(1, DATE, true);
     importFile(new PlanStore(storeDirectory), formatPlan("1", 96) + formatPlan("2", 96));
 
     var store = new PlanStore(storeDirectory);
     assertThat(store.hasPersistentOptOut(1, DATE)).isTrue();
-    assertThat(store.getVersions(1, DATE).get(0).getPlanCount()).isEqualTo(1);
+    assertThat(store.findCurrent(1, DATE).orElseThrow().isOptedOut()).isTrue();
   }
 
   private static String formatPlan(String value, int slotCount) {
