@@ -24,20 +24,34 @@ public final class LedgerAccess {
     this.ledger = ledger;
   }
 
-  /** Runs a linearizable read for a caller with at least {@code role}. */
+  /**
+   * Runs a linearizable read for a caller with at least {@code role}. It first confirms a run that
+   * has just become final, so that every response has the same {@code finalized_at}.
+   */
   public <T> CompletableFuture<T> readState(
       Context context, Role role, Function<LedgerState, T> reader) {
     String token = Requests.getBearerToken(context);
-    return ledger.read(
-        state -> {
-          ApiCredential credential = Requests.requirePrincipal(findCredential(state, token));
-          if (role == Role.OPERATOR && credential.role() != Role.OPERATOR) {
-            throw new RefusedException(
-                RefusedException.Reason.FORBIDDEN,
-                "credential '" + credential.name() + "' is read-only");
-          }
-          return reader.apply(state);
-        });
+    return readState(token, role, reader);
+  }
+
+  private <T> CompletableFuture<T> readState(
+      String token, Role role, Function<LedgerState, T> reader) {
+    return ledger
+        .<CompletableFuture<T>>read(
+            state -> {
+              ApiCredential credential = Requests.requirePrincipal(findCredential(state, token));
+              if (role == Role.OPERATOR && credential.role() != Role.OPERATOR) {
+                throw new RefusedException(
+                    RefusedException.Reason.FORBIDDEN,
+                    "credential '" + credential.name() + "' is read-only");
+              }
+              return state.findUnconfirmedRun().isEmpty()
+                  ? CompletableFuture.completedFuture(reader.apply(state))
+                  : CompletableFuture.supplyAsync(ledger::confirmFinalRun)
+                      .thenCompose(confirmation -> confirmation)
+                      .thenCompose(confirmed -> readState(token, role, reader));
+            })
+        .thenCompose(result -> result);
   }
 
   /** Runs {@code action}, which may read the request body, on an HTTP thread for an operator. */

@@ -29,6 +29,9 @@ import org.treeplan.protocol.runtime.RefusedException;
 public final class LedgerApi implements HttpApi, Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(LedgerApi.class);
 
+  /** By about this much, {@code finalized_at} follows the commit of the final entry. */
+  private static final long CONFIRMATION_INTERVAL_MILLIS = 50;
+
   private record Health(String status, boolean leader, ZoneId timeZone) {}
 
   private final Ledger ledger;
@@ -45,6 +48,7 @@ public final class LedgerApi implements HttpApi, Closeable {
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(task -> new Thread(task, "schedule"));
   private String lastScheduleError = "";
+  private CompletableFuture<?> confirmation = CompletableFuture.allOf();
 
   /** Succeeds once the stored log is replayed. Until then the local state shows past runs. */
   private CompletableFuture<?> replay = CompletableFuture.failedFuture(new CancellationException());
@@ -73,6 +77,15 @@ public final class LedgerApi implements HttpApi, Closeable {
   /** Starts opening scheduled runs and logging the state of runs, until {@link #close}. */
   public void startTimer() {
     var unused = timer.scheduleWithFixedDelay(this::runPeriodicTasks, 1, 1, TimeUnit.SECONDS);
+    var unusedConfirmations =
+        timer.scheduleWithFixedDelay(
+            this::confirmFinalRun, 0, CONFIRMATION_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  void confirmFinalRun() {
+    if (ledger.isLeader() && confirmation.isDone()) {
+      confirmation = ledger.confirmFinalRun();
+    }
   }
 
   @Override

@@ -166,8 +166,9 @@ final class RunRoutes {
         access.readWithLocalFallback(
             context,
             state ->
-                state.listRuns().stream()
-                    .anyMatch(run -> run.id().equals(id) && run.phase() == RunPhase.FINAL),
+                state.findUnconfirmedRun().isEmpty()
+                    && state.listRuns().stream()
+                        .anyMatch(run -> run.id().equals(id) && run.phase() == RunPhase.FINAL),
             state -> query.apply(state.getRun(id), state)));
   }
 

@@ -126,7 +126,7 @@ final class RunViews {
             ? OpenRunBody.Finalization.CONVERGED
             : OpenRunBody.Finalization.CUTOFF,
         latest.isPresent() ? toDateTime(run.startedAtMillis(), zone) : null,
-        run.phase() == RunPhase.FINAL ? toDateTime(run.finalizedAtMillis(), zone) : null,
+        run.phase() == RunPhase.FINAL ? toDateTime(state.getFinalAtMillis(run.id()), zone) : null,
         request.search().objective().name(),
         request.search().burdenWeight(),
         run.agentCount(),

@@ -839,7 +839,7 @@ components:
         cutoff: {type: string, format: date-time}
         finalize: {enum: [cutoff, converged]}
         started_at: {type: [string, "null"], format: date-time}
-        finalized_at: {type: [string, "null"], format: date-time}
+        finalized_at: {type: [string, "null"], format: date-time, description: Never before the commit that made the run final.}
         cost: {type: string}
         agent_count: {type: integer}
         joined_count: {type: integer}

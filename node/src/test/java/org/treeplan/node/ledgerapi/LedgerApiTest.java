@@ -11,6 +11,8 @@ import java.io.IOException;
 import java.net.http.HttpRequest;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -53,6 +55,18 @@ class LedgerApiTest {
     assertProblem(replica.sendRequest("GET", RUN + "/rounds/1", ""), 404, "not committed");
     assertProblem(replica.sendRequest("GET", RUN + "/rounds/-1", ""), 400, "non-negative");
     assertThat(replica.getJson(RUN + "/rounds/0").get("final").asBoolean()).isTrue();
+  }
+
+  @Test
+  void finalizedAtFollowsASlowCommitInEveryResponse() {
+    openRun(REQUIRED);
+    replica.getJson(RUN);
+    replica.commitDeadlinesSlowly(CUTOFF, Duration.ofMinutes(1));
+    replica.hasQuorum = false;
+    assertProblem(replica.sendRequest("GET", RUN, ""), 503, "quorum");
+    replica.hasQuorum = true;
+    assertThat(Instant.parse(replica.getJson(RUN).get("finalized_at").asText()))
+        .isEqualTo(Instant.parse(CUTOFF).plusSeconds(60));
   }
 
   @Test

@@ -5,6 +5,7 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.http.HttpResponse;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.Arrays;
@@ -127,7 +128,17 @@ final class TestReplica implements ReplicatedLog, AutoCloseable {
   void advanceClock(String instant) {
     now = Instant.parse(instant);
     createNode().checkRuns();
+    api.confirmFinalRun();
     api.runPeriodicTasks();
+  }
+
+  /**
+   * Lets the ledger apply its deadlines at {@code instant}, with a commit that takes {@code delay}.
+   */
+  void commitDeadlinesSlowly(String instant, Duration delay) {
+    now = Instant.parse(instant);
+    createNode().checkRuns();
+    now = now.plus(delay);
   }
 
   /** Makes agent 0 the root of the oldest unfinished run, and delivers its heartbeat. */

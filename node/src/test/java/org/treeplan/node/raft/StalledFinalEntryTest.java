@@ -10,11 +10,11 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.core.calendar.StandardProfile;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.optimize.SearchSettings;
 import org.treeplan.protocol.crypto.Keys;
+import org.treeplan.protocol.ledger.Ledger;
 import org.treeplan.protocol.ledger.LedgerFormat;
 import org.treeplan.protocol.ledger.LedgerState;
 import org.treeplan.protocol.message.Command;
@@ -38,9 +38,6 @@ class StalledFinalEntryTest {
   private volatile long stallEndMillis;
 
   @Test
-  @ExpectedToFail(
-      value = "an entry has the time of its append, not of its commit",
-      withExceptions = AssertionError.class)
   void finalizedAtDoesNotPrecedeTheCommit(@TempDir Path directory) throws Exception {
     String id = openOverdueRun();
     try (var cluster = new TestCluster(directory, 1);
@@ -58,7 +55,15 @@ class StalledFinalEntryTest {
       stallsSyncs = true;
       TestCluster.waitUntil(() -> TestCluster.awaitSuccess(log.append(finalEntry)));
 
-      assertThat(state.getRun(id).finalizedAtMillis()).isGreaterThanOrEqualTo(stallEndMillis);
+      stallsSyncs = false;
+      long commitMillis = stallEndMillis;
+      var ledger = new Ledger(log, state);
+      ledger.confirmFinalRun().get();
+      long finalAtMillis = state.getFinalAtMillis(id);
+      assertThat(finalAtMillis).isGreaterThanOrEqualTo(commitMillis);
+
+      ledger.execute(new Command.ConfirmFinal(RUN_KEY)).get();
+      assertThat(state.getFinalAtMillis(id)).isEqualTo(finalAtMillis);
     }
   }
 

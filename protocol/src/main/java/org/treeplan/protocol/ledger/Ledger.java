@@ -57,6 +57,14 @@ public final class Ledger {
             });
   }
 
+  /** Sends {@link Command.ConfirmFinal} if the local state has a run that awaits it. */
+  public CompletableFuture<?> confirmFinalRun() {
+    return state
+        .findUnconfirmedRun()
+        .<CompletableFuture<?>>map(run -> execute(new Command.ConfirmFinal(run)))
+        .orElseGet(CompletableFuture::allOf);
+  }
+
   /** Completes once a quorum has synced an empty entry, and this replica has applied it. */
   public CompletableFuture<?> checkWritable() {
     return log.awaitWriteBarrier()

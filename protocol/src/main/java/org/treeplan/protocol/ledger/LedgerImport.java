@@ -127,6 +127,7 @@ public final class LedgerImport {
         new byte[0],
         run.startedAtMillis(),
         run.finalizedAtMillis(),
+        run.finalizedAtMillis(),
         run.homeSeedShare(),
         0,
         run.attendance(),

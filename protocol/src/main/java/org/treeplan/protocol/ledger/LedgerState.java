@@ -168,6 +168,21 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
     return runs.getById(id).findConversion();
   }
 
+  /** Returns the key of a final run that has no {@link Command.ConfirmFinal} yet. */
+  public synchronized Optional<Long> findUnconfirmedRun() {
+    return runs.getAll().stream()
+        .filter(RunRecord::awaitsConfirmation)
+        .map(run -> run.getSpec().key())
+        .findAny();
+  }
+
+  /**
+   * Returns a time at which run {@code id} was final, once it is not {@link #findUnconfirmedRun}.
+   */
+  public synchronized long getFinalAtMillis(String id) {
+    return runs.getById(id).getConfirmedAtMillis();
+  }
+
   public synchronized String getRunId(long run) {
     return runs.getByKey(run).getSpec().id();
   }
@@ -392,6 +407,8 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
       applyReconfigure(change, nowMillis);
     } else if (command instanceof Command.FinalizeIfDue due) {
       finalizeIfDue(runs.getByKey(due.run()), nowMillis);
+    } else if (command instanceof Command.ConfirmFinal confirmation) {
+      runs.getByKey(confirmation.run()).confirmFinal(nowMillis);
     } else if (command instanceof Command.ClaimEpoch claim) {
       runs.getByKey(claim.run()).claimEpoch(claim);
     } else if (command instanceof Command.RecordAttendance report) {

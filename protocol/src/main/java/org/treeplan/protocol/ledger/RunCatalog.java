@@ -79,6 +79,7 @@ final class RunCatalog {
     restoredAtMillis = Math.max(restoredAtMillis, nowMillis);
     isRestored = true;
     historiesByKey.replaceAll((key, history) -> history.toIncomplete());
+    getAll().forEach(run -> run.confirmFinal(0));
     listUnfinished().forEach(RunRecord::abandonRun);
   }
 

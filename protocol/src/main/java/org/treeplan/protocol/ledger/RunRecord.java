@@ -52,6 +52,7 @@ final class RunRecord {
       byte[] checkpoint,
       long startedAtMillis,
       long finalizedAtMillis,
+      long confirmedAtMillis,
       long homeSeedShare,
       long limitWatts,
       AttendanceTable attendance,
@@ -88,6 +89,10 @@ final class RunRecord {
   private byte[] checkpoint = {};
   private long startedAtMillis;
   private long finalizedAtMillis;
+
+  /** A time after the commit of the final entry, or 0. */
+  private long confirmedAtMillis;
+
   private long homeSeedShare;
   private boolean hasFrozenPreviousDate;
   private boolean isCancelled;
@@ -129,6 +134,7 @@ final class RunRecord {
     checkpoint = snapshot.checkpoint();
     startedAtMillis = snapshot.startedAtMillis();
     finalizedAtMillis = snapshot.finalizedAtMillis();
+    confirmedAtMillis = snapshot.confirmedAtMillis();
     homeSeedShare = snapshot.homeSeedShare();
     limitWatts = snapshot.limitWatts();
     inheritedTotals = snapshot.inheritedTotals();
@@ -148,6 +154,7 @@ final class RunRecord {
         checkpoint,
         startedAtMillis,
         finalizedAtMillis,
+        confirmedAtMillis,
         homeSeedShare,
         limitWatts,
         attendance,
@@ -430,6 +437,20 @@ final class RunRecord {
     checkpoint = new byte[0];
     tokens = tokens.withoutTags();
     finalizedAtMillis = nowMillis;
+  }
+
+  boolean awaitsConfirmation() {
+    return getPhase() == RunPhase.FINAL && confirmedAtMillis == 0;
+  }
+
+  void confirmFinal(long nowMillis) {
+    if (awaitsConfirmation()) {
+      confirmedAtMillis = Math.max(1, Math.max(finalizedAtMillis, nowMillis));
+    }
+  }
+
+  long getConfirmedAtMillis() {
+    return Math.max(finalizedAtMillis, confirmedAtMillis);
   }
 
   /**

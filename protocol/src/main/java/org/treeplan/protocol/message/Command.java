@@ -70,6 +70,12 @@ public sealed interface Command extends Request {
   record FinalizeIfDue(long run) implements Command {}
 
   /**
+   * Gives a final run the leader's time stamp as its {@code finalized_at}. It is sent after the
+   * final entry has been applied, whose own time stamp precedes its commit.
+   */
+  record ConfirmFinal(long run) implements Command {}
+
+  /**
    * Makes the agent with number {@code agent} the root of the epoch after {@code previousEpoch}.
    *
    * @param nonce drawn by that agent; the first is the homes' share of the placement seed
