@@ -73,13 +73,13 @@ class PlanChooserTest {
   }
 
   @Test
-  void leavesTheInheritedPlanOnlyForItsPriceAndNeverReturnsToThatLoad() {
+  void leavesTheInheritedPlanOnlyForItsPriceAndReturnsAtNoPrice() {
     int[][] watts = {{10, 0}, {0, 10}, {5, 5}, {0, 10}};
     PlanChooser chooser = new PlanChooser(new PlanSet(watts, new long[4], 0), PEAK);
 
     assertThat(choosePlan(chooser, new ChoiceRule(0, 0, 0, 9), 0, 0, 0)).isOne();
     assertThat(choosePlan(chooser, new ChoiceRule(0, 0, 0, 11), 0, 0, 0)).isZero();
-    assertThat(choosePlan(chooser, new ChoiceRule(0, 0, 0, 11), 0, 0, 1)).isEqualTo(2);
+    assertThat(choosePlan(chooser, new ChoiceRule(0, 0, 0, 11), 0, 0, 1)).isOne();
     assertThat(statistics).as("the regret covers the inherited plan").containsOnly(10);
   }
 
