@@ -38,6 +38,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
   static final Duration TIMEOUT = Duration.ofSeconds(3);
 
   private static final Logger LOG = LoggerFactory.getLogger(RatisLog.class);
+  private static final Duration APPLY_TIMEOUT = Duration.ofSeconds(5);
   private static final int PENDING_OVERHEAD_BYTES = 2048;
 
   /** The lowest replication throughput at which a large command does not time out. */
@@ -164,14 +165,23 @@ public final class RatisLog implements ReplicatedLog, Closeable {
         () -> writeBarriers.joinBatch().thenApply(receipt -> receipt.position().index()));
   }
 
+  /**
+   * Applying has a timeout of its own, because it takes up to three syncs of this replica's disk.
+   */
   private CompletableFuture<@Nullable Void> awaitBarrier(
       Supplier<CompletableFuture<Long>> barrierIndex) {
     return this.<@Nullable Void>executeRequest(
         () ->
             barrierIndex
                 .get()
-                .<@Nullable Void>thenCompose(replica.getStateMachine()::awaitApplied)
-                .orTimeout(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS));
+                .orTimeout(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                .<@Nullable Void>thenCompose(
+                    index ->
+                        replica
+                            .getStateMachine()
+                            .awaitApplied(index)
+                            .copy()
+                            .orTimeout(APPLY_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)));
   }
 
   @Override

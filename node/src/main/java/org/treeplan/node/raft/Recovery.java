@@ -255,8 +255,8 @@ final class Recovery {
   }
 
   /**
-   * Stages the restored log under a new restore id, followed by any new replicas and {@link
-   * Command.MarkRestored}, and returns its last position. The other replicas copy it.
+   * Stages the restored log under a new restore id, followed by {@link Command.MarkRestored} and
+   * any new replicas, and returns its last position. The other replicas copy it.
    */
   private LogPosition stageRestoredLog(Target target) throws IOException {
     var history =
@@ -271,7 +271,10 @@ final class Recovery {
       Files.copy(storage.getLog().resolveDataFile(name), staging.resolveDataFile(name));
     }
     staging.getHistoryFile().writeHistory(history);
-    LogPosition last = target.source().position();
+    LogPosition last =
+        staging.appendCommand(
+            target.source().position(),
+            LedgerFormat.encodeCommand(new Command.MarkRestored(history.restoreId())));
     if (!target.source().history().restoredReplicas().isEmpty()) {
       List<ReplicaRecord> replicas =
           target.reports().stream()
@@ -289,8 +292,7 @@ final class Recovery {
               LedgerFormat.encodeCommand(
                   new Command.Administer(new RegistryCommand.ChangeReplicas(List.of(), replicas))));
     }
-    return staging.appendCommand(
-        last, LedgerFormat.encodeCommand(new Command.MarkRestored(history.restoreId())));
+    return last;
   }
 
   private void installStaging(long term) throws IOException {
