@@ -118,6 +118,10 @@ final class LocalReplica implements Closeable {
                 .permitKeepAliveTime(ReplicaClient.KEEPALIVE_SECONDS / 2, TimeUnit.SECONDS)
                 .intercept(appends)
                 .intercept(new VoteReplyInterceptor())
+                .intercept(
+                    new SnapshotOfferInterceptor(
+                        () -> getControl().division().getRaftLog().getLastCommittedIndex(),
+                        stateMachine::getAppliedIndex))
                 .intercept(new HeartbeatReplyInterceptor())
                 .intercept(new RecoveryInterceptor(() -> division != null))
                 .addService(ReplicaService.createDefinition(this, client, storage.getLog())));

@@ -241,8 +241,6 @@ final class StateMachineAdapter extends BaseStateMachine {
   public CompletableFuture<TermIndex> notifyInstallSnapshotFromLeader(
       RoleInfoProto role, TermIndex firstInLog) {
     try {
-      RaftPeerId leader =
-          RaftPeerId.valueOf(role.getFollowerInfo().getLeaderInfo().getId().getId());
       long committedIndex =
           getServer().join().getDivision(getGroupId()).getRaftLog().getLastCommittedIndex();
       // Ratis offers a snapshot to every new voter, which has usually copied the log already.
@@ -250,7 +248,8 @@ final class StateMachineAdapter extends BaseStateMachine {
           snapshots.isAwaitingReload() || firstInLog.getIndex() <= committedIndex
               ? Optional.empty()
               : downloader.pollSnapshot(
-                  LocalReplica.getReplicaIndex(leader),
+                  LocalReplica.getReplicaIndex(
+                      RaftPeerId.valueOf(role.getFollowerInfo().getLeaderInfo().getId().getId())),
                   Math.max(firstInLog.getIndex() - 1, committedIndex + 1));
       if (file.isPresent()) {
         snapshots.installSnapshot(file.get());

@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.treeplan.node.raft.TestCluster.waitUntil;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -37,6 +40,26 @@ class MembershipTest {
     assertThat(cluster.getLog(0).getHealth().detail()).contains("no voter");
     cluster.stopReplicas();
     cluster.startReplica(1);
+    cluster.assertConfirmedCommands();
+  }
+
+  /** The offer of a snapshot would write that file while the replay of the log does. */
+  @ClusterTest
+  void newVoterStoresNoConfigurationAheadOfItsAppliedLog() throws Exception {
+    startSingleReplica();
+    startReplicas(cluster.addReplica());
+    cluster.awaitVoters(0, 1);
+    cluster.startReplica(cluster.addReplica());
+    var applyGate = new CompletableFuture<Boolean>();
+    cluster.getState(2).applyGate = applyGate;
+    try {
+      cluster.awaitVoters(0, 1, 2);
+      Path file = cluster.listFiles(2, "log_").get(0).resolveSibling("raft-meta.conf");
+      assertThat(LogEntryProto.parseFrom(Files.readAllBytes(file)).getIndex())
+          .isLessThanOrEqualTo(cluster.getLog(2).getHealth().appliedIndex());
+    } finally {
+      applyGate.complete(true);
+    }
     cluster.assertConfirmedCommands();
   }
 

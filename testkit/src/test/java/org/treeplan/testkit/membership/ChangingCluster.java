@@ -1,6 +1,7 @@
 package org.treeplan.testkit.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -37,6 +38,7 @@ import org.treeplan.node.ledgerapi.OpenRunBody;
 import org.treeplan.node.ledgerapi.ReplicaView;
 import org.treeplan.node.tls.Pem;
 import org.treeplan.protocol.run.TreeSettings;
+import org.treeplan.testkit.fault.Polling;
 import org.treeplan.testkit.history.Deployment;
 import org.treeplan.testkit.history.Exemptions;
 import org.treeplan.testkit.history.HistoryChecker;
@@ -223,10 +225,24 @@ final class ChangingCluster implements AutoCloseable {
     return new RunClient(ledger).openRun(body);
   }
 
+  /** Polls {@code condition}, and fails as soon as a process has exited by itself. */
+  void waitUntil(String description, Polling.Condition condition) throws InterruptedException {
+    Polling.waitUntil(
+        description,
+        () -> {
+          requireAllAlive();
+          return condition.isSatisfied();
+        });
+  }
+
+  private void requireAllAlive() {
+    assertThatNoException().isThrownBy(local::requireAllAlive);
+    assertThatNoException().isThrownBy(processes::requireAllAlive);
+  }
+
   /** Fails unless every process still runs and the history keeps every guarantee. */
   void checkHistory() throws Exception {
-    local.requireAllAlive();
-    processes.requireAllAlive();
+    requireAllAlive();
     recorder.finishRecording(3, Duration.ofSeconds(1));
     recorder.close();
     Verdict verdict =

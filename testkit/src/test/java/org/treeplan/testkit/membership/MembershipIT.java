@@ -1,7 +1,6 @@
 package org.treeplan.testkit.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.treeplan.testkit.fault.Polling.waitUntil;
 
 import java.nio.file.Path;
 import java.time.Duration;
@@ -74,29 +73,30 @@ class MembershipIT {
                         ? cluster.enrollReplica(added, "add")
                         : cluster.enrollReplica(added, "replace", "" + removed));
     if (added >= 0) {
-      waitUntil(
+      cluster.waitUntil(
           "replica " + added + " is configured",
           () -> cluster.isConfigured(added) || command.isDone());
       cluster.startReplica(added);
       members.add(added);
-      waitUntil(
+      cluster.waitUntil(
           "replica " + added + " listens",
           () -> cluster.hasLogged("Ledger replica " + added + " serves"));
     }
     Future<String> run = executor.submit(this::openRun);
-    waitUntil("a replica logs '" + killTrigger + "'", () -> cluster.hasLogged(killTrigger));
+    cluster.waitUntil("a replica logs '" + killTrigger + "'", () -> cluster.hasLogged(killTrigger));
     Thread.sleep(random.nextInt(MAX_KILL_DELAY_MILLIS));
     System.out.printf(
         "Adding %d and removing %d: killing %d after '%s'%n", added, removed, victim, killTrigger);
     cluster.killReplica(victim);
     cluster.startReplica(victim);
 
+    cluster.waitUntil("the command has ended", command::isDone);
     command.get();
     if (removed >= 0) {
       cluster.killReplica(removed);
       members.remove(removed);
     }
-    waitUntil(
+    cluster.waitUntil(
         "the replicas " + members + " serve as voters",
         () ->
             cluster.listReplicas().stream()
@@ -138,7 +138,7 @@ class MembershipIT {
 
   private void waitForFinalRun(String id) throws Exception {
     var runs = new RunClient(cluster.getLedger());
-    waitUntil("run " + id + " is final", () -> runs.getRun(id).isFinal());
+    cluster.waitUntil("run " + id + " is final", () -> runs.getRun(id).isFinal());
     assertThat(runs.getRun(id).joinedCount()).isEqualTo(ChangingCluster.AGENT_COUNT);
   }
 }

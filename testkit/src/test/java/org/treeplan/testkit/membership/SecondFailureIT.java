@@ -1,7 +1,6 @@
 package org.treeplan.testkit.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.treeplan.testkit.fault.Polling.waitUntil;
 
 import java.nio.file.Path;
 import java.time.Duration;
@@ -33,7 +32,7 @@ class SecondFailureIT {
         cluster.killReplica(number);
       }
       long killNanos = System.nanoTime();
-      waitUntil(
+      cluster.waitUntil(
           "a replica is demoted",
           () -> !cluster.listReplicas().stream().allMatch(ReplicaView::voter));
       assertThat(Duration.ofNanos(System.nanoTime() - killNanos)).isLessThan(MAX_DEMOTION_DELAY);
@@ -44,13 +43,14 @@ class SecondFailureIT {
         killNanos = System.nanoTime();
         cluster.killReplica(number);
         cluster.startReplica(number);
-        waitUntil("the ledger commits", () -> cluster.getLedger().getJson("/health").has("status"));
+        cluster.waitUntil(
+            "the ledger commits", () -> cluster.getLedger().getJson("/health").has("status"));
         Duration outage = Duration.ofNanos(System.nanoTime() - killNanos);
         System.out.printf(
             "%d replicas: restarting %d took %d ms%n", replicaCount, number, outage.toMillis());
         assertThat(outage).isLessThan(MAX_OUTAGE);
       }
-      waitUntil("run " + id + " is final", () -> runs.getRun(id).isFinal());
+      cluster.waitUntil("run " + id + " is final", () -> runs.getRun(id).isFinal());
       cluster.checkHistory();
     }
   }
