@@ -19,7 +19,7 @@ public final class ArchivedTokenReader {
     TokenArchive.Restored restored = TokenArchive.restoreToken(archived);
     var reader =
         new SelectionReader(
-            new AgentIdentity(archived.getAgent(), archived.getSecret(), PlanSet.MAX_WATTS),
+            new AgentIdentity(archived.getAgent(), archived.getSecret()),
             versions,
             archived.run(),
             restored.request());
@@ -28,7 +28,9 @@ public final class ArchivedTokenReader {
             reader.resolve(restored.token(), archived.profile(), restored.earlierTokens()),
             Selection.class);
     if (selection.kind() != Selection.Kind.UNRESOLVED) {
-      return versions.isEmpty() ? selection : preferSubmission(selection, versions.get(0));
+      return versions.isEmpty()
+          ? selection
+          : preferSubmission(selection, versions.get(0), restored.request().getFrozenSlotCount());
     }
     return archived.backups().stream()
         .map(backup -> RecordMapper.mapRecord(reader.decryptBackup(backup), Selection.class))
@@ -37,12 +39,21 @@ public final class ArchivedTokenReader {
         .orElse(selection);
   }
 
-  /** An opt-out used to remove candidates from {@code latest}, which is no earlier submission. */
-  private static Selection preferSubmission(Selection selection, PlanSet latest) {
+  /**
+   * Names the plan in {@code latest} if its set was only derived from that. An opt-out has removed
+   * all but one or two candidates, and plan store format 4 has stored a copy with other values in
+   * the frozen slots.
+   */
+  private static Selection preferSubmission(Selection selection, PlanSet latest, int firstSlot) {
     return selection
         .plans()
-        .filter(plans -> plans.getPlanCount() <= 2 && plans.getPlanCount() < latest.getPlanCount())
-        .flatMap(plans -> findIndex(latest, plans.getWatts(selection.planIndex())))
+        .filter(plans -> !plans.hasSameContent(latest))
+        .filter(plans -> plans.getPlanCount() <= 2 || plans.getPlanCount() == latest.getPlanCount())
+        .filter(
+            plans ->
+                IntStream.range(0, plans.getPlanCount())
+                    .allMatch(index -> findIndex(latest, plans, index, firstSlot).isPresent()))
+        .flatMap(plans -> findIndex(latest, plans, selection.planIndex(), firstSlot))
         .map(
             index ->
                 new Selection(
@@ -55,9 +66,25 @@ public final class ArchivedTokenReader {
         .orElse(selection);
   }
 
-  private static Optional<Integer> findIndex(PlanSet plans, int[] watts) {
-    return IntStream.range(0, plans.getPlanCount())
-        .filter(index -> Arrays.equals(plans.getWatts(index), watts))
+  /**
+   * Finds the candidate {@code index} of {@code plans} in {@code latest}, preferably at that index.
+   */
+  private static Optional<Integer> findIndex(
+      PlanSet latest, PlanSet plans, int index, int firstSlot) {
+    return IntStream.concat(IntStream.of(index), IntStream.range(0, latest.getPlanCount()))
+        .filter(
+            other ->
+                other < latest.getPlanCount()
+                    && latest.getLocalCost(other) == plans.getLocalCost(index))
+        .filter(
+            other ->
+                Arrays.equals(
+                    latest.getWatts(other),
+                    firstSlot,
+                    latest.getSlotCount(),
+                    plans.getWatts(index),
+                    firstSlot,
+                    plans.getSlotCount()))
         .boxed()
         .findFirst();
   }

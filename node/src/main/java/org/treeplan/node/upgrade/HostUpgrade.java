@@ -182,8 +182,7 @@ public final class HostUpgrade {
       for (AgentConfig agent : config.agents()) {
         int number = agent.number();
         Optional<StoredHome> home =
-            stored.findHome(
-                new AgentIdentity(number, agent.secret(), agent.powerLimitWatts()), date);
+            stored.findHome(new AgentIdentity(number, agent.secret()), date);
         if (home.isPresent()) {
           var converter =
               new HomeConverter(

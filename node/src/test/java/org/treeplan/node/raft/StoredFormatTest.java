@@ -61,7 +61,7 @@ class StoredFormatTest {
     var store = new PlanStore(directory.resolve("plans"));
     var reader =
         new SelectionReader(
-            new AgentIdentity(0, host.agents().get(0).secret(), PlanSet.MAX_WATTS),
+            new AgentIdentity(0, host.agents().get(0).secret()),
             store.getVersions(0, DATE),
             1,
             directory.equals(RELEASED)

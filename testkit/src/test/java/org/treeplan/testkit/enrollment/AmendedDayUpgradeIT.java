@@ -65,7 +65,7 @@ class AmendedDayUpgradeIT {
     deployment.startProcesses();
     String date = deployment.openDate;
 
-    assertThat(deployment.repeatRun(1, date, " --min-movers 2")).contains("fresh");
+    assertThat(deployment.repeatRun(2, date, " --min-movers 2")).contains("fresh");
     deployment.repeatRun(0, date, " --min-movers 2 --fresh");
 
     assertThat(deployment.assertExactFinalTotal(date, 2).values())

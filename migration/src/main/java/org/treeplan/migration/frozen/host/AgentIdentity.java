@@ -9,12 +9,9 @@ public final class AgentIdentity {
   private final int number;
   private final byte[] secret;
 
-  private final int powerLimitWatts;
-
-  public AgentIdentity(int number, byte[] secret, int powerLimitWatts) {
+  public AgentIdentity(int number, byte[] secret) {
     this.number = number;
     this.secret = secret.clone();
-    this.powerLimitWatts = powerLimitWatts;
   }
 
   public int getNumber() {

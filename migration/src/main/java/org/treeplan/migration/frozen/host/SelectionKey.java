@@ -31,14 +31,12 @@ final class SelectionKey {
   private static final int ORIGIN_FLAG = 2 * ESTIMATE_FLAG;
 
   private final AgentIdentity identity;
-  private final long run;
   private final long firstRun;
   private final List<Amendment.Ancestor> ancestors;
   private final byte[] tokenKey;
 
   SelectionKey(AgentIdentity identity, long run, List<Amendment.Ancestor> ancestors) {
     this.identity = identity;
-    this.run = run;
     this.ancestors = ancestors;
     firstRun = ancestors.isEmpty() ? run : ancestors.get(0).run();
     tokenKey = deriveTokenKey(run);
