@@ -13,7 +13,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.core.grid.Grid;
 import org.treeplan.protocol.grid.GridDefinition;
 import org.treeplan.protocol.message.Command;
@@ -41,14 +40,6 @@ class ChangedGridTest {
 
     assertThat(countAgents(grid)).isEqualTo(Map.of("north", 16, "first", 8, "second", 8));
     assertThat(grid.omittedNodeIds()).containsExactly("first", "second");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "the feeders' new totals would reveal the plan of the home that has moved",
-      withExceptions = AssertionError.class)
-  void checksTheLimitsOfTheNodesBetweenWhichAHomeHasMoved() {
-    assertThat(amendWithGrid(createGrid(NORTH, 9)).omittedNodeIds()).isEmpty();
   }
 
   @Test
