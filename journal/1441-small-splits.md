@@ -13,4 +13,4 @@ was opened. Four coins often fall as an earlier total's selection did, and the r
 **Choice.** The anonymity count is summed in eighths. A novel mover adds 8, and an abstainer min(k, 8). It is rounded down where it is opened, so pools and holders keep their rule, and nothing changes from k = 8 on.
 The cost: moves that are not novel need about 16 homes in a zone, whatever k is.
 
-SWEEP
+**Result.** The next 300 `RANDOM_GRID` seeds, 500 of `RANDOM_ENROLLED` and 300 of `RANDOM` left no home alone. The probability is small, not negligible: one split of 16 homes equals a given one in about 1 of 13,000 cases.

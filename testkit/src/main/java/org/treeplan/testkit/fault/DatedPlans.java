@@ -59,8 +59,12 @@ record DatedPlans(LocalCluster cluster, LocalDate date) {
                         Arrays.copyOfRange(watts, firstSlot, watts.length)))
             .toList();
     // The elapsed slots have served the imported plans, which differ.
- cluster.getClient(cluster.getManifest().findHost(agentId))
-        .sendRequest("PUT", "/v1/agents/" + agentId + "/plans/" + date + "?elapsed=ignore", Map.of("plans", schedules));
+    cluster
+        .getClient(cluster.getManifest().findHost(agentId))
+        .sendRequest(
+            "PUT",
+            "/v1/agents/" + agentId + "/plans/" + date + "?elapsed=ignore",
+            Map.of("plans", schedules));
   }
 
   /** About half of the homes can move their load past midnight. The others' plans end there. */

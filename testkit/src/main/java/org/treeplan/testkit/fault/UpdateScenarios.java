@@ -49,7 +49,10 @@ record UpdateScenarios(FaultCluster cluster, FaultRun run, Random random) {
    */
   void emptyDiskWhileWaiting() throws IOException, InterruptedException {
     ProcessEntry host = run.chooseElement(cluster.listProcesses(Role.HOST));
-    startWithLateAgents(Objects.requireNonNull(host.agentIds()).subList(0, UNOPENED_COUNT));
+    List<String> lateIds = Objects.requireNonNull(host.agentIds()).subList(0, UNOPENED_COUNT);
+    // They stay at their standard profiles.
+    run.allowAbsence(lateIds);
+    startWithLateAgents(lateIds);
 
     restartOnEmptyDisk(host);
     run.waitForStatus("has no offline agent", status -> status.tree().offlineCount() == 0);

@@ -1,13 +1,15 @@
 package org.treeplan.testkit.simulation.check;
 
+import java.util.Arrays;
+import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.treeplan.core.optimize.Certificate;
-import org.treeplan.core.plan.Aggregate;
 import org.treeplan.core.search.StopReason;
 import org.treeplan.core.search.StopReport;
 import org.treeplan.protocol.run.Round;
 import org.treeplan.protocol.run.RunRequest;
+import org.treeplan.protocol.runtime.AgentFaults;
 import org.treeplan.testkit.benchmark.PeakBound;
 import org.treeplan.testkit.simulation.Simulation;
 import org.treeplan.testkit.simulation.Violation;
@@ -25,17 +27,17 @@ final class ClaimChecker {
 
   private ClaimChecker() {}
 
-  /** Skips runs with frozen slots or a lookahead, in which a home cannot take each of its plans. */
+  /** Skips runs with a lookahead, in which a poll can forbid some moves. */
   static void checkFinal(Simulation simulation, RunTruth run, IntPredicate isAvailable) {
     RunRequest request = run.getRequest();
     Round round = run.getLatestRound();
     if (round.agentCount() > MAX_AGENT_COUNT
         || run.findSpec().isEmpty()
-        || request.getFrozenSlotCount() > 0
         || request.lookahead().isPresent()) {
       return;
     }
-    SelectionSpace space = SelectionSpace.createForResult(run, 0, isAvailable);
+    SelectionSpace space =
+        SelectionSpace.createForResult(run, request.getFrozenSlotCount(), isAvailable);
     StopReport report =
         simulation.getLog().getCommittedState().getRun(run.getId()).findStopReport().orElseThrow();
     requireClaim(
@@ -53,21 +55,39 @@ final class ClaimChecker {
         report.reason() != StopReason.OPTIMAL || waitingCount == 0,
         "is optimal while " + waitingCount + " homes wait");
     if (request.search().objective().isPlainPeak() && run.getGrid().grid().isEmpty()) {
-      checkPeak(run, report.reason(), waitingCount, PeakBound.computeBound(space.options()));
+      List<int[][]> unfrozen =
+          space.options().stream()
+              .map(
+                  options ->
+                      Arrays.stream(options)
+                          .map(
+                              watts ->
+                                  Arrays.copyOfRange(
+                                      watts, request.getFrozenSlotCount(), watts.length))
+                          .toArray(int[][]::new))
+              .toList();
+      int offlineCount =
+          (int)
+              IntStream.range(0, round.agentCount())
+                  .filter(
+                      agent ->
+                          simulation.getAgentFaults().getDelayNanos(agent) == AgentFaults.OFFLINE)
+                  .count();
+      checkPeak(run, report.reason(), waitingCount, offlineCount, PeakBound.computeBound(unfrozen));
     }
   }
 
   private static void checkPeak(
-      RunTruth run, StopReason reason, int waitingCount, double boundWatts) {
+      RunTruth run, StopReason reason, int waitingCount, int offlineCount, double boundWatts) {
     Round round = run.getLatestRound();
-    long peakWatts = Aggregate.getPeakWatts(round.total());
+    long peakWatts = computePeakWatts(run, round);
     double maxBoundWatts = boundWatts + BOUND_TOLERANCE * Math.abs(peakWatts) + 1;
     round
         .certificate()
         .filter(
             bound ->
                 bound.coveredAgentCount() + Math.min(bound.waitingCount(), waitingCount)
-                    >= round.agentCount())
+                    >= round.agentCount() - offlineCount)
         .map(Certificate::lowerBoundWatts)
         .ifPresent(
             watts ->
@@ -76,14 +96,20 @@ final class ClaimChecker {
                     watts <= maxBoundWatts,
                     "has a bound of %s W, but the central one is %s W"
                         .formatted(watts, boundWatts)));
-    double savingWatts =
-        Aggregate.getPeakWatts(run.getRounds().get(0).round().total()) - boundWatts;
+    double savingWatts = computePeakWatts(run, run.getRounds().get(0).round()) - boundWatts;
     requireClaim(
         run,
         reason != StopReason.OPTIMAL
             || peakWatts
                 <= maxBoundWatts + Math.max(0.0015 * savingWatts, 0.001 * Math.abs(peakWatts)),
         "is optimal at %s W, but the central bound is %s W".formatted(peakWatts, boundWatts));
+  }
+
+  private static long computePeakWatts(RunTruth run, Round round) {
+    return Arrays.stream(
+            round.total(), run.getRequest().getFrozenSlotCount(), run.getRequest().getSlotCount())
+        .max()
+        .orElseThrow();
   }
 
   private static void requireClaim(RunTruth run, boolean isTrue, String description) {

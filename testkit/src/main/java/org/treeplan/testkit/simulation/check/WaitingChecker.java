@@ -43,13 +43,18 @@ final class WaitingChecker implements Observer {
   private static final long RESULT_TIMEOUT_NANOS = 60 * SECOND;
 
   /** An agent's latest reply to an update. It is opened once a poll has its token. */
-  private record Update(RunTruth run, long iteration, Token token, CountedPlan plan) {}
+  private record Update(long iteration, Token token, CountedPlan plan) {}
+
+  /** The updates of a run's latest epoch, by agent. */
+  private static final class Updates {
+    final Map<Integer, Update> sent = new HashMap<>();
+    final Map<Integer, Update> opened = new HashMap<>();
+    int epoch;
+  }
 
   private final Simulation simulation;
   private final RoundChecker rounds;
-  private final Map<RunTruth, Integer> epochsByRun = new HashMap<>();
-  private final Map<Integer, Update> sentUpdates = new HashMap<>();
-  private final Map<Integer, Update> openedUpdates = new HashMap<>();
+  private final Map<RunTruth, Updates> updatesByRun = new HashMap<>();
 
   WaitingChecker(Simulation simulation, RoundChecker rounds) {
     this.simulation = simulation;
@@ -66,30 +71,36 @@ final class WaitingChecker implements Observer {
           .map(
               reply ->
                   new Update(
-                      rounds.getRun(answer.run()),
-                      answer.iteration(),
-                      answer.reply().orElseThrow().token(),
-                      reply.next()))
-          .ifPresent(update -> sentUpdates.put(answer.member().agent(), update));
+                      answer.iteration(), answer.reply().orElseThrow().token(), reply.next()))
+          .ifPresent(
+              update ->
+                  getUpdates(rounds.getRun(answer.run()))
+                      .sent
+                      .put(answer.member().agent(), update));
     } else if (message instanceof Message.RelayPoll poll) {
-      RunTruth run = rounds.getRun(poll.poll().getRun());
+      Updates updates = getUpdates(rounds.getRun(poll.poll().getRun()));
       int epoch = Scope.getEpoch(poll.poll().iteration());
-      if (epoch > epochsByRun.getOrDefault(run, 0)) {
+      if (epoch > updates.epoch) {
         // A new root must open the updates again, if they are still novel.
-        epochsByRun.put(run, epoch);
-        openedUpdates.values().removeIf(update -> update.run().equals(run));
+        updates.epoch = epoch;
+        updates.opened.clear();
       }
-      poll.cohorts().forEach(cohort -> recordOpenedUpdates(cohort, poll.poll().iteration()));
+      poll.cohorts()
+          .forEach(cohort -> recordOpenedUpdates(updates, cohort, poll.poll().iteration()));
     }
   }
 
-  private void recordOpenedUpdates(CohortPoll cohort, long iteration) {
-    for (int row = 0; row < cohort.agents().length && !sentUpdates.isEmpty(); row++) {
+  private Updates getUpdates(RunTruth run) {
+    return updatesByRun.computeIfAbsent(run, unused -> new Updates());
+  }
+
+  private static void recordOpenedUpdates(Updates updates, CohortPoll cohort, long iteration) {
+    for (int row = 0; row < cohort.agents().length && !updates.sent.isEmpty(); row++) {
       int agent = cohort.agents()[row];
-      Update sent = sentUpdates.get(agent);
+      Update sent = updates.sent.get(agent);
       if (sent != null && sent.token().equals(cohort.tokens().get(row))) {
-        sentUpdates.remove(agent);
-        openedUpdates.put(agent, new Update(sent.run(), iteration, sent.token(), sent.plan()));
+        updates.sent.remove(agent);
+        updates.opened.put(agent, new Update(iteration, sent.token(), sent.plan()));
       }
     }
   }
@@ -170,8 +181,7 @@ final class WaitingChecker implements Observer {
 
   /** Returns the update of this run that had one of the agent's present candidates. */
   private Optional<Update> findOpenedUpdate(RunTruth run, int agent) {
-    return Optional.ofNullable(openedUpdates.get(agent))
-        .filter(update -> update.run().equals(run))
+    return Optional.ofNullable(getUpdates(run).opened.get(agent))
         .filter(
             update ->
                 run.listCandidates(agent).stream()
@@ -265,15 +275,10 @@ final class WaitingChecker implements Observer {
    */
   private void checkLastUpdate(RunTruth run, Set<Integer> waiting) {
     long iteration =
-        openedUpdates.values().stream()
-            .filter(update -> update.run().equals(run))
-            .mapToLong(Update::iteration)
-            .max()
-            .orElse(-1);
-    Map<Integer, Update> members = new HashMap<>(openedUpdates);
-    members
-        .values()
-        .removeIf(update -> !update.run().equals(run) || update.iteration() != iteration);
+        getUpdates(run).opened.values().stream().mapToLong(Update::iteration).max().orElse(-1);
+
+    Map<Integer, Update> members = new HashMap<>(getUpdates(run).opened);
+    members.values().removeIf(update -> update.iteration() != iteration);
     if (members.isEmpty()
         || !waiting.containsAll(members.keySet())
         || members.keySet().stream().anyMatch(agent -> findOpenedUpdate(run, agent).isEmpty())) {
