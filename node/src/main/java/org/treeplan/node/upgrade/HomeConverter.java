@@ -5,6 +5,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.migration.frozen.host.StoredHome;
@@ -26,19 +29,27 @@ import org.treeplan.node.plans.VersionTerms;
  * derived for it, and the served record keeps the instruction with its setpoints.
  */
 final class HomeConverter {
+  /**
+   * The part of an instruction that the next date's plans include, and the time of its submission.
+   */
+  record StoredNight(Night night, long submittedMillis) {}
+
   private final StoredHome home;
   private final DeliveryDay day;
   private final Optional<Night> previousNight;
+  private final long minRequestMillis;
   private final int powerLimitWatts;
   private final int slotSeconds;
   private final PlanCurve instruction;
   private final PlanVersion current;
 
   HomeConverter(
-      StoredHome home, DeliveryDay day, Optional<Night> previousNight, int powerLimitWatts) {
+      StoredHome home, DeliveryDay day, Optional<StoredNight> previous, int powerLimitWatts) {
     this.home = home;
     this.day = day;
-    this.previousNight = previousNight;
+    previousNight = previous.map(StoredNight::night);
+    // The stored plans have already taken that night into account, so they count as the later ones.
+    minRequestMillis = 1 + previous.map(StoredNight::submittedMillis).orElse(0L);
     this.powerLimitWatts = powerLimitWatts;
     StoredHome.Served served = home.served();
     slotSeconds = served.slotSeconds();
@@ -79,24 +90,26 @@ final class HomeConverter {
                 current.getTerms().source().submittedMillis(),
                 current.getTerms().requestMillis(),
                 planIndex,
-                current.getCurve(planIndex, slotSeconds).hashCode(),
+                current.computeChecksum(planIndex, slotSeconds),
                 served.run(),
                 served.round(),
                 served.elapsedSlotCount() == 0 ? -1 : served.elapsedSlotCount() * slotSeconds,
                 0));
   }
 
-  /** Returns the part of the instruction that the next date's plans include. */
-  Optional<Night> findNight(int nightSeconds) {
+  /** Empty for imported plans. */
+  Optional<StoredNight> findNight(int nightSeconds) {
     int midnight = FollowedPlan.getDaySeconds(day);
     VersionTerms.Source source = current.getTerms().source();
     return Optional.of(
-            new Night(
-                instruction.extractPeriod(midnight, midnight + nightSeconds),
-                source.digest(),
-                false,
-                false,
-                source.overlap()))
+            new StoredNight(
+                new Night(
+                    instruction.extractPeriod(midnight, midnight + nightSeconds),
+                    source.digest(),
+                    false,
+                    false,
+                    source.overlap()),
+                source.submittedMillis()))
         .filter(unused -> !current.isImported());
   }
 
@@ -113,11 +126,20 @@ final class HomeConverter {
 
   private boolean hasInstructedSetpoints(PlanVersion version) {
     PlanCurve curve = version.getCurve(home.served().planIndex(), slotSeconds);
-    int nowSecond = home.served().elapsedSlotCount() * slotSeconds;
-    return curve
-        .crop(nowSecond, Integer.MAX_VALUE)
-        .setpoints()
-        .equals(instruction.crop(nowSecond, Integer.MAX_VALUE).setpoints());
+    return Stream.concat(curve.setpoints().stream(), instruction.setpoints().stream())
+        .map(Setpoint::name)
+        .allMatch(
+            name ->
+                Arrays.equals(
+                    readRemainingValues(curve, name), readRemainingValues(instruction, name)));
+  }
+
+  /** Returns a setpoint in each slot that has not elapsed, with 0 in its gaps. */
+  private double[] readRemainingValues(PlanCurve curve, String name) {
+    return IntStream.range(home.served().elapsedSlotCount(), home.served().watts().length)
+        .mapToDouble(slot -> curve.getSeries(name).getValue(slot * slotSeconds))
+        .map(value -> Double.isNaN(value) ? 0 : value)
+        .toArray();
   }
 
   /**
@@ -175,12 +197,13 @@ final class HomeConverter {
                     old ->
                         Payloads.parseAnnotation(
                             old.id(), old.payload(), day, plans.getSlotCount()))
+                .map(own -> overlap == Overlap.REPLACE ? addNightDevices(own) : own)
                 .toList());
     if (stored.annotations().isEmpty()) {
       return new PlanVersion(
           submission, VersionTerms.NONE.withRequest(stored.requestMillis(), optOut));
     }
-    long requestMillis = Math.max(1, stored.requestMillis());
+    long requestMillis = Math.max(minRequestMillis, stored.requestMillis());
     var source =
         new VersionTerms.Source(
             requestMillis,
@@ -193,6 +216,26 @@ final class HomeConverter {
         submission,
         new VersionTerms(
             source, createContinuation(stored), requestMillis, 0, optOut, Optional.empty()));
+  }
+
+  /** A plan replaces only the night's devices that it names. */
+  private Submission.Annotation addNightDevices(Submission.Annotation own) {
+    var zeros = StepSeries.ofSlots(new int[home.served().watts().length], slotSeconds);
+    Map<String, Setpoint> setpoints = new TreeMap<>();
+    previousNight.stream()
+        .flatMap(night -> night.curve().setpoints().stream())
+        .map(Setpoint::name)
+        .forEach(
+            name ->
+                setpoints.put(
+                    name,
+                    new Setpoint(
+                        name,
+                        instruction.getSeries(name).isEmpty()
+                            ? zeros
+                            : instruction.getSeries(name))));
+    own.setpoints().forEach(setpoint -> setpoints.put(setpoint.name(), setpoint));
+    return new Submission.Annotation(own.id(), own.payload(), List.copyOf(setpoints.values()));
   }
 
   private VersionTerms.Continuation createContinuation(StoredHome.Version stored) {

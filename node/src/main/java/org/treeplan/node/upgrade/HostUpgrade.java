@@ -25,7 +25,6 @@ import org.treeplan.migration.frozen.host.StoredHome;
 import org.treeplan.migration.frozen.host.StoredHost;
 import org.treeplan.node.config.AgentConfig;
 import org.treeplan.node.config.HostConfig;
-import org.treeplan.node.plans.Night;
 import org.treeplan.node.plans.PlanStore;
 import org.treeplan.node.plans.PlanVersion;
 import org.treeplan.node.plans.RoundFiles;
@@ -44,6 +43,7 @@ import org.treeplan.protocol.host.KnownRounds;
 public final class HostUpgrade {
   private static final Logger LOG = LoggerFactory.getLogger(HostUpgrade.class);
   private static final List<String> STORE_NAMES = List.of("plans", "rounds");
+  private static final List<String> DATE_DIRECTORIES = List.of("plans", "rounds", "rounds/served");
   private static final List<String> KEPT_FILES =
       List.of("rounds/enrolled-keys", "rounds/revoked", "rounds/ledger-time");
   private static final String DATE_GLOB = "[0-9][0-9][0-9][0-9]-[01][0-9]-[0-3][0-9]";
@@ -60,7 +60,7 @@ public final class HostUpgrade {
   private final StoredHost stored;
 
   /** By agent number, for the date after {@link #lastDate}. */
-  private Map<Integer, Night> nights = Map.of();
+  private Map<Integer, HomeConverter.StoredNight> nights = Map.of();
 
   private LocalDate lastDate = LocalDate.MIN;
 
@@ -101,7 +101,7 @@ public final class HostUpgrade {
 
   /** Reads one file of each date. The stores report those that cannot be read. */
   private static boolean hasEarlierFormat(Path dataDirectory) {
-    return STORE_NAMES.stream()
+    return DATE_DIRECTORIES.stream()
         .flatMap(name -> listDatePaths(dataDirectory.resolve(name)).stream())
         .anyMatch(HostUpgrade::isEarlierDate);
   }
@@ -139,7 +139,7 @@ public final class HostUpgrade {
 
   private void convertDates() throws IOException {
     SortedSet<LocalDate> dates = new TreeSet<>();
-    for (String name : List.of("plans", "rounds", "rounds/served")) {
+    for (String name : DATE_DIRECTORIES) {
       listDatePaths(dataDirectory.resolve(name))
           .forEach(path -> dates.add(LocalDate.parse(path.toFile().getName())));
     }
@@ -173,7 +173,8 @@ public final class HostUpgrade {
                 .flatMap(round -> round.request().lookahead())
                 .map(lookahead -> lookahead.slotCount() * day.slotSeconds())
                 .orElse(0));
-    Map<Integer, Night> previousNights = lastDate.plusDays(1).equals(date) ? nights : Map.of();
+    Map<Integer, HomeConverter.StoredNight> previousNights =
+        lastDate.plusDays(1).equals(date) ? nights : Map.of();
     nights = new HashMap<>();
     lastDate = date;
     List<Map.Entry<Integer, PlanVersion>> versions = new ArrayList<>();
@@ -226,7 +227,8 @@ public final class HostUpgrade {
 
   /** The retention of a date depends on its last write. */
   private void keepWriteTimes(LocalDate date) throws IOException {
-    for (String name : List.of("plans/" + date, "rounds/" + date, "rounds/served/" + date)) {
+    for (String directory : DATE_DIRECTORIES) {
+      String name = directory + "/" + date;
       if (Files.exists(dataDirectory.resolve(name)) && Files.exists(staging.resolve(name))) {
         Files.setLastModifiedTime(
             staging.resolve(name), Files.getLastModifiedTime(dataDirectory.resolve(name)));

@@ -23,7 +23,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 @ParameterizedClass
 @ValueSource(strings = {"commit-0a661ae", "commit-25b67d8", "commit-61810fa6"})
 class AmendedDayUpgradeIT {
-  private static final int FROZEN_SLOT_COUNT = 13;
 
   @Parameter private String release;
 
@@ -99,13 +98,14 @@ class AmendedDayUpgradeIT {
 
   private void assertStoredDay(boolean includesOpenRun) throws Exception {
     String date = deployment.finalDate;
-    // The instruction of home-0 was a recommendation, which each release derives by its own rule.
     deployment.assertResponses(
         path ->
             !path.contains("home-0/instruction")
                 && (includesOpenRun || !path.contains(deployment.openDate)));
-    assertFrozenSlots(
-        "home-0", "instruction", deployment.getFromHome("home-0", "instruction", date));
+    // The source of home-0 has the current name for a revision that is not counted.
+    assertThat(deployment.getFromHome("home-0", "instruction", date).get("values"))
+        .isEqualTo(readStoredValues("home-0", "instruction"));
+
     assertInstructionIsACandidate("home-0", date);
     deployment.assertExactFinalTotal(date, 2);
   }
@@ -113,15 +113,6 @@ class AmendedDayUpgradeIT {
   private void assertInstructionIsACandidate(String home, String date) throws Exception {
     assertThat(deployment.getFromHome(home, "plans", date).findValues("values"))
         .contains(deployment.getFromHome(home, "instruction", date).get("values"));
-  }
-
-  private void assertFrozenSlots(String home, String route, JsonNode actual) {
-    JsonNode expected = readStoredValues(home, route);
-    for (int slot = 0; slot < FROZEN_SLOT_COUNT; slot++) {
-      assertThat(actual.get("values").get(slot))
-          .as("slot %s of the %s of %s", slot, route, home)
-          .isEqualTo(expected.get(slot));
-    }
   }
 
   private JsonNode readStoredValues(String home, String route) {

@@ -46,6 +46,7 @@ class NightUpgradeIT {
   @Test
   void runWithoutARoundContinuesWithTheConvertedPlans() throws Exception {
     deployment.startProcesses();
+    deployment.assertResponses(path -> true);
     String date = deployment.openDate;
     assertThat(
             deployment
