@@ -28,7 +28,7 @@ An instruction is the served record until the current step, and then one candida
 | `overlap=replace` | Only where both dates run the device. A rolling optimizer that moves the charge out of the night sends zeros there, and the car would charge twice | For every device that the submission names |
 | A battery | A device with runs. Both dates run it every morning, so each daily plan would need `replace`, which cancels the car | The next date's series applies from midnight, as before |
 | The night's length | The run's lookahead. With `--lookahead-hours 0`, the next date's plans would cancel every night charge | At least 12 hours |
-| An unnamed revision that ends at midnight | Always refuse, which leaves a planner of whole days no remedy; or never, which repeats a load that a run has moved | Refuse only if the instruction differs from its default plan in the omitted slots |
+| A revision that ends before the night does | Cancel the night's loads, which lost a charge in a regression case; keep them, which repeats a moved one; always refuse, which leaves a planner of whole days no remedy | Refuse if the omitted slots have a named run, or differ from the default plan |
 | Reserved plans | Choose a version whenever an instruction is derived, as before. Two finds came from checks that one such path lacked | They become current once, when a later run opens, by the check of a submission |
 | Recognizing an old disk | The list of instructions that the disk has served. A host that is off from a run's close until hours later would take its own backup for another disk's, and rewrite those hours | The disk records the number of each backup that it writes |
 | A restored instruction | A special case beside stored versions, as before | A version with one candidate |
@@ -38,3 +38,8 @@ An instruction is the served record until the current step, and then one candida
 
 Of the first 15 seeded histories, 5 failed. In four, an old disk kept its own record from the start of the slot in which the process began, which put up to 14 minutes of an old plan into the past.
 It now keeps its record only from the next slot. In the fifth, a host that still knew a lost run wrote an empty backup. A replaced run's backup now has the current instruction.
+
+A model tester then found five wrong instructions, all of them around `overlap=replace`. It was a property of the latest submission, so the next revision brought the replaced run back.
+A replacement is now a coverage in the carry-over, which lasts until the replaced date is submitted again.
+
+A record's hash code marked whether a candidate had changed. It is linear in the steps, so two schedules can collide. A CRC has replaced it, and one test of a lost disk then failed that had passed.

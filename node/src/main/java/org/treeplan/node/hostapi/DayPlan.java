@@ -72,7 +72,11 @@ record DayPlan(
         source.continuesPower(),
         next.filter(later -> later.getTerms().source().submittedMillis() < source.submittedMillis())
             .isPresent(),
-        source.overlap());
+        source.overlap(),
+        eligibility
+            .dates()
+            .extractNight(getVersion().getSubmitted().getStatedSetpoints(planIndex))
+            .toCoverage());
   }
 
   /** Returns the slots of the plan. One in which a setpoint changes is split at that instant. */

@@ -193,10 +193,7 @@ final class HomeBackups {
             schedule
                 .findAdjacentDates(agent, day)
                 .extractNight(backup.toVersion().getCurve(0, day.slotSeconds())),
-            source.digest(),
-            source.continuesPower(),
-            false,
-            source.overlap());
+            source);
     CarryOver carryOver = CarryOver.create(Optional.of(night), agent.powerLimitWatts());
     long endMillis =
         revision
@@ -214,7 +211,14 @@ final class HomeBackups {
                       return millis > backup.numberMillis()
                               && millis < endMillis
                               && !next.isRestored()
-                          ? next.withTerms(terms -> terms.withCarryOver(carryOver))
+                          ? next.withTerms(
+                              terms ->
+                                  terms.withCarryOver(
+                                      carryOver.withReplacedNight(
+                                          terms
+                                              .carryOver()
+                                              .map(CarryOver::replacedNight)
+                                              .orElse(PlanCurve.EMPTY))))
                           : next;
                     })
                 .toList());

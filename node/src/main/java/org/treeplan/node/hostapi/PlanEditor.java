@@ -255,8 +255,8 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
       Options options,
       List<PlanVersion> latest,
       boolean isReserved) {
-    Submission filled =
-        received.fillOmittedTime(schedule.findFollowedPlan(agent, day).curve(), day.slotSeconds());
+    FollowedPlan followed = schedule.findFollowedPlan(agent, day);
+    Submission filled = received.fillOmittedTime(followed.curve(), day.slotSeconds());
     long digest = filled.computeDigest(day.slotSeconds());
     long requestMillis = createRequestMillis(agent, day);
     OptOut optOut =
@@ -269,42 +269,81 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
             .filter(version -> options.overlap() != Overlap.REPLACE && !version.isImported())
             .filter(version -> version.getTerms().source().digest() == digest)
             .reduce((reserved, current) -> isReserved ? reserved : current);
-    if (known.isPresent() && isRepetition(known.get(), options, isReserved)) {
-      return known.get().withTerms(terms -> terms.withRequest(requestMillis, optOut));
-    }
     Optional<DayPlan> previous = schedule.findPreviousPlan(agent, day);
     CarryOver carryOver =
         known
-            .map(
-                version ->
-                    previous.map(plan -> HomeSchedule.addCarryOver(version, plan)).orElse(version))
             .flatMap(version -> version.getTerms().carryOver())
-            .map(CarryOver::withLaterSubmission)
-            .orElseGet(
-                () ->
-                    CarryOver.create(
-                        previous.map(plan -> plan.getNight(Optional.empty())),
-                        agent.powerLimitWatts()));
+            .orElseGet(() -> createCarryOver(agent, previous, followed, filled, options.overlap()));
     var source =
         new VersionTerms.Source(
-            requestMillis, digest, day.slotSeconds(), options.overlap(), false, Optional.empty());
+            findSharedMillis(previous, followed, filled, options).orElse(requestMillis),
+            digest,
+            day.slotSeconds(),
+            options.overlap(),
+            false,
+            Optional.empty());
+    var draft =
+        new PlanVersion(
+            filled,
+            new VersionTerms(
+                source,
+                VersionTerms.Continuation.NONE,
+                requestMillis,
+                0,
+                optOut,
+                Optional.of(carryOver)));
+    Optional<PlanVersion> counted =
+        previous.flatMap(
+            plan -> new CountedVersionFinder(schedule, agent, day).findCountedVersion(draft, plan));
+    if (counted.isEmpty()
+        && known.filter(same -> isRepetition(same, options, isReserved)).isPresent()) {
+      return known.orElseThrow().withTerms(terms -> terms.withRequest(requestMillis, optOut));
+    }
+    PlanVersion carried =
+        counted
+            .or(() -> previous.map(plan -> HomeSchedule.addCarryOver(draft, plan)))
+            .orElse(draft);
     Acceptance.Result result =
         createAcceptance(agent, day, -1, options.ignoresElapsed() ? Acceptance.IGNORES_ELAPSED : 0)
-            .checkSubmission(
-                filled,
-                new VersionTerms(
-                    source,
-                    VersionTerms.Continuation.NONE,
-                    requestMillis,
-                    0,
-                    optOut,
-                    Optional.of(carryOver)));
+            .checkSubmission(filled, carried.getTerms());
     // The adjacent dates can change before reserved plans become current.
     Optional<String> refusal = isReserved ? result.elapsedRefusal() : result.findRefusal();
     if (refusal.isPresent()) {
       throw new RefusedException(Reason.CONFLICT, refusal.get());
     }
     return result.version();
+  }
+
+  private static CarryOver createCarryOver(
+      AgentConfig agent,
+      Optional<DayPlan> previous,
+      FollowedPlan followed,
+      Submission submission,
+      Overlap overlap) {
+    CarryOver carryOver =
+        CarryOver.create(
+            previous.map(plan -> plan.getNight(Optional.empty())), agent.powerLimitWatts());
+    return carryOver
+        .withReplacedNight(carryOver.findReplacedRuns(followed.curve()))
+        .withReplacedNight(
+            overlap == Overlap.REPLACE ? submission.computeCoverage() : PlanCurve.EMPTY);
+  }
+
+  /**
+   * A rolling optimizer sends the same candidates to two dates. If they differ outside this date's
+   * horizon, only the previous date can choose among them, so this submission is ordered before
+   * that date's, and replaces nothing.
+   */
+  private static Optional<Long> findSharedMillis(
+      Optional<DayPlan> previous, FollowedPlan followed, Submission submission, Options options) {
+    boolean spansBothDates =
+        followed.nowSecond() < 0
+            && options.overlap() == Overlap.REPLACE
+            && submission.annotations().stream().anyMatch(plan -> plan.exclusion().isPresent());
+    return previous
+        .map(plan -> plan.getVersion().getTerms().source())
+        .filter(source -> spansBothDates && source.overlap() == Overlap.REPLACE)
+        .map(source -> source.submittedMillis() - 1);
   }
 
   private boolean isRepetition(PlanVersion known, Options options, boolean isReserved) {

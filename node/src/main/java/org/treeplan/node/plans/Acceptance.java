@@ -50,7 +50,7 @@ public record Acceptance(
     int planCount = submitted.plans().getPlanCount();
     List<PlanCurve> curves =
         IntStream.range(0, planCount)
-            .mapToObj(index -> draft.getCurve(index, getDay().slotSeconds()))
+            .mapToObj(index -> draft.getComparedCurve(index, getDay().slotSeconds()))
             .toList();
     var reasons = new TreeMap<Integer, String>();
     for (int index = 0; index < planCount; index++) {
@@ -74,9 +74,10 @@ public record Acceptance(
             || (source.overlap() == Overlap.REPLACE
                 && curves.stream().noneMatch(PlanCurve::hasNamedLoads));
     Optional<String> ambiguity =
-        source.overlap() == Overlap.REPLACE
+        source.overlap() == Overlap.REPLACE || dates.next().isEmpty()
             ? Optional.empty()
-            : findUnnamedChange(submitted, curves, continuesPower);
+            : findOmittedLoad(curves.get(0).getEndSecond())
+                .or(() -> continuesPower ? Optional.empty() : findUnnamedChange(submitted, curves));
     if (ambiguity.isPresent()) {
       IntStream.range(0, planCount).forEach(index -> reasons.putIfAbsent(index, ambiguity.get()));
     }
@@ -156,52 +157,50 @@ public record Acceptance(
             .shift(midnight);
     return instruction.flatMap(
         served ->
-            comparePower(curve, served.power().fillGaps(next), Math.max(midnight, fixedSecond)));
+            curve.findDifference(
+                new PlanCurve(served.power().fillGaps(next), List.of()),
+                Math.max(midnight, fixedSecond),
+                midnight + dates.nightSeconds()));
   }
 
-  private Optional<PlanCurve.Difference> comparePower(
-      PlanCurve curve, StepSeries other, int fromSecond) {
-    return curve.findDifference(
-        new PlanCurve(other, List.of()),
-        fromSecond,
-        FollowedPlan.getDaySeconds(getDay()) + dates.nightSeconds());
+  /** Plans that end before a known load of the night may have moved, cancelled or kept it. */
+  private Optional<String> findOmittedLoad(int endSecond) {
+    int from = Math.max(endSecond, fixedSecond);
+    int to = FollowedPlan.getDaySeconds(getDay()) + dates.nightSeconds();
+    PlanCurve served = instruction.orElse(PlanCurve.EMPTY);
+    return IntStream.concat(
+            served.setpoints().stream()
+                .filter(setpoint -> Setpoint.isDeferrable(setpoint.name()))
+                .flatMap(setpoint -> setpoint.series().crop(from, to).listRuns().stream())
+                .mapToInt(run -> run.startSeconds()[0]),
+            served.subtractLoads().findDifference(defaultPlan.subtractLoads(), from, to).stream())
+        .min()
+        .stream()
+        .mapToObj(
+            second ->
+                ("the plans end before %s, where the instruction has a load, and %s has plans;"
+                        + " extend them to show what becomes of that load, or submit with"
+                        + " overlap=replace to drop its setpoint")
+                    .formatted(
+                        FollowedPlan.describeSlot(getDay(), second), getDay().date().plusDays(1)))
+        .findFirst();
   }
 
-  /**
-   * The next date's power has the night's loads. A change without a name may be one, and a plan
-   * that ends before a moved load may have moved it again.
-   */
-  private Optional<String> findUnnamedChange(
-      Submission submitted, List<PlanCurve> curves, boolean continuesPower) {
-    if (dates.next().isEmpty() || curves.stream().anyMatch(PlanCurve::hasNamedLoads)) {
-      return Optional.empty();
-    }
+  /** The next date's power has the night's loads, and a change without a name may be one. */
+  private Optional<String> findUnnamedChange(Submission submitted, List<PlanCurve> curves) {
     int index = submitted.plans().getDefaultIndex();
-    PlanCurve curve = curves.get(index);
-    return findNightChange(curve)
-        .filter(unused -> !continuesPower)
-        .map(difference -> FollowedPlan.describeDifference(getDay(), difference))
-        .or(
-            () ->
-                instruction
-                    .filter(served -> !served.hasNamedLoads())
-                    .flatMap(
-                        served ->
-                            comparePower(
-                                served,
-                                defaultPlan.power(),
-                                Math.max(curve.getEndSecond(), fixedSecond)))
-                    .map(
-                        moved ->
-                            "it ends before %s, where the instruction has moved a load"
-                                .formatted(FollowedPlan.describeSlot(getDay(), moved.second()))))
+    return findNightChange(curves.get(index))
+        .filter(unused -> curves.stream().noneMatch(PlanCurve::hasNamedLoads))
         .map(
-            cause ->
+            difference ->
                 ("%s: %s. The plans for %s include that night, and a load cannot be told from a"
                         + " forecast; name the loads as P_deferrable0, P_deferrable1, ..., keep the"
                         + " instruction's power after midnight in one plan, or submit with"
                         + " overlap=replace and then submit that date's plans again")
-                    .formatted(describePlan(submitted, index), cause, getDay().date().plusDays(1)));
+                    .formatted(
+                        describePlan(submitted, index),
+                        FollowedPlan.describeDifference(getDay(), difference),
+                        getDay().date().plusDays(1)));
   }
 
   /** Returns the refusal, if the submission has not stated its overlap or no candidate remains. */
@@ -210,7 +209,7 @@ public record Acceptance(
     Optional<String> first = Optional.empty();
     for (int index = 0; index < submitted.plans().getPlanCount(); index++) {
       Optional<String> conflict =
-          reasons.containsKey(index) ? Optional.empty() : dates.findConflict(draft, index);
+          reasons.containsKey(index) ? Optional.empty() : findConflict(draft, index);
       if (conflict.isPresent()) {
         reasons.put(index, conflict.get());
         String refusal = describePlan(submitted, index) + ": " + conflict.get();
@@ -221,6 +220,12 @@ public record Acceptance(
         unused ->
             draft.getTerms().source().overlap() == Overlap.UNSTATED
                 || reasons.size() == submitted.plans().getPlanCount());
+  }
+
+  private Optional<String> findConflict(PlanVersion draft, int index) {
+    return dates
+        .findConflict(draft, index)
+        .or(() -> instruction.flatMap(served -> dates.findReplacedNight(draft, index, served)));
   }
 
   /** Returns why the default plan is excluded, if all plans are. */

@@ -2,6 +2,7 @@ package org.treeplan.node.plans;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.treeplan.core.calendar.DeliveryDay;
 
@@ -21,8 +22,7 @@ public record AdjacentDates(
   public record NextPlan(PlanVersion version, int planIndex) {}
 
   /** One candidate's runs of a device and the other date's, in seconds of the later date. */
-  private record SharedDevice(
-      String name, StepSeries earlier, StepSeries later, Overlap overlap, boolean isReplaced) {}
+  private record SharedDevice(String name, StepSeries earlier, StepSeries later, Overlap overlap) {}
 
   /** Returns the part of a curve of {@code day} that the next date shares. */
   public PlanCurve extractNight(PlanCurve curve) {
@@ -41,24 +41,41 @@ public record AdjacentDates(
   }
 
   /**
-   * Returns why a candidate cannot take the place of the one at {@code followedIndex}: an adjacent
-   * date has replaced that one's runs of a device, and would not replace this one's.
+   * Returns why a candidate cannot follow {@code instruction}: the next date has replaced that
+   * one's runs of a device, and would not replace this one's.
    */
-  Optional<String> findReplacedRun(PlanVersion version, int planIndex, int followedIndex) {
-    return findReplacedRun(
-            listPreviousDevices(version, planIndex), listPreviousDevices(version, followedIndex))
-        .or(
-            () ->
-                findReplacedRun(
-                    listNextDevices(version, planIndex), listNextDevices(version, followedIndex)));
+  Optional<String> findReplacedNight(PlanVersion version, int planIndex, PlanCurve instruction) {
+    return findEarlierCarryOver(version)
+        .flatMap(
+            carryOver ->
+                findDifferentRuns(
+                    carryOver.replacedNight(),
+                    extractNight(version.getCurve(planIndex, day.slotSeconds())),
+                    extractNight(instruction)));
   }
 
-  private static Optional<String> findReplacedRun(
-      List<SharedDevice> devices, List<SharedDevice> followed) {
-    return Stream.concat(devices.stream(), followed.stream())
-        .filter(SharedDevice::isReplaced)
-        .map(SharedDevice::name)
-        .filter(name -> !listRuns(devices, name).equals(listRuns(followed, name)))
+  /** Like {@link #findReplacedNight}, for the runs that the previous date has replaced. */
+  Optional<String> findReplacedMorning(PlanVersion version, int planIndex, int followedIndex) {
+    Submission submitted = version.getSubmitted();
+    return version
+        .getTerms()
+        .carryOver()
+        .flatMap(
+            carryOver ->
+                findDifferentRuns(
+                    carryOver.replacedOwn(),
+                    submitted.getStatedSetpoints(planIndex).crop(0, previousNightSeconds),
+                    submitted.getStatedSetpoints(followedIndex).crop(0, previousNightSeconds)));
+  }
+
+  private static Optional<String> findDifferentRuns(
+      PlanCurve coverage, PlanCurve candidate, PlanCurve followed) {
+    return coverage
+        .streamNames()
+        .filter(Setpoint::isDeferrable)
+        .filter(
+            name ->
+                !candidate.getSeries(name).listRuns().equals(followed.getSeries(name).listRuns()))
         .findFirst()
         .map(
             name ->
@@ -66,75 +83,73 @@ public record AdjacentDates(
                     .formatted(name));
   }
 
-  private static List<List<StepSeries>> listRuns(List<SharedDevice> devices, String name) {
-    return devices.stream()
-        .filter(device -> device.name().equals(name))
-        .flatMap(device -> Stream.of(device.earlier().listRuns(), device.later().listRuns()))
-        .toList();
+  /** Returns the next date's carry-over if {@code version} has preceded that date's submission. */
+  private Optional<CarryOver> findEarlierCarryOver(PlanVersion version) {
+    return next.map(plan -> plan.version().getTerms())
+        .filter(
+            terms ->
+                terms.source().submittedMillis() >= version.getTerms().source().submittedMillis())
+        .flatMap(VersionTerms::carryOver);
   }
 
   private List<SharedDevice> listPreviousDevices(PlanVersion version, int planIndex) {
-    return version
-        .getTerms()
-        .carryOver()
+    Optional<CarryOver> carryOver = version.getTerms().carryOver();
+    return carryOver
         .flatMap(CarryOver::night)
         .map(
             night ->
                 listDevices(
-                    night.curve(),
+                    night.curve().streamNames(),
+                    carryOver.orElseThrow()::getNightSeries,
                     new NextPlan(version, planIndex),
                     previousNightSeconds,
-                    night.isLater() ? night.overlap() : version.getTerms().source().overlap(),
-                    night.replacesNextDate()))
+                    night.isLater() ? night.overlap() : version.getTerms().source().overlap()))
         .orElse(List.of());
   }
 
   private List<SharedDevice> listNextDevices(PlanVersion version, int planIndex) {
-    Submission.Annotation annotation = version.getSubmitted().getAnnotation(planIndex);
-    if (next.isEmpty() || annotation.setpoints().isEmpty()) {
+    if (next.isEmpty()) {
       return List.of();
     }
-    VersionTerms.Source own = version.getTerms().source();
-    VersionTerms.Source other = next.get().version().getTerms().source();
-    boolean isLater = own.submittedMillis() > other.submittedMillis();
+    PlanCurve night = extractNight(version.getSubmitted().getStatedSetpoints(planIndex));
+    Optional<CarryOver> later = findEarlierCarryOver(version);
     return listDevices(
-        extractNight(
-            new PlanCurve(StepSeries.EMPTY, annotation.setpoints())
-                .crop(annotation.startSecond(), Integer.MAX_VALUE)),
+        night.streamNames(),
+        name ->
+            later
+                .map(carryOver -> carryOver.omitReplaced(night, name))
+                .orElse(night.getSeries(name)),
         next.get(),
         nightSeconds,
-        (isLater ? own : other).overlap(),
-        !isLater && other.overlap() == Overlap.REPLACE);
+        (later.isPresent() ? next.get().version() : version).getTerms().source().overlap());
   }
 
-  /** Lists the deferrable loads that both dates name, without the runs that both have. */
+  /** Lists the deferrable loads among {@code names}, without the runs that both dates have. */
   private static List<SharedDevice> listDevices(
-      PlanCurve night, NextPlan later, int nightSeconds, Overlap overlap, boolean isReplaced) {
-    Submission.Annotation annotation =
-        later.version().getSubmitted().getAnnotation(later.planIndex());
-    var plan = new PlanCurve(StepSeries.EMPTY, annotation.setpoints());
+      Stream<String> names,
+      Function<String, StepSeries> getNightSeries,
+      NextPlan later,
+      int nightSeconds,
+      Overlap overlap) {
+    Submission submission = later.version().getSubmitted();
+    PlanCurve plan = submission.getStatedSetpoints(later.planIndex());
+    int planStart = submission.getAnnotation(later.planIndex()).startSecond();
     Optional<CarryOver> carryOver = later.version().getTerms().carryOver();
-    return night
-        .streamNames()
-        .filter(name -> Setpoint.isDeferrable(name) && !plan.getSeries(name).isEmpty())
+    return names
+        .filter(Setpoint::isDeferrable)
         .map(
             name -> {
-              StepSeries whole = night.getSeries(name);
-              int start =
-                  Math.max(annotation.startSecond(), whole.streamStarts().findFirst().orElse(0));
+              StepSeries whole = getNightSeries.apply(name);
+              int start = Math.max(planStart, whole.streamStarts().findFirst().orElse(0));
               StepSeries earlier = whole.crop(start, nightSeconds);
               StepSeries submitted = plan.getSeries(name).crop(start, nightSeconds);
               StepSeries own =
                   carryOver
-                      .map(stored -> stored.getOwnSeries(plan, name, annotation.startSecond()))
+                      .map(stored -> stored.getOwnSeries(plan, name, planStart))
                       .orElse(submitted)
                       .crop(start, nightSeconds);
               return new SharedDevice(
-                  name,
-                  earlier.removeRuns(submitted),
-                  own.removeRuns(earlier),
-                  overlap,
-                  isReplaced);
+                  name, earlier.removeRuns(submitted), own.removeRuns(earlier), overlap);
             })
         .toList();
   }

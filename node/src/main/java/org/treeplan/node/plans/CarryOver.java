@@ -7,14 +7,27 @@ import java.util.stream.Stream;
 
 /**
  * What the previous date's {@link Night} adds to the plans of a date. The submitted power includes
- * that night as it was instructed then, so only its exact later changes are added.
+ * that night as it was instructed then, so only its exact later changes are added. Runs that one
+ * date has replaced stay off until their own date is submitted again.
  *
  * @param included the night's setpoints at the submission
  * @param night the latest one; empty while the previous date has had no instruction
  * @param addedWatts the changes of the night's power that no setpoint accounts for
+ * @param replacedNight the coverage in which this date has replaced the night's setpoints
+ * @param replacedOwn the coverage in which the previous date has replaced this date's
  */
 public record CarryOver(
-    PlanCurve included, Optional<Night> night, StepSeries addedWatts, int powerLimitWatts) {
+    PlanCurve included,
+    Optional<Night> night,
+    StepSeries addedWatts,
+    int powerLimitWatts,
+    PlanCurve replacedNight,
+    PlanCurve replacedOwn) {
+  public CarryOver(
+      PlanCurve included, Optional<Night> night, StepSeries addedWatts, int powerLimitWatts) {
+    this(included, night, addedWatts, powerLimitWatts, PlanCurve.EMPTY, PlanCurve.EMPTY);
+  }
+
   /** Returns the carry-over of plans that are submitted while {@code night} is instructed. */
   public static CarryOver create(Optional<Night> night, int powerLimitWatts) {
     return new CarryOver(
@@ -22,6 +35,33 @@ public record CarryOver(
         night.map(Night::asEarlier),
         StepSeries.EMPTY,
         powerLimitWatts);
+  }
+
+  /** Returns this carry-over for plans that replace the night's setpoints in {@code coverage}. */
+  public CarryOver withReplacedNight(PlanCurve coverage) {
+    return new CarryOver(
+        included,
+        night,
+        addedWatts,
+        powerLimitWatts,
+        replacedNight.fillGaps(coverage),
+        replacedOwn);
+  }
+
+  /** Returns the coverage of the night's runs that {@code instruction} has replaced. */
+  public PlanCurve findReplacedRuns(PlanCurve instruction) {
+    PlanCurve current = getCurve(night);
+    return PlanCurve.create(
+            StepSeries.EMPTY,
+            current.streamNames().filter(Setpoint::isDeferrable),
+            name ->
+                current.getSeries(name).listRuns().stream()
+                    .filter(
+                        run ->
+                            run.findDifference(instruction.getSeries(name), 0, run.getEndSecond())
+                                .isPresent())
+                    .reduce(StepSeries.EMPTY, StepSeries::fillGaps))
+        .toCoverage();
   }
 
   /**
@@ -37,7 +77,7 @@ public record CarryOver(
     }
     // Where the previous date had no instruction, the plans include its default plan.
     StepSeries defaultWatts = getDefaultNight.get().subtractLoads();
-    StepSeries lastWatts = getNightCurve().subtractLoads();
+    StepSeries lastWatts = getCurve(night).subtractLoads();
     boolean isExact =
         next.continuesPower()
             || night.filter(last -> last.submissionDigest() == next.submissionDigest()).isPresent();
@@ -47,81 +87,96 @@ public record CarryOver(
             .combine(lastWatts.fillGaps(defaultWatts), (watts, earlier) -> watts - earlier)
             .crop(isExact ? 0 : lastWatts.getEndSecond(), Integer.MAX_VALUE);
     return new CarryOver(
-        included, Optional.of(next), addedWatts.addScaled(change, 1), powerLimitWatts);
+        included,
+        Optional.of(next),
+        addedWatts.addScaled(change, 1),
+        powerLimitWatts,
+        replacedNight,
+        next.isLater() && next.overlap() == Overlap.REPLACE
+            ? replacedOwn.fillGaps(next.coverage())
+            : replacedOwn);
   }
 
-  /** Returns this carry-over for a submission that follows the night's. */
-  public CarryOver withLaterSubmission() {
-    return new CarryOver(included, night.map(Night::asEarlier), addedWatts, powerLimitWatts);
-  }
-
-  PlanCurve getNightCurve() {
-    return getCurve(night);
-  }
-
-  /**
-   * Returns {@code plan} with the night's setpoints and changes from {@code startSecond} on.
-   *
-   * @param overlap of the plan's submission
-   */
-  PlanCurve applyTo(PlanCurve plan, int startSecond, Overlap overlap) {
-    PlanCurve current = getNightCurve();
-    if (current.setpoints().isEmpty() && included.setpoints().isEmpty() && addedWatts.isEmpty()) {
+  /** Returns {@code plan} with the night's setpoints and changes from {@code startSecond} on. */
+  PlanCurve applyTo(PlanCurve plan, int startSecond) {
+    if (getCurve(night).setpoints().isEmpty()
+        && included.setpoints().isEmpty()
+        && replacedOwn.setpoints().isEmpty()
+        && addedWatts.isEmpty()) {
       return plan;
     }
     int endSecond = plan.getEndSecond();
+    PlanCurve own = plan.crop(startSecond, endSecond);
     PlanCurve contained =
         mapSetpoints(
-            plan,
-            name ->
-                takesDevice(plan, name, overlap == Overlap.REPLACE)
-                    ? plan.getSeries(name)
-                    : overlayRuns(plan.getSeries(name), included.getSeries(name)));
-    PlanCurve merged = mapSetpoints(plan, name -> mergeSeries(plan, name, startSecond, overlap));
+            own, name -> mergeSeries(name, own.getSeries(name), omitReplaced(included, name)));
+    PlanCurve merged =
+        mapSetpoints(
+            own,
+            name -> {
+              StepSeries series =
+                  mergeSeries(name, getOwnSeries(own, name, startSecond), getNightSeries(name));
+              return Setpoint.isDeferrable(name) && own.getSeries(name).isEmpty()
+                  ? series.padWithZeros(0, endSecond)
+                  : series.fillGaps(own.getSeries(name));
+            });
     StepSeries change =
         merged.sumLoads().addScaled(contained.sumLoads(), -1).addScaled(addedWatts, 1);
     StepSeries power = plan.power().combine(change, this::addWithinLimit);
     return plan.splice(startSecond, new PlanCurve(power, merged.setpoints()).crop(0, endSecond));
   }
 
+  /** Returns the night's setpoint {@code name}, without the runs that this date has replaced. */
+  StepSeries getNightSeries(String name) {
+    return getUnreplacedSeries(getCurve(night), name);
+  }
+
   /**
-   * Returns the setpoint {@code name} of {@code plan} without the runs that it has repeated from
-   * the night, which belong to the previous date.
+   * Returns the setpoint {@code name} of {@code plan} without the runs that belong to the previous
+   * date: those that the plan has repeated from the night, and those that the night has replaced.
    */
   StepSeries getOwnSeries(PlanCurve plan, String name, int startSecond) {
     StepSeries own = plan.getSeries(name).crop(startSecond, Integer.MAX_VALUE);
-    StepSeries repeated = included.getSeries(name).crop(startSecond, Integer.MAX_VALUE);
-    int nightEnd = repeated.getEndSecond();
-    return own.crop(0, nightEnd).removeRuns(repeated).splice(nightEnd, own);
-  }
-
-  private StepSeries mergeSeries(PlanCurve plan, String name, int startSecond, Overlap overlap) {
-    StepSeries carried = getNightCurve().getSeries(name);
-    boolean isNightLater = night.filter(Night::isLater).isPresent();
-    StepSeries own =
-        Setpoint.isDeferrable(name) ? getOwnSeries(plan, name, startSecond) : plan.getSeries(name);
-    StepSeries merged;
-    if (night.filter(Night::replacesNextDate).isPresent()) {
-      merged = carried.fillGaps(own);
-    } else if (takesDevice(plan, name, overlap == Overlap.REPLACE && !isNightLater)) {
-      merged = plan.getSeries(name);
-    } else {
-      merged = overlayRuns(own, carried);
+    if (Setpoint.isDeferrable(name)) {
+      StepSeries repeated =
+          getUnreplacedSeries(included, name).crop(startSecond, Integer.MAX_VALUE);
+      int nightEnd = repeated.getEndSecond();
+      own = own.crop(0, nightEnd).removeRuns(repeated).splice(nightEnd, own);
     }
-    return Setpoint.isDeferrable(name) && plan.getSeries(name).isEmpty()
-        ? merged.padWithZeros(0, plan.getEndSecond())
-        : merged;
+    return omitCoverage(name, own, replacedOwn);
   }
 
-  /** Only a deferrable load has runs. Any other device is planned anew from midnight. */
-  private static boolean takesDevice(PlanCurve plan, String name, boolean replaces) {
-    return !plan.getSeries(name).isEmpty() && (replaces || !Setpoint.isDeferrable(name));
+  /** Returns the setpoint {@code name} of a night, without the part that this date has replaced. */
+  StepSeries omitReplaced(PlanCurve curve, String name) {
+    return omitCoverage(name, curve.getSeries(name), replacedNight);
+  }
+
+  private StepSeries getUnreplacedSeries(PlanCurve curve, String name) {
+    return night.filter(Night::isLater).isPresent()
+        ? curve.getSeries(name)
+        : omitReplaced(curve, name);
+  }
+
+  private static StepSeries omitCoverage(String name, StepSeries series, PlanCurve coverage) {
+    double omitted = Setpoint.isDeferrable(name) ? 0 : Double.NaN;
+    return series.combine(
+        coverage.getSeries(name),
+        (value, covered) -> Double.isNaN(value) || Double.isNaN(covered) ? value : omitted);
+  }
+
+  /** Equal runs count once. Any other device than a deferrable load is planned anew. */
+  private static StepSeries mergeSeries(String name, StepSeries own, StepSeries carried) {
+    return Setpoint.isDeferrable(name)
+        ? own.combine(
+            carried,
+            (value, other) -> StepSeries.isRunning(value) || Double.isNaN(other) ? value : other)
+        : own.fillGaps(carried);
   }
 
   private PlanCurve mapSetpoints(PlanCurve plan, Function<String, StepSeries> getSeries) {
     return PlanCurve.create(
         StepSeries.EMPTY,
-        Stream.of(plan, included, getNightCurve()).flatMap(PlanCurve::streamNames),
+        Stream.of(plan, included, getCurve(night)).flatMap(PlanCurve::streamNames),
         getSeries);
   }
 
@@ -129,13 +184,6 @@ public record CarryOver(
     return StepSeries.isRunning(change)
         ? Math.max(-powerLimitWatts, Math.min(powerLimitWatts, watts + change))
         : watts;
-  }
-
-  /** Equal runs count once. */
-  private static StepSeries overlayRuns(StepSeries own, StepSeries carried) {
-    return own.combine(
-        carried,
-        (value, other) -> StepSeries.isRunning(value) || Double.isNaN(other) ? value : other);
   }
 
   private static PlanCurve getCurve(Optional<Night> night) {

@@ -59,7 +59,7 @@ public record Eligibility(PlanVersion version, int slotSeconds, AdjacentDates da
   }
 
   public PlanCurve getNight(int planIndex) {
-    return dates.extractNight(version.getCurve(planIndex, slotSeconds));
+    return dates.extractNight(version.getComparedCurve(planIndex, slotSeconds));
   }
 
   private Optional<String> findObstacle(int index, int followedIndex, int endSecond) {
@@ -68,7 +68,15 @@ public record Eligibility(PlanVersion version, int slotSeconds, AdjacentDates da
     }
     return findElapsedDifference(index, followedIndex, endSecond)
         .or(() -> dates.findConflict(version, index))
-        .or(() -> dates.findReplacedRun(version, index, followedIndex));
+        .or(() -> dates.findReplacedMorning(version, index, followedIndex))
+        .or(
+            () ->
+                dates
+                    .next()
+                    .flatMap(
+                        next ->
+                            dates.findReplacedNight(
+                                version, index, version.getCurve(followedIndex, slotSeconds))));
   }
 
   private Optional<String> findElapsedDifference(int index, int followedIndex, int endSecond) {
@@ -84,8 +92,8 @@ public record Eligibility(PlanVersion version, int slotSeconds, AdjacentDates da
           : Optional.of("it differs from the instruction in an elapsed slot");
     }
     return version
-        .getCurve(index, slotSeconds)
-        .findMutualDifference(version.getCurve(followedIndex, slotSeconds), 0, endSecond)
+        .getComparedCurve(index, slotSeconds)
+        .findMutualDifference(version.getComparedCurve(followedIndex, slotSeconds), 0, endSecond)
         .map(difference -> FollowedPlan.describeDifference(dates.day(), difference));
   }
 }

@@ -74,6 +74,20 @@ public record PlanCurve(StepSeries power, List<Setpoint> setpoints) {
    * before its first value, and a deferrable load that {@code later} lacks is switched off.
    */
   public PlanCurve splice(int second, PlanCurve later) {
+    PlanCurve joined = prependTo(later, second);
+    return create(
+        joined.power,
+        joined.streamNames(),
+        name ->
+            Setpoint.isDeferrable(name) && later.getSeries(name).getEndSecond() <= second
+                ? joined
+                    .getSeries(name)
+                    .splice(second, StepSeries.EMPTY.padWithZeros(second, later.getEndSecond()))
+                : joined.getSeries(name));
+  }
+
+  /** Like {@link #splice}, but a setpoint that {@code later} lacks has no further value. */
+  PlanCurve prependTo(PlanCurve later, int second) {
     if (second <= 0) {
       return later;
     }
@@ -83,16 +97,17 @@ public record PlanCurve(StepSeries power, List<Setpoint> setpoints) {
         name -> {
           StepSeries earlier = getSeries(name);
           StepSeries continued = later.getSeries(name);
-          int end = Math.min(second, later.getEndSecond());
           return (Setpoint.isPower(name) && !continued.isEmpty()
-                  ? earlier.padWithZeros(0, end)
+                  ? earlier.padWithZeros(0, Math.min(second, later.getEndSecond()))
                   : earlier)
-              .splice(
-                  second,
-                  Setpoint.isDeferrable(name) && continued.isEmpty()
-                      ? continued.padWithZeros(second, later.getEndSecond())
-                      : continued);
+              .splice(second, continued);
         });
+  }
+
+  /** Returns a <em>coverage</em>: setpoints that are 0 wherever this curve's have a value. */
+  public PlanCurve toCoverage() {
+    return new PlanCurve(StepSeries.EMPTY, setpoints)
+        .mapSeries(series -> series.mapValues(value -> value * 0));
   }
 
   /** Returns this curve with the values of {@code other} wherever it has none. */

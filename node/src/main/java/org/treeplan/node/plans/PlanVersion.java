@@ -57,16 +57,24 @@ public final class PlanVersion {
     int startSecond = submitted.getAnnotation(planIndex).startSecond();
     PlanCurve own = submitted.getCurve(planIndex, slotSeconds);
     PlanCurve carried =
-        terms
-            .carryOver()
-            .map(carryOver -> carryOver.applyTo(own, startSecond, terms.source().overlap()))
-            .orElse(own);
+        terms.carryOver().map(carryOver -> carryOver.applyTo(own, startSecond)).orElse(own);
     Continuation continuation = terms.continuation();
     int second = findStepStart(planIndex, continuation.fixedSecond(), slotSeconds);
     return continuation
         .instruction()
         .map(earlier -> continueCurve(earlier, Math.max(startSecond, second), carried))
         .orElse(carried);
+  }
+
+  /**
+   * Returns {@link #getCurve} for a comparison. A candidate that names no load itself is compared
+   * by its power, whatever setpoints it has taken from the previous date or the instruction.
+   */
+  PlanCurve getComparedCurve(int planIndex, int slotSeconds) {
+    PlanCurve curve = getCurve(planIndex, slotSeconds);
+    return submitted.getStatedSetpoints(planIndex).hasNamedLoads()
+        ? curve
+        : new PlanCurve(curve.power(), List.of());
   }
 
   /** Returns a checksum of {@link #getCurve}, or 0 for imported plans, which never change. */

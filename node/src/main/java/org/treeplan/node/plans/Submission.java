@@ -75,6 +75,20 @@ public record Submission(PlanSet plans, List<Annotation> annotations) {
         annotation.setpoints());
   }
 
+  /** Returns a plan's setpoints without the time that it has omitted. */
+  public PlanCurve getStatedSetpoints(int planIndex) {
+    Annotation annotation = getAnnotation(planIndex);
+    return new PlanCurve(StepSeries.EMPTY, annotation.setpoints())
+        .crop(annotation.startSecond(), Integer.MAX_VALUE);
+  }
+
+  /** Returns where any plan states a setpoint; see {@link PlanCurve#toCoverage}. */
+  public PlanCurve computeCoverage() {
+    return IntStream.range(0, annotations.size())
+        .mapToObj(index -> getStatedSetpoints(index).toCoverage())
+        .reduce(PlanCurve.EMPTY, PlanCurve::fillGaps);
+  }
+
   /** Returns whether a plan omits the start of the day. */
   public boolean isPartial() {
     return annotations.stream().anyMatch(annotation -> annotation.startSecond() > 0);
@@ -92,7 +106,7 @@ public record Submission(PlanSet plans, List<Annotation> annotations) {
                   int start = getAnnotation(index).startSecond();
                   return new PlanCurve(
                           instruction.power().padWithZeros(0, start), instruction.setpoints())
-                      .splice(start, getCurve(index, slotSeconds));
+                      .prependTo(getCurve(index, slotSeconds), start);
                 })
             .toList();
     return new Submission(

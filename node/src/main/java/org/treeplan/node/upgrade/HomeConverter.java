@@ -105,10 +105,7 @@ final class HomeConverter {
             new StoredNight(
                 new Night(
                     instruction.extractPeriod(midnight, midnight + nightSeconds),
-                    source.digest(),
-                    false,
-                    false,
-                    source.overlap()),
+                    source),
                 source.submittedMillis()))
         .filter(unused -> !current.isImported());
   }

@@ -278,6 +278,29 @@ class LostDiskTest extends HomeRoutesFixture {
     assertThat(getSource(TOMORROW)).isEqualTo("selection");
   }
 
+  @ParameterizedTest
+  @CsvSource({"P_deferrable0,false", "P_deferrable0,true", "unnamed,false", "unnamed,true"})
+  void theSamePlansRestoreACountedCarryOverWithoutABackup(String name, boolean submitsNextDayFirst)
+      throws IOException {
+    submitPlans(200, TODAY, "", planCharges(TODAY, name, 18, 26));
+    putPlans(TOMORROW, -1, 18, 21);
+    commitPlan(1);
+    nextLedger.openRun().countPlan(1);
+    setHour(-5);
+    loseDisk();
+    ledger.restoreBackup();
+    nextLedger.storeRound(true);
+
+    if (submitsNextDayFirst) {
+      putPlans(TOMORROW, -1, 18, 21);
+    }
+    submitPlans(200, TODAY, "", planCharges(TODAY, name, 18, 26));
+    putPlans(TOMORROW, -1, 18, 21);
+
+    assertPowerHours(26, 45);
+    assertThat(getSource(TOMORROW)).isEqualTo("selection");
+  }
+
   @Test
   void anOfflineOptOutMovesTheLoadOutOfTheNextDatesBackup() throws IOException {
     finalizeBothDays();
@@ -295,7 +318,8 @@ class LostDiskTest extends HomeRoutesFixture {
     finalizeBothDays();
     restoreOnNewDisk();
 
-    submitPlans(200, TODAY, "", planToday(16, 24).addLoad(DEVICE, 18, 19, CAR_WATTS));
+    submitPlans(
+        200, TODAY, "?overlap=replace", planToday(16, 24).addLoad(DEVICE, 18, 19, CAR_WATTS));
 
     assertChargingHours(18, 43);
   }

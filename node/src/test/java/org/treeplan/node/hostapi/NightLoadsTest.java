@@ -25,7 +25,11 @@ class NightLoadsTest extends HomeRoutesFixture {
     commitNextPlan(0);
     setHour(hour);
 
-    submitPlans(200, TODAY, "", planToday(hour, endHour).addLoad(DEVICE, 0, 0, 0));
+    submitPlans(
+        200,
+        TODAY,
+        endHour == 24 ? REPLACE : "",
+        planToday(hour, endHour).addLoad(DEVICE, 0, 0, 0));
 
     assertThat(listSlots())
         .filteredOn(slot -> getHour(slot, "start") >= 23)
@@ -39,7 +43,7 @@ class NightLoadsTest extends HomeRoutesFixture {
   }
 
   @ParameterizedTest
-  @CsvSource({"26,36,29", "26,36,21", "26,24,21", "21,36,26", "23,36,24", "34,48,35"})
+  @CsvSource({"26,36,29", "26,36,21", "21,36,26", "23,36,24", "34,48,35"})
   void aRevisionMovesANamedLoadWithAnyForecast(int oldHour, int endHour, int newHour)
       throws IOException {
     putPlans(TODAY, -1, oldHour);
@@ -107,10 +111,14 @@ class NightLoadsTest extends HomeRoutesFixture {
 
     assertThat(submitRefused(TOMORROW, "", moved))
         .contains("slot 8 (2027-02-03T02:00+01:00)", "slot 20", "overlap=replace", "overlap=add");
+    submitPlans(
+        200,
+        TOMORROW,
+        "?overlap=add",
+        planCharge(TOMORROW, 0, DEVICE, 5).addPower(2, 3, CAR_WATTS));
+    assertChargingHours(26, 29);
     submitPlans(200, TOMORROW, REPLACE, moved);
     assertChargingHours(29);
-    submitPlans(200, TOMORROW, "?overlap=add", moved.addPower(2, 3, CAR_WATTS));
-    assertChargingHours(26, 29);
   }
 
   @Test
@@ -172,6 +180,99 @@ class NightLoadsTest extends HomeRoutesFixture {
     submitPlans(200, TODAY, REPLACE, planCharge(TODAY, 0, DEVICE, 26));
 
     assertThat(nextLedger.openRun().getCandidates().eligibleIndexes()).containsExactly(0);
+  }
+
+  @Test
+  void aRevisionThatEndsBeforeANightLoadMustSayThatItDropsIt() throws IOException {
+    putPlans(TODAY, -1, 26);
+    putPlans(TOMORROW, 2, 19);
+    PlanBuilder revision = planToday(0, 24).addLoad(DEVICE, 21, 22, CAR_WATTS);
+
+    assertThat(submitRefused(TODAY, "", revision))
+        .contains("slot 104", "extend", "overlap=replace");
+    assertChargingHours(26, 43);
+    submitPlans(200, TODAY, REPLACE, revision);
+    assertChargingHours(21, 43);
+  }
+
+  @Test
+  void aReplacedNightLoadStaysOffAfterTheNextDatesRevision() throws IOException {
+    putPlans(TODAY, -1, 29);
+    submitPlans(200, TOMORROW, REPLACE, planCharge(TOMORROW, 0, DEVICE, 1));
+    setHour(28);
+
+    submitPlans(200, TOMORROW, "", planCharge(TOMORROW, 4, DEVICE));
+
+    assertChargingHours(25);
+  }
+
+  @Test
+  void aReplacedRunOfTheNextDateStaysOffAfterAnotherRevision() throws IOException {
+    submitPlans(200, TODAY, "", planCharge(TODAY, 0, DEVICE));
+    putPlans(TOMORROW, -1, 5);
+    submitPlans(200, TODAY, REPLACE, planCharge(TODAY, 0, DEVICE, 14));
+    setHour(18);
+
+    submitPlans(200, TODAY, "", planCharge(TODAY, 18, DEVICE));
+
+    assertChargingHours(14);
+  }
+
+  @Test
+  void aRevisionReplacesOnlyTheDevicesThatItNames() throws IOException {
+    putPlans(TODAY, -1, 9);
+    putPlans(TOMORROW, -1, 9);
+    setHour(13);
+
+    submitPlans(200, TODAY, REPLACE, planCharge(TODAY, 13, "P_deferrable1"));
+
+    assertChargingHours(9, 33);
+  }
+
+  @Test
+  void reservedPlansDoNotRepeatALoadThatTheNextDateHasMoved() throws IOException {
+    putPlans(TODAY, -1, 26);
+    commitPlan(0);
+    submitPlans(200, TODAY, "?next_run=true", planCharges(TODAY, DEVICE, 21));
+    submitPlans(200, TOMORROW, REPLACE, planCharge(TOMORROW, 0, DEVICE, 5));
+
+    commitPlan(0);
+
+    assertChargingHours(29);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"21,26", "26,21"})
+  void theSameCandidatesForBothDatesChargeOnce(int defaultHour, int otherHour) throws IOException {
+    putPlans(TODAY, -1, defaultHour);
+    setHour(14);
+    PlanBuilder[] plans =
+        IntStream.of(defaultHour, otherHour)
+            .mapToObj(hour -> planToday(14, 50).addLoad(DEVICE, hour, hour + 1, CAR_WATTS))
+            .toArray(PlanBuilder[]::new);
+    submitPlans(200, TODAY, REPLACE, plans);
+    commitPlan(1);
+
+    for (int count = 0; count < 2; count++) {
+      submitPlans(200, TODAY, REPLACE, plans);
+      submitPlans(200, TOMORROW, REPLACE, plans);
+      assertChargingHours(otherHour);
+    }
+  }
+
+  @Test
+  void aCarriedSetpointHidesNoRepeatedLoadOfUnnamedPlans() throws IOException {
+    putPlans(TODAY, -1, 26);
+    PlanBuilder early = planTomorrow().addPower(2, 3, CAR_WATTS).addPower(8, 9, CAR_WATTS);
+    PlanBuilder late = planTomorrow().addPower(2, 3, CAR_WATTS).addPower(18, 19, CAR_WATTS);
+    submitPlans(200, TOMORROW, "", late, early);
+    commitNextPlan(1);
+    setHour(36);
+
+    submitRefused(TOMORROW, "", late);
+    setOptOut(TOMORROW, true);
+
+    assertPowerHours(26, 32);
   }
 
   @Test

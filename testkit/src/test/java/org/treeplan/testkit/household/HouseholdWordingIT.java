@@ -247,6 +247,13 @@ class HouseholdWordingIT {
     LocalDate date = cluster.today;
     String id = cluster.sendRequest("GET", "instruction/" + date, null).get("run").asText();
     cluster.replaceHostDisk();
+    Polling.waitUntil(
+        "the host has read its backup",
+        () ->
+            cluster
+                .sendRequest("GET", "days", null)
+                .findValuesAsText("date")
+                .contains(date.toString()));
     waitUntilInstructed(date, id);
     openPage(date);
     // The new disk knows only when it has fetched the result.
