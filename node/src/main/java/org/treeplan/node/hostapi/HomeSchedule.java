@@ -275,7 +275,8 @@ record HomeSchedule(ClusterConfig cluster, HostQueries host, PlanStore store, Ro
             carryOver ->
                 carryOver.withNight(
                     previous.getNight(Optional.of(version)),
-                    () -> previous.eligibility().dates().extractNight(previous.getDefaultCurve())))
+                    () -> previous.eligibility().dates().extractNight(previous.getDefaultCurve()),
+                    version.getSubmitted()))
         .map(carryOver -> version.withTerms(terms -> terms.withCarryOver(carryOver)))
         .orElse(version);
   }

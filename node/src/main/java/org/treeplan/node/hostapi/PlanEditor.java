@@ -266,7 +266,8 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
     // Plans that are sent again have not been planned around the latest night.
     Optional<PlanVersion> known =
         latest.stream()
-            .filter(version -> options.overlap() != Overlap.REPLACE && !version.isImported())
+            .filter(version -> options.overlap() != Overlap.REPLACE || version.isRestored())
+            .filter(version -> !version.isImported())
             .filter(version -> version.getTerms().source().digest() == digest)
             .reduce((reserved, current) -> isReserved ? reserved : current);
     Optional<DayPlan> previous = schedule.findPreviousPlan(agent, day);
@@ -276,7 +277,11 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
             .orElseGet(() -> createCarryOver(agent, previous, followed, filled, options.overlap()));
     var source =
         new VersionTerms.Source(
-            findSharedMillis(previous, followed, filled, options).orElse(requestMillis),
+            known
+                .filter(PlanVersion::isRestored)
+                .map(backup -> backup.getTerms().source().submittedMillis())
+                .or(() -> findSharedMillis(previous, followed, filled, options))
+                .orElse(requestMillis),
             digest,
             day.slotSeconds(),
             options.overlap(),

@@ -99,7 +99,8 @@ public record Acceptance(
                     instruction.map(curve -> cropInstruction(curve, submitted)),
                     reasons.entrySet().stream()
                         .map(entry -> new Exclusion(entry.getKey(), entry.getValue()))
-                        .toList()))),
+                        .toList(),
+                    terms.carryOver().filter(unused -> submitted.startsAfter(fixedSecond))))),
         elapsedRefusal,
         ambiguity.or(() -> conflict));
   }

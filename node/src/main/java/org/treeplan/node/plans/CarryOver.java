@@ -1,8 +1,10 @@
 package org.treeplan.node.plans;
 
 import java.util.Optional;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -14,7 +16,7 @@ import java.util.stream.Stream;
  * @param night the latest one; empty while the previous date has had no instruction
  * @param addedWatts the changes of the night's power that no setpoint accounts for
  * @param replacedNight the coverage in which this date has replaced the night's setpoints
- * @param replacedOwn the coverage in which the previous date has replaced this date's
+ * @param replacedOwn the coverage in which the previous date has replaced or repeated this date's
  */
 public record CarryOver(
     PlanCurve included,
@@ -50,18 +52,10 @@ public record CarryOver(
 
   /** Returns the coverage of the night's runs that {@code instruction} has replaced. */
   public PlanCurve findReplacedRuns(PlanCurve instruction) {
-    PlanCurve current = getCurve(night);
-    return PlanCurve.create(
-            StepSeries.EMPTY,
-            current.streamNames().filter(Setpoint::isDeferrable),
-            name ->
-                current.getSeries(name).listRuns().stream()
-                    .filter(
-                        run ->
-                            run.findDifference(instruction.getSeries(name), 0, run.getEndSecond())
-                                .isPresent())
-                    .reduce(StepSeries.EMPTY, StepSeries::fillGaps))
-        .toCoverage();
+    return selectRuns(
+        getCurve(night),
+        (name, run) ->
+            run.findDifference(instruction.getSeries(name), 0, run.getEndSecond()).isPresent());
   }
 
   /**
@@ -70,17 +64,24 @@ public record CarryOver(
    * which is not carried.
    *
    * @param getDefaultNight of the submission of {@code next}
+   * @param own the submission that has this carry-over
    */
-  public CarryOver withNight(Night next, Supplier<PlanCurve> getDefaultNight) {
+  public CarryOver withNight(Night next, Supplier<PlanCurve> getDefaultNight, Submission own) {
     if (night.equals(Optional.of(next))) {
       return this;
     }
     // Where the previous date had no instruction, the plans include its default plan.
     StepSeries defaultWatts = getDefaultNight.get().subtractLoads();
     StepSeries lastWatts = getCurve(night).subtractLoads();
-    boolean isExact =
-        next.continuesPower()
-            || night.filter(last -> last.submissionDigest() == next.submissionDigest()).isPresent();
+    boolean isSameSubmission =
+        night.filter(last -> last.submissionDigest() == next.submissionDigest()).isPresent();
+    boolean isExact = isSameSubmission || next.continuesPower();
+    PlanCurve replaced = replacedOwn;
+    if (next.isLater() && next.overlap() == Overlap.REPLACE) {
+      replaced = replaced.fillGaps(next.coverage());
+    } else if (next.isLater() && !isSameSubmission) {
+      replaced = replaced.fillGaps(findEqualRuns(next.curve(), own));
+    }
     StepSeries change =
         next.curve()
             .subtractLoads()
@@ -92,9 +93,48 @@ public record CarryOver(
         addedWatts.addScaled(change, 1),
         powerLimitWatts,
         replacedNight,
-        next.isLater() && next.overlap() == Overlap.REPLACE
-            ? replacedOwn.fillGaps(next.coverage())
-            : replacedOwn);
+        replaced);
+  }
+
+  /** Returns the coverage of the new runs of {@code later} that a plan of {@code own} has too. */
+  private PlanCurve findEqualRuns(PlanCurve later, Submission own) {
+    return selectRuns(
+        later,
+        (name, run) ->
+            !included.getSeries(name).listRuns().contains(run)
+                && IntStream.range(0, own.annotations().size())
+                    .anyMatch(
+                        index ->
+                            own.getStatedSetpoints(index)
+                                .getSeries(name)
+                                .crop(0, later.getEndSecond())
+                                .listRuns()
+                                .contains(run)));
+  }
+
+  /** Returns the coverage of those runs of deferrable loads that pass {@code isSelected}. */
+  private static PlanCurve selectRuns(PlanCurve curve, BiPredicate<String, StepSeries> isSelected) {
+    return PlanCurve.create(
+            StepSeries.EMPTY,
+            curve.streamNames().filter(Setpoint::isDeferrable),
+            name ->
+                curve.getSeries(name).listRuns().stream()
+                    .filter(run -> isSelected.test(name, run))
+                    .reduce(StepSeries.EMPTY, StepSeries::fillGaps))
+        .toCoverage();
+  }
+
+  /** Returns {@code instruction}, which has the night of {@code earlier}, with this night. */
+  PlanCurve applyChanges(PlanCurve instruction, CarryOver earlier) {
+    PlanCurve contained =
+        PlanCurve.create(
+                StepSeries.EMPTY, getCurve(earlier.night).streamNames(), earlier::getNightSeries)
+            .crop(0, instruction.getEndSecond());
+    StepSeries added = addedWatts.addScaled(earlier.addedWatts, -1);
+    return equals(earlier)
+        ? instruction
+        : new CarryOver(contained, night, added, powerLimitWatts, replacedNight, replacedOwn)
+            .applyTo(instruction, 0);
   }
 
   /** Returns {@code plan} with the night's setpoints and changes from {@code startSecond} on. */

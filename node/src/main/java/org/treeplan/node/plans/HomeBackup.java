@@ -45,7 +45,12 @@ public record HomeBackup(
             Optional.empty()),
         terms.withSource(
             terms.source().withRestoredIndex(Optional.of(version.toSubmittedIndex(planIndex))),
-            new Continuation(0, fixedSecond, Optional.of(served), List.of())));
+            new Continuation(
+                0,
+                fixedSecond,
+                Optional.of(served),
+                List.of(),
+                terms.carryOver().filter(unused -> own.startSecond() > fixedSecond))));
   }
 
   public PlanVersion toVersion() {

@@ -60,6 +60,12 @@ public final class PlanVersion {
         terms.carryOver().map(carryOver -> carryOver.applyTo(own, startSecond)).orElse(own);
     Continuation continuation = terms.continuation();
     int second = findStepStart(planIndex, continuation.fixedSecond(), slotSeconds);
+    if (startSecond > second && continuation.carryOver().isPresent()) {
+      PlanCurve omitted = continuation.instruction().orElse(own).crop(0, startSecond);
+      PlanCurve changed =
+          terms.carryOver().orElseThrow().applyChanges(omitted, continuation.carryOver().get());
+      return continueCurve(omitted.splice(second, changed), startSecond, carried);
+    }
     return continuation
         .instruction()
         .map(earlier -> continueCurve(earlier, Math.max(startSecond, second), carried))

@@ -63,13 +63,24 @@ public record VersionTerms(
    * @param acceptedMillis the host's time at the check
    * @param fixedSecond the plans apply from their step that contains it
    * @param instruction applies until then; empty for a date's first plans
+   * @param carryOver at the check, if a plan starts later. Until then, the instruction follows its
+   *     changes
    */
   public record Continuation(
       long acceptedMillis,
       int fixedSecond,
       Optional<PlanCurve> instruction,
-      List<Exclusion> exclusions) {
+      List<Exclusion> exclusions,
+      Optional<CarryOver> carryOver) {
     public static final Continuation NONE = new Continuation(0, 0, Optional.empty(), List.of());
+
+    public Continuation(
+        long acceptedMillis,
+        int fixedSecond,
+        Optional<PlanCurve> instruction,
+        List<Exclusion> exclusions) {
+      this(acceptedMillis, fixedSecond, instruction, exclusions, Optional.empty());
+    }
   }
 
   /** Why a candidate is not eligible. */

@@ -301,6 +301,28 @@ class LostDiskTest extends HomeRoutesFixture {
     assertThat(getSource(TOMORROW)).isEqualTo("selection");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theSameRequestsKeepAReplacedRunOff(boolean isOffline) throws IOException {
+    PlanBuilder moved = planCharge(TOMORROW, 0, DEVICE, 14);
+    putPlans(TODAY, -1, 26);
+    commitPlan(0);
+    submitPlans(200, TOMORROW, "?overlap=replace", moved);
+    commitNextPlan(0);
+    storeBackups();
+    setHour(16);
+    loseDisk();
+    if (!isOffline) {
+      readBackups();
+    }
+
+    submitPlans(200, TOMORROW, "?overlap=replace", moved);
+    putPlans(TODAY, -1, 26);
+    readBackups();
+
+    assertChargingHours(38);
+  }
+
   @Test
   void anOfflineOptOutMovesTheLoadOutOfTheNextDatesBackup() throws IOException {
     finalizeBothDays();

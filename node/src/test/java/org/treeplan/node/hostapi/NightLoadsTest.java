@@ -276,6 +276,48 @@ class NightLoadsTest extends HomeRoutesFixture {
   }
 
   @Test
+  void aRunThatTheEarlierDateRepeatsMovesWithIt() throws IOException {
+    putPlans(TOMORROW, -1, 2);
+    putPlans(TODAY, -1, 26, 20);
+    assertChargingHours(26);
+
+    commitPlan(1);
+
+    assertChargingHours(20);
+  }
+
+  @Test
+  void anOptOutDoesNotRepeatARunThatTheEarlierDateHasRepeated() throws IOException {
+    submitPlans(200, TODAY, "", planCharge(TODAY, 0, DEVICE));
+    putPlans(TOMORROW, -1, 14, 5);
+    commitNextPlan(1);
+    putPlans(TODAY, -1, 29);
+
+    setOptOut(TOMORROW, true);
+
+    assertChargingHours(29);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true,28", "true,31", "false,28", "false,31"})
+  void aNightLoadMovesBeforeTheStartOfTheNextDatesPlans(boolean isRevision, int newHour)
+      throws IOException {
+    putPlans(TODAY, -1, 27);
+    if (isRevision) {
+      putPlans(TOMORROW, 3, 19);
+    }
+    setHour(24);
+    submitPlans(200, TOMORROW, "", planCharge(TOMORROW, 6, DEVICE, 19));
+    assertChargingHours(27, 43);
+    setHour(25);
+
+    submitPlans(200, TODAY, "", planCharge(TODAY, 25, DEVICE, newHour));
+
+    restartHost();
+    assertChargingHours(newHour, 43);
+  }
+
+  @Test
   void plansThatPrecedeANightLoadGetItBesideTheirOwnPower() throws IOException {
     submitPlans(200, TOMORROW, "", planTomorrow().addPower(3, 5, 2000));
 
