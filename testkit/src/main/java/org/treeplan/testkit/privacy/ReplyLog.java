@@ -28,7 +28,8 @@ final class ReplyLog {
   private final Parties parties;
   private final CiphertextChecker ciphertexts = new CiphertextChecker();
   private final List<ReplyTruth> replies = new ArrayList<>();
-  private final Map<List<Party>, ReplyTruth.HolderSet> holderSets = new IdentityHashMap<>();
+  private final IdentityHashMap<List<Party>, ReplyTruth.HolderSet> holderSets =
+      new IdentityHashMap<>();
   private final Map<Long, ReplyTruth> repliesByTag = new HashMap<>();
   private final Map<Long, Map<Integer, ReplyTruth>> repliesByNonce = new HashMap<>();
 
