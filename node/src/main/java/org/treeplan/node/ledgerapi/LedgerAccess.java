@@ -34,6 +34,7 @@ public final class LedgerAccess {
     return readState(token, role, reader);
   }
 
+  @SuppressWarnings("FutureReturnValueIgnored") // thenCompose unwraps both nested futures.
   private <T> CompletableFuture<T> readState(
       String token, Role role, Function<LedgerState, T> reader) {
     return ledger
