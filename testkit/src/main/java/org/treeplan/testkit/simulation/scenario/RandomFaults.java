@@ -59,9 +59,9 @@ final class RandomFaults {
     simulation.addObserver(steps);
   }
 
-  /** Adds 1 to 11 faults of up to 8 s. */
+  /** Adds 3 to 11 faults of up to 8 s. */
   void addTemporaryFaults() {
-    for (int remaining = random.nextInt(1, 12); remaining > 0; remaining--) {
+    for (int remaining = random.nextInt(3, 12); remaining > 0; remaining--) {
       addFault(drawLogUniform(random, 10 * MILLISECOND, 8 * SECOND));
     }
   }
@@ -183,7 +183,7 @@ final class RandomFaults {
    */
   void addFault(long maxDurationNanos) {
     Fault fault = FAULTS.get(random.nextInt(FAULTS.size()));
-    if (random.nextInt(4) == 0) {
+    if (random.nextInt(3) == 0) {
       StepObserver.scheduleAfterMove(
           simulation,
           drawLogUniform(random, MILLISECOND, 2 * SECOND),
