@@ -74,6 +74,7 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
               List<PlanVersion> kept =
                   latest.stream()
                       .filter(version -> options.reservedAfterMillis() > 0 && !version.isReserved())
+                      .filter(version -> !isBackupOf(agent, day, version, received))
                       .toList();
               long afterMillis = kept.isEmpty() ? 0 : options.reservedAfterMillis();
               PlanVersion added =
@@ -349,6 +350,16 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
         .map(plan -> plan.getVersion().getTerms().source())
         .filter(source -> spansBothDates && source.overlap() == Overlap.REPLACE)
         .map(source -> source.submittedMillis() - 1);
+  }
+
+  /** A backup has one candidate, so its submission is no revision and is never reserved. */
+  private boolean isBackupOf(
+      AgentConfig agent, DeliveryDay day, PlanVersion version, Submission received) {
+    return version.isRestored()
+        && version.getTerms().source().digest()
+            == received
+                .fillOmittedTime(schedule.findFollowedPlan(agent, day).curve(), day.slotSeconds())
+                .computeDigest(day.slotSeconds());
   }
 
   private boolean isRepetition(PlanVersion known, Options options, boolean isReserved) {
