@@ -84,6 +84,11 @@ public record Splice(
         && (fixedWatts.length == 0 || fixedWatts.length == slots.getSlotCount());
   }
 
+  /** Returns whether {@code runFreeze} has each slot that this splice freezes. */
+  boolean fitsFreeze(Freeze runFreeze) {
+    return freeze.firstSlot() <= runFreeze.firstSlot() && freeze.endSlot() >= runFreeze.endSlot();
+  }
+
   CountedPlan createPlan(RunSlots slots, PlanSet plans, int index) {
     return createPlan(plans, index, computeWatts(slots, plans.getWatts(index)));
   }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.treeplan.core.plan.Freeze;
@@ -62,10 +63,27 @@ public final class TokenResolver {
     return token.isJoined() ? resolveDigest(key.decryptDigest(token)) : Optional.empty();
   }
 
+  /**
+   * A splice that freezes more slots than the run also matches a candidate that differs from the
+   * counted plan in those slots. It is tried last, for a seen token of another run.
+   */
   Optional<Match> resolveDigest(long digest) {
     List<ResolvedPlan> restored = listRestoredPlans();
+    Predicate<Splice> fitsFreeze = splice -> splice.fitsFreeze(slots.getFreeze());
+    return findCandidate(digest, restored, fitsFreeze)
+        .or(
+            () ->
+                restored.stream()
+                    .filter(plan -> key.computeDigest(plan.counted()) == digest)
+                    .findFirst()
+                    .map(plan -> new Match(plan, Optional.empty())))
+        .or(() -> findCandidate(digest, restored, fitsFreeze.negate()));
+  }
+
+  private Optional<Match> findCandidate(
+      long digest, List<ResolvedPlan> restored, Predicate<Splice> isTried) {
     for (PlanSet plans : versions) {
-      for (Splice splice : listSplices(plans, restored)) {
+      for (Splice splice : listSplices(plans, restored).stream().filter(isTried).toList()) {
         for (int index = 0; index < plans.getPlanCount(); index++) {
           CountedPlan counted = splice.createPlan(slots, plans, index);
           if (key.computeDigest(counted) == digest) {
@@ -78,10 +96,7 @@ public final class TokenResolver {
         }
       }
     }
-    return restored.stream()
-        .filter(plan -> key.computeDigest(plan.counted()) == digest)
-        .findFirst()
-        .map(plan -> new Match(plan, Optional.empty()));
+    return Optional.empty();
   }
 
   /** The splices from a {@code restored} plan replace those that were lost with the disk. */
@@ -89,9 +104,10 @@ public final class TokenResolver {
     if (!slots.canCount(plans)) {
       return List.of();
     }
-    List<Splice> splices = new ArrayList<>(history.splices());
-    splices.removeIf(splice -> !splice.fitsPlans(slots, plans));
-    Splice.streamImplicit(slots, plans).forEach(splices::add);
+    List<Splice> splices = new ArrayList<>(Splice.streamImplicit(slots, plans).toList());
+    history.splices().stream()
+        .filter(splice -> splice.fitsPlans(slots, plans))
+        .forEach(splices::add);
     for (ResolvedPlan plan : restored) {
       for (boolean isDayOnly : List.of(false, true)) {
         int ownSlotCount = slots.countOwnSlots(plans, isDayOnly);
