@@ -190,13 +190,17 @@ public final class RunTruth {
    * Returns whether the latest round counts {@code agent} at the unfrozen slots of {@code watts}.
    */
   public boolean isCounted(int agent, int[] watts) {
-    Freeze freeze = request.getFreeze();
+    Freeze freeze =
+        isDayOnly(agent)
+            ? new Freeze(request.getFrozenSlotCount(), request.getDaySlotCount())
+            : request.getFreeze();
     CountedPlan counted = getCountedPlan(agent);
-    return counted.isJoined()
-        && agreeInUnfrozenSlots(
-            watts,
-            counted.getWatts(),
-            isDayOnly(agent) ? new Freeze(freeze.firstSlot(), request.getDaySlotCount()) : freeze);
+    // A shorter plan lacks the counted load after its end.
+    return counted
+            .findCandidate()
+            .filter(own -> watts.length >= Math.min(own.getWatts().length, freeze.endSlot()))
+            .isPresent()
+        && agreeInUnfrozenSlots(watts, counted.getWatts(), freeze);
   }
 
   /** Returns whether the run counts the plans of {@code agent} as if they ended at midnight. */
