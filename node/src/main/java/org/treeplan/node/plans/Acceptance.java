@@ -123,22 +123,30 @@ public record Acceptance(
 
   /**
    * The elapsed part of the current step counts as omitted. A candidate would repeat that part of a
-   * load that it lacks there, so it yields to one that continues the load.
+   * load that it interrupts, and lose that of one that it starts. So it yields to one that
+   * continues the instruction, unless it is the default plan and starts the load.
    */
   private void excludeInterruptions(
       PlanVersion draft, List<PlanCurve> curves, Map<Integer, String> reasons) {
-    if (instruction.isEmpty() || comparedSecond == IGNORES_ELAPSED || fixedSecond < 0) {
+    if (instruction.isEmpty() || comparedSecond == IGNORES_ELAPSED || fixedSecond <= 0) {
       return;
     }
+    Submission submitted = draft.getSubmitted();
     var interruptions = new TreeMap<Integer, String>();
     boolean isContinued = false;
     for (int index = 0; index < curves.size(); index++) {
-      Optional<PlanCurve.Difference> difference =
+      boolean isDefault = index == submitted.plans().getDefaultIndex();
+      boolean hasOmittedTime =
           fixedSecond > draft.findStepStart(index, fixedSecond, getDay().slotSeconds())
+              || fixedSecond == submitted.getAnnotation(index).startSecond();
+      Optional<PlanCurve.Difference> difference =
+          hasOmittedTime
               ? curves.get(index).findDifference(instruction.get(), fixedSecond, fixedSecond + 1)
               : Optional.empty();
       isContinued |= difference.isEmpty() && !reasons.containsKey(index);
-      if (difference.filter(found -> found.value() < found.otherValue()).isPresent()) {
+      if (difference
+          .filter(found -> !isDefault || found.value() < found.otherValue())
+          .isPresent()) {
         interruptions.put(index, FollowedPlan.describeDifference(getDay(), difference.get()));
       }
     }

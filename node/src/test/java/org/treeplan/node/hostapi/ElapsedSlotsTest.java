@@ -264,6 +264,25 @@ class ElapsedSlotsTest extends HomeRoutesFixture {
     assertThat(getSource(TODAY)).isEqualTo("nearest");
   }
 
+  @ParameterizedTest
+  @CsvSource({"4,26,4,0,4", "4,26,4,180,4", "4.5,22,4,360,22"})
+  void aCandidateYieldsIfItInterruptsOrStartsALoadInTheElapsedPartOfItsStep(
+      double countedHour, int defaultHour, int otherHour, int second, int expectedHour)
+      throws IOException {
+    submitPlans(200, TODAY, "", planCharge(TODAY, 0, DEVICE, countedHour));
+    commitPlan(0);
+    setTime(TODAY.getStart().plusSeconds(4 * 3600 + 900 + second));
+
+    submitPlans(
+        200,
+        TODAY,
+        "",
+        planCharge(TODAY, 4, DEVICE, defaultHour).setStepMinutes(60),
+        planCharge(TODAY, 4, DEVICE, otherHour).setStepMinutes(60));
+
+    assertChargingHours(expectedHour);
+  }
+
   @Test
   void aHostThatLearnsItsSelectionLateContinuesItsDefaultPlan() throws IOException {
     putPlans(TODAY, -1, 4, 21);

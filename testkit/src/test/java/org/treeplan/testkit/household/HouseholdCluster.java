@@ -34,10 +34,16 @@ import org.treeplan.testkit.local.TestClusters;
 
 /** A local cluster with plans from two days ago until tomorrow, seen from one of its homes. */
 final class HouseholdCluster {
-  /** A zone in which it is about noon, so that the date does not change during a test. */
+  /**
+   * A zone in which it is about 10:00: the date does not change during a test, and yesterday's
+   * night lasts.
+   */
   final ZoneId timeZone =
       ZoneId.of(
-          String.format(Locale.ROOT, "Etc/GMT%+d", LocalTime.now(ZoneOffset.UTC).getHour() - 12));
+          String.format(
+              Locale.ROOT,
+              "Etc/GMT%+d",
+              Math.floorMod(LocalTime.now(ZoneOffset.UTC).getHour() + 4, 24) - 14));
 
   final LocalDate today = LocalDate.now(timeZone);
   final LocalDate tomorrow = today.plusDays(1);

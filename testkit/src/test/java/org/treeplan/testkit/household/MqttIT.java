@@ -100,13 +100,16 @@ class MqttIT {
   @Test
   void publishesTheSetpointOfACarThatChargesByYesterdaysPlan() throws Exception {
     LocalDate yesterday = cluster.today.minusDays(1);
-    ObjectNode plan =
-        (ObjectNode) cluster.sendRequest("GET", "plans/" + cluster.today, null).at("/plans/0");
+    String query = "?elapsed=ignore&overlap=replace";
+    JsonNode todaysPlans = cluster.sendRequest("GET", "plans/" + cluster.today, null);
+    ObjectNode plan = todaysPlans.at("/plans/0").deepCopy();
     plan.put("start", OffsetDateTime.parse(plan.get("start").asText()).minusDays(1).toString())
         .put("duration", "P2D")
         .putPOJO("values", Collections.nCopies(48, 400))
         .putPOJO("payload", Map.of("P_deferrable0", Collections.nCopies(192, 300)));
-    cluster.sendRequest("PUT", "plans/" + yesterday, Map.of("plans", List.of(plan)));
+    cluster.sendRequest("PUT", "plans/" + yesterday + query, Map.of("plans", List.of(plan)));
+    // Today's power now includes that load.
+    cluster.sendRequest("PUT", "plans/" + cluster.today + query, todaysPlans);
 
     restartHost("mqtt://127.0.0.1:" + broker.plainPort, Mosquitto.PASSWORD, null);
     broker.restartBroker();
