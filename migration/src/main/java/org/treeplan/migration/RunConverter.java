@@ -25,7 +25,6 @@ import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.run.RunState;
 import org.treeplan.protocol.run.TreeHealth;
 import org.treeplan.protocol.run.ZoneTotals;
-import org.treeplan.protocol.token.TokenTable;
 
 /** Converts a run that is final, abandoned or without a round. */
 final class RunConverter {
@@ -74,15 +73,9 @@ final class RunConverter {
 
   private LedgerImport.Run createRun(long nowMillis) {
     List<Round> rounds = stored.listRounds().stream().map(this::convertRound).toList();
-    List<org.treeplan.migration.frozen.run.TokenTable> tokens = stored.listTokens();
-    var archive = new TokenArchive(tokens.get(tokens.size() - 1).getSize());
+    var archive = new TokenArchive(stored.getSpec().roster().getAgentCount());
     var history = new LedgerImport.TokenHistory();
-    for (int index = 0; index < tokens.size(); index++) {
-      int number =
-          rounds.isEmpty() ? 0 : rounds.get(rounds.size() - tokens.size() + index).number();
-      TokenTable converted = archive.addRound(number, tokens.get(index));
-      history.addRound(converted);
-    }
+    stored.replayTokens((tokens, round) -> history.addRound(archive.addRound(round, tokens)));
     return new LedgerImport.Run(
         convertSpec(nowMillis),
         RunState.valueOf(status.phase().name()),

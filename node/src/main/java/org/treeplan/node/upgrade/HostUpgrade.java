@@ -53,6 +53,9 @@ public final class HostUpgrade {
 
   private static final int LAST_FROZEN_VERSION = 5;
 
+  /** A sync of all served records of a large host would be taken for a stalled disk. */
+  private static final int AGENTS_PER_SYNC = 256;
+
   private final HostConfig config;
   private final Path dataDirectory;
   private final Path staging;
@@ -196,6 +199,9 @@ public final class HostUpgrade {
               .findServedPlan(number)
               .ifPresent(plan -> rounds.getServed().putPlan(date.toString(), plan));
           converter.findNight(nightSeconds).ifPresent(night -> nights.put(number, night));
+        }
+        if (number % AGENTS_PER_SYNC == 0) {
+          rounds.getServed().syncChanges();
         }
         if (stored.hasOptOutFile(number, date)) {
           store.storeOptOut(number, date.toString(), true);

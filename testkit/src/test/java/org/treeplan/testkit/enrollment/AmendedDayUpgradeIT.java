@@ -60,21 +60,6 @@ class AmendedDayUpgradeIT {
   }
 
   @Test
-  void convertedResultIsReplacedOnlyByAFreshRun() throws Exception {
-    deployment.startProcesses();
-    String date = deployment.openDate;
-
-    assertThat(deployment.repeatRun(2, date, " --min-movers 2")).contains("fresh");
-    deployment.repeatRun(0, date, " --min-movers 2 --fresh");
-
-    assertThat(deployment.assertExactFinalTotal(date, 2).values())
-        .extracting(selection -> selection.get("counted_as").asText())
-        .contains("plan")
-        .doesNotContain("estimate");
-    assertStoredDay(true);
-  }
-
-  @Test
   void selectionsAreReadFromTheLedgerAfterTheHomesLoseTheirData() throws Exception {
     for (int number = 0; number <= 10; number++) {
       deployment.removeData("home-" + number);

@@ -124,6 +124,18 @@ final class StoredDeployment implements AutoCloseable {
     }
   }
 
+  /** Enrolls and starts one more home. */
+  void addHome(String name) throws Exception {
+    processes.joinHome(
+        name,
+        processes.runAsOperator("enroll invite " + name + " --daily-kwh 4"),
+        " --min-movers 2");
+    processes.startProcess("host", name);
+    hosts.add(name);
+    clients.put(name, processes.createHostClient(name));
+    processes.waitUntil(() -> clients.get(name).getJson("/health").isObject());
+  }
+
   void removeData(String process) throws IOException {
     Files.move(root.resolve(process + "/data"), root.resolve(process + "/lost-data"));
   }
@@ -133,7 +145,7 @@ final class StoredDeployment implements AutoCloseable {
     return processes.runCommand(
         expectedStatus,
         "run --credentials ~/operator --cost variance --finalize converged --wait --date %s --cutoff %s%s"
-            .formatted(date, startTime.plusSeconds(600), options));
+            .formatted(date, startTime.plusSeconds(300), options));
   }
 
   void putToHome(String home, String route, String date, Object body) throws Exception {

@@ -1,4 +1,4 @@
 package org.treeplan.migration.frozen.host;
 
-/** The content of a {@link HostClock}'s file. */
+/** The content of {@code rounds/ledger-time}. */
 record StoredTime(long ledgerMillis) {}

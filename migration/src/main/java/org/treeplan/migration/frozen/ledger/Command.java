@@ -90,7 +90,7 @@ public sealed interface Command {
    */
   record AddStoredBatch(long run, int epoch, SubtractedBatch batch) implements Fenced {}
 
-  /** Precedes the root's disclosure of a total; see {@link RoundNotice}. */
+  /** Precedes the root's disclosure of a total. */
   record RecordSketches(long run, int epoch, long[] sketches) implements Fenced {}
 
   /** {@link ReleaseBatches} without the members, in a log of ledger format 4. */
@@ -102,7 +102,7 @@ public sealed interface Command {
    * @param blinding the sum of the blinding values in all tokens
    * @param updates the tokens that have changed
    * @param addedLimitWatts the rise of the summed power limits of the joined agents
-   * @param zoneBlindings see {@link RoundProposal}
+   * @param zoneBlindings for each zone, its part of {@code blinding}
    * @param addedOffsets for every zone, the batches that this round adds; empty without any
    */
   record RoundContent(

@@ -3,6 +3,7 @@ package org.treeplan.migration.frozen.ledger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.Stream;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.migration.frozen.run.Certificate;
@@ -78,17 +79,22 @@ record RoundLog(List<Entry> entries, List<JoinBatch> joinBatches) {
     entries.add(new Entry(round, commit.id(), commit.admittedBatchCount(), updates));
   }
 
-  /** Returns the tokens of {@code agentCount} agents as of the entry at {@code entryIndex}. */
-  TokenTable replayTokens(int entryIndex, int agentCount) {
+  /**
+   * Passes the tokens of {@code agentCount} agents in each round before the final one, with its
+   * number, to {@code consumer}.
+   */
+  void replayTokens(int agentCount, ObjIntConsumer<TokenTable> consumer) {
     TokenTable tokens = TokenTable.create(agentCount);
     int batchIndex = 0;
-    for (Entry entry : entries.subList(0, entryIndex + 1)) {
+    for (Entry entry : entries) {
       for (; batchIndex < entry.admittedBatchCount(); batchIndex++) {
         tokens.apply(joinBatches.get(batchIndex).tokens());
       }
       entry.updates().forEach(tokens::apply);
+      if (!entry.round().isFinal()) {
+        consumer.accept(tokens.copy(), entry.round().number());
+      }
     }
-    return tokens;
   }
 
   void finalizeLatest() {

@@ -1,9 +1,9 @@
 package org.treeplan.migration.frozen.ledger;
 
-import java.util.AbstractList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.treeplan.migration.frozen.run.EarlierTokens;
@@ -58,26 +58,14 @@ public final class StoredRun {
   }
 
   /**
-   * Returns the tokens of every round, or only the latest ones if the others are past retention.
+   * Passes the tokens of each round, with its number, or only the latest if the others are past
+   * retention.
    */
-  public List<TokenTable> listTokens() {
-    if (!run.hasSelections() || !run.getRoundLog().canReplay() || listRounds().isEmpty()) {
-      return List.of(run.getTokens());
+  public void replayTokens(ObjIntConsumer<TokenTable> consumer) {
+    if (run.hasSelections() && run.getRoundLog().canReplay()) {
+      run.getRoundLog().replayTokens(run.getTokens().getSize(), consumer);
     }
-
-    return new AbstractList<>() {
-      @Override
-      public TokenTable get(int index) {
-        return index == size() - 1
-            ? run.getTokens()
-            : run.getRoundLog().replayTokens(index, run.getTokens().getSize());
-      }
-
-      @Override
-      public int size() {
-        return run.getRoundLog().entries().size();
-      }
-    };
+    consumer.accept(run.getTokens(), run.findLatestRound().map(Round::number).orElse(0));
   }
 
   public List<EarlierTokens> listEarlierTokens() {
