@@ -43,3 +43,5 @@ A model tester then found five wrong instructions, all of them around `overlap=r
 A replacement is now a coverage in the carry-over, which lasts until the replaced date is submitted again.
 
 A record's hash code marked whether a candidate had changed. It is linear in the steps, so two schedules can collide. A CRC has replaced it, and one test of a lost disk then failed that had passed.
+
+For a rolling optimizer that sends the same candidates to two dates, ordering the later date's submission first gave three more wrong instructions: each date still chose among its own subset. That request is now refused.

@@ -267,7 +267,11 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
     // Plans that are sent again have not been planned around the latest night.
     Optional<PlanVersion> known =
         latest.stream()
-            .filter(version -> options.overlap() != Overlap.REPLACE || version.isRestored())
+            .filter(
+                version ->
+                    version.isRestored()
+                        || (options.overlap() != Overlap.REPLACE
+                            && version.getTerms().source().overlap() != Overlap.REPLACE))
             .filter(version -> !version.isImported())
             .filter(version -> version.getTerms().source().digest() == digest)
             .reduce((reserved, current) -> isReserved ? reserved : current);
@@ -275,13 +279,12 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
     CarryOver carryOver =
         known
             .flatMap(version -> version.getTerms().carryOver())
-            .orElseGet(() -> createCarryOver(agent, previous, followed, filled, options.overlap()));
+            .orElseGet(() -> createCarryOver(agent, day, previous, filled, options.overlap()));
     var source =
         new VersionTerms.Source(
             known
                 .filter(PlanVersion::isRestored)
                 .map(backup -> backup.getTerms().source().submittedMillis())
-                .or(() -> findSharedMillis(previous, followed, filled, options))
                 .orElse(requestMillis),
             digest,
             day.slotSeconds(),
@@ -320,36 +323,38 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
     return result.version();
   }
 
-  private static CarryOver createCarryOver(
+  /** Runs that the current plans have replaced stay off. */
+  private CarryOver createCarryOver(
       AgentConfig agent,
+      DeliveryDay day,
       Optional<DayPlan> previous,
-      FollowedPlan followed,
       Submission submission,
       Overlap overlap) {
-    CarryOver carryOver =
-        CarryOver.create(
-            previous.map(plan -> plan.getNight(Optional.empty())), agent.powerLimitWatts());
-    return carryOver
-        .withReplacedNight(carryOver.findReplacedRuns(followed.curve()))
+    Optional<String> difference =
+        submission
+            .findDifferenceBeforeDay()
+            .filter(unused -> overlap == Overlap.REPLACE && previous.isPresent());
+    Reason.CONFLICT.require(
+        difference.isEmpty(),
+        "a plan %s. Two dates cannot choose among the same candidates; with overlap=replace, submit only those that agree with the instruction of %s until midnight",
+        difference.orElse(""),
+        day.date().minusDays(1));
+    PlanCurve inherited =
+        schedule
+            .findPlan(agent, day)
+            .flatMap(
+                plan ->
+                    plan.getVersion()
+                        .getTerms()
+                        .carryOver()
+                        .map(current -> current.findReplacedRuns(plan.curve())))
+            .orElse(PlanCurve.EMPTY);
+    return CarryOver.create(
+            previous.map(plan -> plan.getNight(Optional.empty())), agent.powerLimitWatts())
         .withReplacedNight(
-            overlap == Overlap.REPLACE ? submission.computeCoverage() : PlanCurve.EMPTY);
-  }
-
-  /**
-   * A rolling optimizer sends the same candidates to two dates. If they differ outside this date's
-   * horizon, only the previous date can choose among them, so this submission is ordered before
-   * that date's, and replaces nothing.
-   */
-  private static Optional<Long> findSharedMillis(
-      Optional<DayPlan> previous, FollowedPlan followed, Submission submission, Options options) {
-    boolean spansBothDates =
-        followed.nowSecond() < 0
-            && options.overlap() == Overlap.REPLACE
-            && submission.annotations().stream().anyMatch(plan -> plan.exclusion().isPresent());
-    return previous
-        .map(plan -> plan.getVersion().getTerms().source())
-        .filter(source -> spansBothDates && source.overlap() == Overlap.REPLACE)
-        .map(source -> source.submittedMillis() - 1);
+            overlap == Overlap.REPLACE
+                ? inherited.fillGaps(submission.computeCoverage())
+                : inherited);
   }
 
   /** A backup has one candidate, so its submission is no revision and is never reserved. */

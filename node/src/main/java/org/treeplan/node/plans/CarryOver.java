@@ -50,12 +50,15 @@ public record CarryOver(
         replacedOwn);
   }
 
-  /** Returns the coverage of the night's runs that {@code instruction} has replaced. */
+  /**
+   * Returns the coverage of the night's runs that this date has replaced in {@code instruction}.
+   */
   public PlanCurve findReplacedRuns(PlanCurve instruction) {
     return selectRuns(
         getCurve(night),
         (name, run) ->
-            run.findDifference(instruction.getSeries(name), 0, run.getEndSecond()).isPresent());
+            Stream.of(getNightSeries(name), instruction.getSeries(name))
+                .allMatch(other -> run.findDifference(other, 0, run.getEndSecond()).isPresent()));
   }
 
   /**

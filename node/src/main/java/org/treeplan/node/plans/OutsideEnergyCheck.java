@@ -14,6 +14,8 @@ import org.treeplan.node.series.Timeline;
 
 /** Finds a candidate that moves energy to before or after the horizon, where no run counts it. */
 final class OutsideEnergyCheck {
+  static final String BEFORE_DAY = "before the delivery day";
+
   private final Horizon horizon;
   private final Candidate defaultPlan;
   private final double toleranceWattHours;
@@ -34,7 +36,7 @@ final class OutsideEnergyCheck {
             candidate,
             Collections.max(List.of(own.getStart(), other.getStart())),
             horizon.day().getStart(),
-            "before the delivery day")
+            BEFORE_DAY)
         .or(
             () ->
                 comparePeriod(

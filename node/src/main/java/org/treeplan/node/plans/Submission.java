@@ -89,6 +89,14 @@ public record Submission(PlanSet plans, List<Annotation> annotations) {
         .reduce(PlanCurve.EMPTY, PlanCurve::fillGaps);
   }
 
+  /** Returns how a plan's energy before the day differs from the default plan's, if one's does. */
+  public Optional<String> findDifferenceBeforeDay() {
+    return annotations.stream()
+        .flatMap(annotation -> annotation.exclusion().stream())
+        .filter(reason -> reason.contains(OutsideEnergyCheck.BEFORE_DAY))
+        .findFirst();
+  }
+
   /** Returns whether a plan omits the start of the day. */
   public boolean isPartial() {
     return startsAfter(0);

@@ -243,7 +243,8 @@ class NightLoadsTest extends HomeRoutesFixture {
 
   @ParameterizedTest
   @CsvSource({"21,26", "26,21"})
-  void theSameCandidatesForBothDatesChargeOnce(int defaultHour, int otherHour) throws IOException {
+  void theNextDateRefusesToReplaceByCandidatesThatDifferBeforeMidnight(
+      int defaultHour, int otherHour) throws IOException {
     putPlans(TODAY, -1, defaultHour);
     setHour(14);
     PlanBuilder[] plans =
@@ -255,7 +256,8 @@ class NightLoadsTest extends HomeRoutesFixture {
 
     for (int count = 0; count < 2; count++) {
       submitPlans(200, TODAY, REPLACE, plans);
-      submitPlans(200, TOMORROW, REPLACE, plans);
+      assertThat(submitRefused(TOMORROW, REPLACE, plans)).contains("4.00 kWh", "until midnight");
+      submitPlans(200, TOMORROW, REPLACE, plans[1]);
       assertChargingHours(otherHour);
     }
   }
@@ -315,6 +317,31 @@ class NightLoadsTest extends HomeRoutesFixture {
 
     restartHost();
     assertChargingHours(newHour, 43);
+  }
+
+  @Test
+  void aRunThatBeganInAFinerStepOfTheNextDateIsNotTakenAsReplaced() throws IOException {
+    submitPlans(200, TODAY, "", planCharge(TODAY, 0, DEVICE));
+    submitPlans(200, TOMORROW, "", planCharge(TOMORROW, 0, DEVICE).setStepMinutes(5));
+    setHour(25.1);
+    submitPlans(200, TODAY, "", planCharge(TODAY, 25, DEVICE, 25));
+    setHour(25.5);
+
+    submitPlans(200, TOMORROW, "", planCharge(TOMORROW, 1.5, DEVICE).addPower(1, 2, CAR_WATTS));
+
+    assertThat(sendRequest("GET", "schedule", "").at("/slots/0/setpoints/" + DEVICE).asInt())
+        .isEqualTo(CAR_WATTS);
+  }
+
+  @Test
+  void replacingPlansThatArriveAgainWithoutAnOverlapAreCheckedAnew() throws IOException {
+    putPlans(TODAY, -1, 26);
+    submitPlans(200, TOMORROW, REPLACE, planCharge(TOMORROW, 0, DEVICE, 5));
+    submitPlans(200, TODAY, REPLACE, planCharge(TODAY, 0, DEVICE, 27));
+
+    submitRefused(TOMORROW, "", planCharge(TOMORROW, 0, DEVICE, 5));
+
+    assertChargingHours(27);
   }
 
   @Test

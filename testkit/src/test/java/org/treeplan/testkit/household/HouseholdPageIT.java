@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.treeplan.cli.local.ExitCleanup;
 import org.treeplan.node.ledgerapi.OpenRunBody;
+import org.treeplan.testkit.fault.Polling;
 import org.treeplan.testkit.operator.TestBrowser;
 
 /** Saves screenshots in {@code target/screenshots}. */
@@ -118,9 +119,15 @@ class HouseholdPageIT {
     assertThat(browser.page.isVisible("#amendment")).isFalse();
     browser.saveScreenshot("household-opt-out-late");
 
-    // An opt-out is a move, so it is counted only together with the moves of other homes.
-    cluster.runWithFreeHours(cluster.today, 21);
-    browser.assertText("#opt-out-note", "Your opt-out is counted");
+    // A lone opt-out is a move to a plan that a total has had, so a private coin decides on it.
+    String id = cluster.runWithFreeHours(cluster.today, 21);
+    String route = "instruction/" + cluster.today;
+    Polling.waitUntil(
+        "the host has the final result",
+        () -> cluster.sendRequest("GET", route, null).get("run").asText().equals(id));
+    boolean isCounted =
+        cluster.sendRequest("GET", route, null).get("source").asText().equals("selection");
+    browser.assertText("#opt-out-note", isCounted ? "Your opt-out is counted" : "was not counted");
   }
 
   /** A plan runs a device after midnight, on a day that has no plans and an open run. */
