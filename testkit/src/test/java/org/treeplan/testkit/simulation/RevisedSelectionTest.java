@@ -104,7 +104,7 @@ class RevisedSelectionTest {
 
     date.executeRun(PRICES);
 
-    assertThat(date.streamWaitingAgents().count()).isLessThan(71);
+    assertThat(date.countWaitingAgents()).isEqualTo(MIN_MOVERS);
   }
 
   @Test
@@ -512,7 +512,7 @@ class RevisedSelectionTest {
     date.executeRun(PRICES);
 
     assertFollowsCountedPlans(date);
-    assertThat(countAgentsAt(date, 0)).isPositive();
+    assertThat(countAgentsAt(date, 0)).isGreaterThan(REVISING_COUNT / 3);
   }
 
   /** Requires that each revising home is counted at plan {@code planIndex}, and follows it. */

@@ -54,6 +54,13 @@ final class ClaimChecker {
         run,
         report.reason() != StopReason.OPTIMAL || waitingCount == 0,
         "is optimal while " + waitingCount + " homes wait");
+    int maxCoveredCount = round.agentCount() - waitingCount;
+    requireClaim(
+        run,
+        round.certificate().stream().allMatch(bound -> bound.coveredAgentCount() <= maxCoveredCount)
+            && report.proofs().stream()
+                .allMatch(proof -> proof.coveredAgentCount() <= maxCoveredCount),
+        "has a bound or a proof that covers some of its " + waitingCount + " waiting homes");
     if (request.search().objective().isPlainPeak() && run.getGrid().grid().isEmpty()) {
       List<int[][]> unfrozen =
           space.options().stream()

@@ -179,6 +179,17 @@ public final class QueryChecker implements Observer {
               && Arrays.equals(selection.countedWatts(), run.getWatts(round, agent)),
           Invariant.LINEARIZABLE,
           () -> "agent " + agent + " returned a plan that round " + round + " does not count");
+      require(
+          selection.kind() != Selection.Kind.PLAN
+              || (run.isCounted(agent, round, selection.watts())
+                  && selection.plans().stream()
+                      .allMatch(
+                          plans ->
+                              run.isCounted(agent, round, plans.getWatts(selection.planIndex())))),
+          Invariant.LINEARIZABLE,
+          () ->
+              "agent %s names plan %s, which differs from its counted values in round %s"
+                  .formatted(agent, selection.planIndex(), round));
     }
   }
 

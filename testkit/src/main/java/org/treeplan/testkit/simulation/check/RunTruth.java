@@ -190,10 +190,7 @@ public final class RunTruth {
    * Returns whether the latest round counts {@code agent} at the unfrozen slots of {@code watts}.
    */
   public boolean isCounted(int agent, int[] watts) {
-    Freeze freeze =
-        isDayOnly(agent)
-            ? new Freeze(request.getFrozenSlotCount(), request.getDaySlotCount())
-            : request.getFreeze();
+    Freeze freeze = getCountedSlots(agent);
     CountedPlan counted = getCountedPlan(agent);
     // A shorter plan lacks the counted load after its end.
     return counted
@@ -201,6 +198,16 @@ public final class RunTruth {
             .filter(own -> watts.length >= Math.min(own.getWatts().length, freeze.endSlot()))
             .isPresent()
         && agreeInUnfrozenSlots(watts, counted.getWatts(), freeze);
+  }
+
+  /** Like {@link #isCounted(int, int[])}, for the round {@code roundNumber}. */
+  boolean isCounted(int agent, int roundNumber, int[] watts) {
+    return agreeInUnfrozenSlots(watts, getWatts(roundNumber, agent), getCountedSlots(agent));
+  }
+
+  private Freeze getCountedSlots(int agent) {
+    Freeze freeze = request.getFreeze();
+    return isDayOnly(agent) ? new Freeze(freeze.firstSlot(), request.getDaySlotCount()) : freeze;
   }
 
   /** Returns whether the run counts the plans of {@code agent} as if they ended at midnight. */

@@ -201,7 +201,7 @@ final class WaitingChecker implements Observer {
     PlanParts parts = new PlanParts(run.getRequest());
     List<Integer> changing =
         agents.stream()
-            .filter(agent -> !run.getRequest().includesLookahead() || run.isDayOnly(agent))
+            .filter(agent -> !mayChangeLookahead(run, agent))
             .filter(agent -> hasOtherEnergy(run, parts, agent, run.getCountedPlan(agent), 0))
             .toList();
     long novelCount = changing.stream().filter(agent -> isNovel(run, parts, agent)).count();
@@ -213,6 +213,16 @@ final class WaitingChecker implements Observer {
         () ->
             "run %s never opened the new plans of agents %s in zone %s, of which %s are novel"
                 .formatted(run.getId(), changing, zone, novelCount));
+  }
+
+  /** Such a home also needs k others that change the lookahead. */
+  private static boolean mayChangeLookahead(RunTruth run, int agent) {
+    int daySlotCount = run.getRequest().getDaySlotCount();
+    return run.getRequest().includesLookahead()
+        && !run.isDayOnly(agent)
+        && (run.getCountedPlan(agent).isLong(daySlotCount)
+            || run.listCandidates(agent).stream()
+                .anyMatch(candidate -> candidate.plans().getSlotCount() > daySlotCount));
   }
 
   /** Returns whether every candidate of {@code agent} is novel in its load and its energy. */
