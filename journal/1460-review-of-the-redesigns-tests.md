@@ -8,12 +8,12 @@ still specify were written again and run. Reading found no bug; running the drop
 
 ## Bugs that the dropped checks hid
 
-Each passed at 61810fa6.
+Each check existed at 61810fa6, and was no expected failure.
 
 | bug | check | result |
 | --- | --- | --- |
 | Once an amendment had stored a splice, a selection of an earlier run named another candidate, such as plan 5 for plan 10. The watts were right, and `plan_index` wrong | `QueryChecker` compared only the counted watts. With the index, 19 of 160 `RANDOM` and `RANDOM_GRID` seeds failed | Fixed: `TokenResolver` tries the splices that fit the run's freeze first |
-| Tomorrow's plans come first with a night run, today's have the same run, and today's moves. The car charged twice | `RevisedPlansTest.aSetpointThatTheNextDateRepeatsMovesWithItsLoad` | Fixed: `CarryOver.firstNight` |
+| Tomorrow's plans come first with a night run, today's have the same run, and today's moves. The car charged twice | `RevisedPlansTest.aSetpointThatTheNextDateRepeatsMovesWithItsLoad` | Fixed in `CarryOver` |
 | After a lost disk, the counted plans come again with `?next_run=true`. An opt-out then returned 200 without effect | `ResubmittedPlansTest.anOptOutAppliesToCountedPlansThatAreResubmittedForTheNextRun` | Fixed: the backup's own submission is not reserved |
 | Row 36 passed because the host now assumes the opposite, and the test of the opposite case was deleted | `ResubmittedPlansTest.offlinePlansThatIncludeTheDefaultPlanGetTheNightLoad` | Open, with a README row. Both cases have the same inputs, so only a refusal can fix both |
 
