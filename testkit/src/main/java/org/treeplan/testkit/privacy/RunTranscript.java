@@ -167,7 +167,10 @@ final class RunTranscript {
     maskSums.put(id, masks);
     int recipient = getRecipient(ciphertext);
     if (content instanceof SealedContent.ReleasedMasks) {
-      knowledge.checkStatistics(recipient, summed);
+      // An update has no statistics.
+      if (output.opensDelta() || !summed.stream().allMatch(ReplyTruth::isUpdate)) {
+        knowledge.checkStatistics(recipient, summed);
+      }
       if (Objects.requireNonNull(pollsByIteration.get(id.iteration())).hasRounds()) {
         knowledge.checkPunctualReplies(summed, reply -> replies.answersPoll(reply, id.iteration()));
       }

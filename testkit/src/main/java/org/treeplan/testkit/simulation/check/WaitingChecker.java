@@ -18,8 +18,11 @@ import org.treeplan.core.cost.Cost;
 import org.treeplan.core.plan.Freeze;
 import org.treeplan.protocol.attendance.AgentStatus;
 import org.treeplan.protocol.attendance.RunAttendance;
+import org.treeplan.protocol.message.Call;
 import org.treeplan.protocol.message.CohortPoll;
 import org.treeplan.protocol.message.Message;
+import org.treeplan.protocol.message.RoleResult;
+import org.treeplan.protocol.message.RoundNotice;
 import org.treeplan.protocol.message.Scope;
 import org.treeplan.protocol.privacy.Part;
 import org.treeplan.protocol.token.Token;
@@ -43,13 +46,16 @@ final class WaitingChecker implements Observer {
   private static final long RESULT_TIMEOUT_NANOS = 60 * SECOND;
 
   /** An agent's latest reply to an update. It is opened once a poll has its token. */
-  private record Update(long iteration, Token token, CountedPlan plan) {}
+  private record Update(int attempt, Token token, CountedPlan plan) {}
 
   /** The updates of a run's latest epoch, by agent. */
   private static final class Updates {
     final Map<Integer, Update> sent = new HashMap<>();
     final Map<Integer, Update> opened = new HashMap<>();
     int epoch;
+
+    /** The updates between two rounds with new tokens, or reversions, fit or fail together. */
+    int attempt;
   }
 
   private final Simulation simulation;
@@ -68,10 +74,7 @@ final class WaitingChecker implements Observer {
           .getReplies()
           .findCurrentReply()
           .filter(reply -> reply.isUpdate() && reply.poll().hasRounds())
-          .map(
-              reply ->
-                  new Update(
-                      answer.iteration(), answer.reply().orElseThrow().token(), reply.next()))
+          .map(reply -> new Update(0, answer.reply().orElseThrow().token(), reply.next()))
           .ifPresent(
               update ->
                   getUpdates(rounds.getRun(answer.run()))
@@ -85,8 +88,16 @@ final class WaitingChecker implements Observer {
         updates.epoch = epoch;
         updates.opened.clear();
       }
-      poll.cohorts()
-          .forEach(cohort -> recordOpenedUpdates(updates, cohort, poll.poll().iteration()));
+      poll.cohorts().forEach(cohort -> recordOpenedUpdates(updates, cohort));
+    } else if (message instanceof Message.Forwarded forwarded
+        && forwarded.call() instanceof Call.RoleResponse response
+        && response.result() instanceof RoleResult.Decision decision
+        && (decision.revertedZones().length > 0
+            || decision
+                .round()
+                .filter(round -> round.source() != RoundNotice.Source.LAST_ROUND)
+                .isPresent())) {
+      getUpdates(rounds.getRun(response.run())).attempt++;
     }
   }
 
@@ -94,13 +105,13 @@ final class WaitingChecker implements Observer {
     return updatesByRun.computeIfAbsent(run, unused -> new Updates());
   }
 
-  private static void recordOpenedUpdates(Updates updates, CohortPoll cohort, long iteration) {
+  private static void recordOpenedUpdates(Updates updates, CohortPoll cohort) {
     for (int row = 0; row < cohort.agents().length && !updates.sent.isEmpty(); row++) {
       int agent = cohort.agents()[row];
       Update sent = updates.sent.get(agent);
       if (sent != null && sent.token().equals(cohort.tokens().get(row))) {
         updates.sent.remove(agent);
-        updates.opened.put(agent, new Update(iteration, sent.token(), sent.plan()));
+        updates.opened.put(agent, new Update(updates.attempt, sent.token(), sent.plan()));
       }
     }
   }
@@ -284,11 +295,11 @@ final class WaitingChecker implements Observer {
    * shortfall above that of round 0. One that has lost a member cannot be judged.
    */
   private void checkLastUpdate(RunTruth run, Set<Integer> waiting) {
-    long iteration =
-        getUpdates(run).opened.values().stream().mapToLong(Update::iteration).max().orElse(-1);
+    int attempt =
+        getUpdates(run).opened.values().stream().mapToInt(Update::attempt).max().orElse(-1);
 
     Map<Integer, Update> members = new HashMap<>(getUpdates(run).opened);
-    members.values().removeIf(update -> update.iteration() != iteration);
+    members.values().removeIf(update -> update.attempt() != attempt);
     if (members.isEmpty()
         || !waiting.containsAll(members.keySet())
         || members.keySet().stream().anyMatch(agent -> findOpenedUpdate(run, agent).isEmpty())) {
