@@ -10,8 +10,8 @@ then must be refused again, or later runs get other numbers. Replicas stop at di
 | Keep the old state beside the new one, and route queries by run | Every route, the retention and the erasure of homes would have two implementations |
 | **Convert at the first entry of format 7** | Chosen. Raft already agrees on that index and its time stamp. Recovery, repair, snapshots and restores need no change |
 
-`MigratingStateMachine` gives older entries and snapshots to a frozen copy of the old state machine. A read appends an empty entry if the state is still frozen. A snapshot follows, so
-no later release converts the same log again. The copy was cut by reachability from the conversion; only the root's checkpoint and the load guard were removed by hand, because no refusal depends on them.
+`MigratingStateMachine` gives older entries and snapshots to a frozen copy of the old state machine. A read appends an empty entry if the state is still frozen. A snapshot is requested next. Raft skips it
+if the log is under a thousandth of the last one; until the next snapshot, a restart then repeats the same conversion. The copy was cut by reachability from the conversion; only the root's checkpoint and the load guard were removed by hand, because no refusal depends on them.
 It uses the live cost functions, since a plug-in implements their interface.
 
 **Cases that the first design missed.**
@@ -26,3 +26,6 @@ of frozen slots go into an opaque row per agent. The ledger slices rows, and kno
 
 **Check.** The ledger and simulation tests of 61810fa6 recorded 3,627 logs. Each was replayed to its middle and to its end by that release and by the conversion.
 All 139,289 final runs had equal totals, counts, times, stop reasons and attendance, and 1,469 open runs ended with equal rounds. 10 joining runs lost their count of ready homes, which the next heartbeat reports again.
+
+**Size.** 40,000 stand-ins on three hosts, with 8 plans of 96 slots and three final runs, on 4 cores: the replica (127 MB, with a snapshot of format 6) answered after 28 s and the hosts (124 MB each) after 45 s.
+The old release took 13 s and 20 s for its first start, with the import of the plans. All selections of the final rounds and of rounds 1, and all totals, were equal. One run.

@@ -78,7 +78,7 @@ public final class LedgerUpgrade implements ReplicatedLog {
     return CompletableFuture.<@Nullable Void>completedFuture(null);
   }
 
-  /** The snapshot replaces the earlier entries, so no later start converts them again. */
+  /** Until a snapshot replaces the earlier entries, each start converts them again. */
   private void finishUpgrade() {
     try {
       if (state.hasConverted()) {
