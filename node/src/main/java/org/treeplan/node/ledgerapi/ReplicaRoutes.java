@@ -135,22 +135,19 @@ final class ReplicaRoutes {
             .toList();
     Reason.NOT_FOUND.require(
         next.size() < set.replicas().size(), "replica %s does not exist", number);
-    long servingCount =
+    long runningCount =
         healths.stream()
-            .filter(health -> health.isServing() && health.isVoter())
+            .filter(health -> health.isRunningRaft() && health.isVoter())
             .filter(health -> next.stream().anyMatch(replica -> replica.number() == health.index()))
             .count();
-    boolean isServing =
+    boolean isVoter =
         healths.stream()
             .anyMatch(
-                health ->
-                    health.isVoter()
-                        && health.isServing()
-                        && Integer.toString(health.index()).equals(number));
+                health -> health.isVoter() && Integer.toString(health.index()).equals(number));
     Reason.CONFLICT.require(
-        next.isEmpty() || !isServing || 2 * servingCount > next.size(),
-        "only %d of the other %d replicas serve as voters, expected a majority; start or remove the others first",
-        servingCount,
+        next.isEmpty() || !isVoter || 2 * runningCount > next.size(),
+        "only %d of the other %d replicas are running voters, expected a majority; start or remove the others first",
+        runningCount,
         next.size());
     return new RegistryCommand.ChangeReplicas(set.replicas(), next);
   }

@@ -37,7 +37,7 @@ public record ReplicaHealth(
     return role == Role.LEADER || role == Role.FOLLOWER;
   }
 
-  boolean isRunningRaft() {
+  public boolean isRunningRaft() {
     return isServing() || role == Role.CANDIDATE;
   }
 }

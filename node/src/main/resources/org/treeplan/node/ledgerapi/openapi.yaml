@@ -306,7 +306,7 @@ paths:
     delete:
       operationId: removeReplica
       summary: Remove a replica (operator only)
-      description: Responds 409 if the replica serves and no majority of the others does.
+      description: Responds 409 for a voter, unless a majority of the others are running voters.
       responses:
         "200": {description: The replica can be stopped once removed_voters lacks it., content: {application/json: {}}}
         default: {$ref: "#/components/responses/Problem"}

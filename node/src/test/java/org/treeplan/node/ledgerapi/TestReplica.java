@@ -58,7 +58,7 @@ final class TestReplica implements ReplicatedLog, AutoCloseable {
   private static final Endpoint ADDRESS = Endpoint.createLoopback(1);
   private static final ClusterConfig CLUSTER =
       new ClusterConfig(
-          List.of(new ClusterConfig.Replica(ADDRESS, ADDRESS, ADDRESS)),
+          List.of(ClusterConfig.Replica.parse(ADDRESS.toString())),
           ZoneId.of("Europe/Amsterdam"),
           900);
 

@@ -28,10 +28,10 @@ public record ReplicaSet(List<ReplicaRecord> replicas, int nextNumber) {
   }
 
   ReplicaSet applyChange(RegistryCommand.ChangeReplicas change) {
+    Reason.CONFLICT.require(!change.next().isEmpty(), "the last replica cannot be removed");
     if (change.next().equals(replicas)) {
       return this;
     }
-    Reason.CONFLICT.require(!change.next().isEmpty(), "the last replica cannot be removed");
     if (change.previous().isEmpty()) {
       return withReplicas(change.next());
     }
