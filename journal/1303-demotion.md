@@ -35,3 +35,12 @@ It let a replica restart after SIGTERM beside a dead one. Its proof assumed fixe
 3 replicas one by one demotes the first, which rejoins by a warm recovery.
 
 ## Measured
+
+`SecondFailureIT` on 4 cores of a machine with a load average of 50-80, from the SIGKILL to the next commit, JVM start included. Each run was final by its cutoff and passed the history checker.
+
+| replicas, dead | each survivor in turn |
+| --- | --- |
+| 3, 1 | 6.2 s, 6.1 s |
+| 5, 2 | 4.4 s, 13.5 s, 11.8 s; in a second run 4.6 s, 7.3 s, 5.1 s |
+
+The logs of the two slow restarts were not kept. In the second run the recovery itself took 0.9-3.6 s.
