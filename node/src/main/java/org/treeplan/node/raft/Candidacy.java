@@ -1,7 +1,11 @@
 package org.treeplan.node.raft;
 
+import java.util.Comparator;
 import java.util.concurrent.CompletionException;
+import org.apache.ratis.proto.RaftProtos.CommitInfoProto;
+import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.DivisionInfo;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,11 +44,28 @@ final class Candidacy {
         isPaused = mustPause || (info.isCandidate() && !control.raiseTerm(control.getTerm() + 1));
       }
       if (isDiskSlow && info.isLeader()) {
-        LOG.warn("The leader steps down: its disk is slower than a majority's. Check this disk.");
-        control.transferLeadership(null).join();
+        LOG.warn("The leader hands over: its disk is slower than a majority's. Check this disk.");
+        // In an open election, this replica could catch up and win again.
+        if (control
+            .transferLeadership(findSuccessor(voters))
+            .handle((done, failure) -> failure != null)
+            .join()) {
+          control.transferLeadership(null).join();
+        }
       }
     } catch (CompletionException e) {
       LOG.debug("Ratis refused a request, which the next call repeats", e);
     }
+  }
+
+  /** Returns the other voter with the highest commit index, or null. */
+  private @Nullable RaftPeerId findSuccessor(Voters voters) {
+    return control.division().getCommitInfos().stream()
+        .sorted(Comparator.comparingLong(CommitInfoProto::getCommitIndex).reversed())
+        .map(info -> LocalReplica.getReplicaIndex(RaftPeerId.valueOf(info.getServer().getId())))
+        .filter(number -> number != localIndex && voters.isCurrent(number))
+        .findFirst()
+        .map(LocalReplica::getPeerId)
+        .orElse(null);
   }
 }

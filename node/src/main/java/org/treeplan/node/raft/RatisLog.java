@@ -38,8 +38,10 @@ public final class RatisLog implements ReplicatedLog, Closeable {
   static final Duration TIMEOUT = Duration.ofSeconds(3);
 
   private static final Logger LOG = LoggerFactory.getLogger(RatisLog.class);
-  private static final Duration APPLY_TIMEOUT = Duration.ofSeconds(5);
-  private static final int MAX_APPLY_TIMEOUT_COUNT = 3;
+
+  /** A former leader needs about eight syncs of its slow disk to apply a confirmed read. */
+  private static final Duration APPLY_TIMEOUT = Duration.ofSeconds(10);
+
   private static final int PENDING_OVERHEAD_BYTES = 2048;
 
   /** The lowest replication throughput at which a large command does not time out. */
@@ -174,22 +176,12 @@ public final class RatisLog implements ReplicatedLog, Closeable {
                 .get()
                 .orTimeout(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
                 .<@Nullable Void>thenCompose(
-                    index -> awaitApplied(index, MAX_APPLY_TIMEOUT_COUNT)));
-  }
-
-  /** A slow disk needs several syncs to reach {@code index}, so progress renews the timeout. */
-  private CompletableFuture<@Nullable Void> awaitApplied(long index, int timeoutCount) {
-    StateMachineAdapter stateMachine = replica.getStateMachine();
-    long startIndex = stateMachine.getAppliedIndex();
-    return stateMachine
-        .awaitApplied(index)
-        .copy()
-        .orTimeout(APPLY_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
-        .exceptionallyCompose(
-            timeout ->
-                timeoutCount > 1 && stateMachine.getAppliedIndex() > startIndex
-                    ? awaitApplied(index, timeoutCount - 1)
-                    : CompletableFuture.<@Nullable Void>failedFuture(timeout));
+                    index ->
+                        replica
+                            .getStateMachine()
+                            .awaitApplied(index)
+                            .copy()
+                            .orTimeout(APPLY_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)));
   }
 
   @Override
