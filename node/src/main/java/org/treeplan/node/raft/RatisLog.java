@@ -38,7 +38,10 @@ public final class RatisLog implements ReplicatedLog, Closeable {
   static final Duration TIMEOUT = Duration.ofSeconds(3);
 
   private static final Logger LOG = LoggerFactory.getLogger(RatisLog.class);
-  private static final Duration APPLY_TIMEOUT = Duration.ofSeconds(5);
+
+  /** A former leader needs about eight syncs of its slow disk to apply a confirmed read. */
+  private static final Duration APPLY_TIMEOUT = Duration.ofSeconds(10);
+
   private static final int MAX_APPLY_TIMEOUT_COUNT = 3;
   private static final int PENDING_OVERHEAD_BYTES = 2048;
 
