@@ -103,9 +103,7 @@ final class HomeConverter {
     VersionTerms.Source source = current.getTerms().source();
     return Optional.of(
             new StoredNight(
-                new Night(
-                    instruction.extractPeriod(midnight, midnight + nightSeconds),
-                    source),
+                new Night(instruction.extractPeriod(midnight, midnight + nightSeconds), source),
                 source.submittedMillis()))
         .filter(unused -> !current.isImported());
   }

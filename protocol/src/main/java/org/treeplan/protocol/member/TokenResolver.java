@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Predicate;
+import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.treeplan.core.plan.Freeze;
@@ -65,12 +65,18 @@ public final class TokenResolver {
 
   /**
    * A splice that freezes more slots than the run also matches a candidate that differs from the
-   * counted plan in those slots. It is tried last, for a seen token of another run.
+   * counted plan in those slots. It is tried last, for a seen token of another run. Likewise, a
+   * splice that ends at midnight matches any night, so a candidate that it counts whole comes
+   * first.
    */
   Optional<Match> resolveDigest(long digest) {
     List<ResolvedPlan> restored = listRestoredPlans();
-    Predicate<Splice> fitsFreeze = splice -> splice.fitsFreeze(slots.getFreeze());
-    return findCandidate(digest, restored, fitsFreeze)
+    BiPredicate<Splice, PlanSet> fitsFreeze =
+        (splice, plans) -> splice.fitsFreeze(slots.getFreeze());
+    BiPredicate<Splice, PlanSet> isWhole =
+        (splice, plans) -> splice.ownSlotCount() == slots.countOwnSlots(plans, false);
+    return findCandidate(digest, restored, fitsFreeze.and(isWhole))
+        .or(() -> findCandidate(digest, restored, fitsFreeze.and(isWhole.negate())))
         .or(
             () ->
                 restored.stream()
@@ -81,9 +87,12 @@ public final class TokenResolver {
   }
 
   private Optional<Match> findCandidate(
-      long digest, List<ResolvedPlan> restored, Predicate<Splice> isTried) {
+      long digest, List<ResolvedPlan> restored, BiPredicate<Splice, PlanSet> isTried) {
     for (PlanSet plans : versions) {
-      for (Splice splice : listSplices(plans, restored).stream().filter(isTried).toList()) {
+      for (Splice splice :
+          listSplices(plans, restored).stream()
+              .filter(other -> isTried.test(other, plans))
+              .toList()) {
         for (int index = 0; index < plans.getPlanCount(); index++) {
           CountedPlan counted = splice.createPlan(slots, plans, index);
           if (key.computeDigest(counted) == digest) {

@@ -47,6 +47,12 @@ class ScenarioTest {
     assertFinalRun(Name.RANDOM_DATE, seed);
   }
 
+  @ParameterizedTest(name = "simulate --scenario {0} --seed {1}")
+  @CsvSource({"RANDOM, 500153", "RANDOM, 500464", "RANDOM_ENROLLED, 500728", "RANDOM_GRID, 500402"})
+  void plansThatDifferOnlyAfterMidnightResolveToTheCountedIndex(Name name, long seed) {
+    assertFinalRun(name, seed);
+  }
+
   private static void assertFinalRun(Name name, long seed) {
     Scenario scenario = NamedScenarios.createScenario(name, seed, 0);
     scenario.execute();
