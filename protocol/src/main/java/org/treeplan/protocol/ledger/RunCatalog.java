@@ -31,7 +31,6 @@ final class RunCatalog {
   record StoredHistory(long key, SeenHistory history) {}
 
   static final int MAX_UNFINISHED_RUNS = 4;
-  private static final long BACKUP_RETENTION_MILLIS = Duration.ofHours(1).toMillis();
   private static final long ROUND_RETENTION_MILLIS = Duration.ofDays(7).toMillis();
   private static final long SELECTION_RETENTION_MILLIS = Duration.ofDays(35).toMillis();
   private static final long DAILY_LEAD_MILLIS = Duration.ofHours(25).toMillis();
@@ -189,14 +188,14 @@ final class RunCatalog {
   }
 
   /**
-   * Returns whether {@code run} is about to be final, or is the result of a date that has not
-   * passed.
+   * Returns whether {@code run} is about to be final, or is the result of a date whose plans can
+   * still be running.
    */
   boolean acceptsBackups(RunRecord run, long nowMillis) {
     if (run.getPhase() != RunPhase.FINAL) {
       return run.isClosed();
     }
-    return nowMillis - run.getExpiryMillis() < BACKUP_RETENTION_MILLIS
+    return nowMillis < run.getBackupExpiryMillis()
         && findResult(run.getRequest().date()).equals(Optional.of(run));
   }
 
@@ -224,7 +223,7 @@ final class RunCatalog {
             .sorted(priority.reversed())
             .toList()) {
       long ageMillis = nowMillis - run.getExpiryMillis();
-      boolean isInUse = ageMillis < BACKUP_RETENTION_MILLIS && results.contains(run);
+      boolean isInUse = nowMillis < run.getBackupExpiryMillis() && results.contains(run);
       boolean isOverBudget = retainedBytes > MAX_RETAINED_BYTES;
       retainedBytes += run.estimateBytes();
       if (!isInUse) {

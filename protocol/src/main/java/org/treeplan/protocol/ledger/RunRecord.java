@@ -4,6 +4,7 @@ import static org.treeplan.protocol.runtime.RefusedException.Reason.CONFLICT;
 import static org.treeplan.protocol.runtime.RefusedException.Reason.INVALID;
 import static org.treeplan.protocol.runtime.RefusedException.Reason.NOT_FOUND;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -607,6 +608,15 @@ final class RunRecord {
    */
   long getExpiryMillis() {
     return Math.max(finalizedAtMillis, getEndMillis());
+  }
+
+  /** A plan can go on through the next day, which has up to 25 hours, even without a lookahead. */
+  long getBackupExpiryMillis() {
+    RunRequest request = spec.request();
+    long dayEndMillis = request.getSlotStartMillis(request.getDaySlotCount());
+    return Math.max(
+        finalizedAtMillis + Duration.ofHours(1).toMillis(),
+        dayEndMillis + Duration.ofHours(25).toMillis());
   }
 
   /** Returns the end of the last slot, which may be in the lookahead. */

@@ -100,6 +100,20 @@ class RunHistoryTest {
   }
 
   @Test
+  void keepsTheBackupsOfAResultWithoutLookaheadThroughTheNextDay() {
+    RunRecord run = ledger.completeFirstRun(ledger.createRequest(DATE), 9, 9, 9, 9);
+    ledger.execute(
+        new Command.StoreBackups(run.getSpec().key(), List.of(new Command.Backup(1, new byte[1]))));
+
+    ledger.advanceClock(Duration.ofMillis(run.getEndMillis() - ledger.nowMillis));
+    applyRetentionAfter(1);
+    assertThat(hasBackup(run, 1)).isTrue();
+
+    applyRetentionAfter(1);
+    assertThat(hasBackup(run, 1)).isFalse();
+  }
+
+  @Test
   void erasesARemovedHomeOnceItsNewInvitationHasExpired() throws IOException {
     var node =
         new GridDefinition.Entry(
@@ -130,6 +144,11 @@ class RunHistoryTest {
 
   private RunRequest createRequestWithLookahead() {
     return ledger.createRequest(DATE).withLookahead(2, Objective.of("peak"));
+  }
+
+  private boolean hasBackup(RunRecord run, int agent) {
+    return ledger.state.readRuns(
+        runs -> runs.getByKey(run.getSpec().key()).getBackupTable().hasBackup(agent));
   }
 
   private void applyRetentionAfter(int dayCount) {

@@ -10,6 +10,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.testkit.simulation.check.CheckedCluster;
 import org.treeplan.testkit.simulation.check.RunTruth;
@@ -51,6 +52,24 @@ class ScenarioTest {
   @CsvSource({"RANDOM, 500153", "RANDOM, 500464", "RANDOM_ENROLLED, 500728", "RANDOM_GRID, 500402"})
   void plansThatDifferOnlyAfterMidnightResolveToTheCountedIndex(Name name, long seed) {
     assertFinalRun(name, seed);
+  }
+
+  @Test
+  @ExpectedToFail(value = "the cause is unknown", withExceptions = Violation.class)
+  void enoughReturningHomesAreCounted() {
+    assertFinalRun(Name.RANDOM_ENROLLED, 500742);
+  }
+
+  @Test
+  @ExpectedToFail(value = "the cause is unknown", withExceptions = Violation.class)
+  void anUpdateThatLowersTheCostIsCounted() {
+    assertFinalRun(Name.RANDOM_GRID, 500813);
+  }
+
+  @Test
+  @ExpectedToFail(value = "the cause is unknown", withExceptions = Violation.class)
+  void aConnectedHomeIsNotListedAsOffline() {
+    assertFinalRun(Name.RANDOM_GRID, 500670);
   }
 
   private static void assertFinalRun(Name name, long seed) {
