@@ -123,8 +123,8 @@ public final class Recorder implements Closeable {
       return;
     }
     RunState run = chooseRun();
-    // A fleet's routes belong to the testkit, and take the operator's token.
-    if (drawBoolean(0.05) && !deployment.operatorToken().equals(host.token())) {
+    // A fleet has no token: its routes belong to the testkit, and take the operator's.
+    if (drawBoolean(0.05) && host.token() != null) {
       String agentId = chooseElement(host.getAgentIds());
       client.sendUnauthorizedQueries(host, run, agentId, chooseForeignToken(host, agentId));
     } else {
