@@ -35,3 +35,13 @@ An amendment no longer forbids a return to the inherited plan. That rule protect
 | Shards that are whole zones | Holders become neighbors, and a lost gateway silences whole zones |
 | Delete the guards without a replacement | Without the coin, without leaving homes out, or forgetting lost totals, 40%, 75% and 43% of lockstep histories left fewer than 4 homes |
 | Publish every improvement | The gap at 120 homes was 5.4%, against 3.0% with one total per 64 iterations |
+
+## Result
+
+Expected failures fell from 82 to under 20. Of 3,000 new simulator seeds, 2,988 passed and none violated I5. Eight failures were one bug in resolving a token, now fixed;
+three are known issues, and in one the scenario's amendment had its cutoff before its base was final.
+
+The search got worse on small rosters, and slower on all: see [performance](../docs/performance.md#with-gate-closure). Fewer than k waiting homes cannot move, a lost total strands its homes,
+and the coin halves returns. Holding k punctual homes out of round 0, so that the latecomers always have company, is untried: it distorts the baseline.
+
+Backups are kept through the day after the delivery day. They had ended with the horizon, so without a lookahead a disk lost after midnight could not cancel its night load.
