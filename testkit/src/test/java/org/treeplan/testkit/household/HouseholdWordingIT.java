@@ -162,12 +162,20 @@ class HouseholdWordingIT {
 
     cluster.sendRequest("PUT", "opt-out/" + date, null);
     runAndOpenPage(date, 21);
-    assertThat(getText("#opt-out-note")).contains("is counted");
+    // A lone opt-out is a move to a plan that a total has had, so a private coin decides on it.
+    String source = cluster.sendRequest("GET", "instruction/" + date, null).get("source").asText();
+    boolean isCounted = source.equals("selection");
+    assertThat(getText("#opt-out-note")).contains(isCounted ? "is counted" : "was not counted");
     cluster.sendRequest("DELETE", "opt-out/" + date, null);
     openPage(date);
-    assertThat(getText("#plan-name")).isEqualTo("evening");
-    assertThat(getText("#amendment")).doesNotContain("cooperative");
-    assertThat(getText("#content")).doesNotContain("adjustment chose", "new ones");
+    assertThat(getText("#plan-name")).isEqualTo(isCounted ? "evening" : "night");
+    if (isCounted) {
+      assertThat(getText("#amendment")).doesNotContain("cooperative");
+      assertThat(getText("#content")).doesNotContain("adjustment chose", "new ones");
+    } else {
+      assertThat(getText("#amendment")).isEqualTo(notice);
+      assertThat(getText("#content")).contains("adjustment chose").doesNotContain("new ones");
+    }
 
     cluster.submitPlans(date, 900, "evening", "night");
     openPage(date);
