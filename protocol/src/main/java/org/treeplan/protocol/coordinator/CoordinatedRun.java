@@ -50,6 +50,7 @@ final class CoordinatedRun {
 
   final WaitingMembers waitingMembers;
   final SeenTotals seenTotals;
+  final Timeline timeline;
 
   /** Per zone. */
   final List<LookaheadGate> lookaheadGates;
@@ -80,6 +81,7 @@ final class CoordinatedRun {
     this.routes = routes;
     this.spec = spec;
     scheduler = new CancellableScheduler(environment.scheduler());
+    timeline = new Timeline(scheduler);
     RosterIndex roster = getState().createRosterIndex(spec.roster());
     rosterPolicy = new RosterPolicy(roster, spec.request().tree());
 
@@ -177,6 +179,11 @@ final class CoordinatedRun {
                     callbacks.execute(() -> callbacks.schedule(RETRY_NANOS, retry));
                   }
                 });
+  }
+
+  void logTimeline(String title) {
+    timeline.logLine(
+        spec.id(), environment.wallClockMillis().getAsLong() - spec.getStartAtMillis(), title);
   }
 
   long getMillisUntilClose() {

@@ -103,6 +103,7 @@ final class Epoch {
     committer.setBase(head);
     run.unfinishedJoins = run.unfinishedJoins.filter(unused -> !hasRounds);
     iteration = null;
+    run.timeline.recordWait("ledger");
     run.waitingMembers.recordReset(head.tokens());
 
     askRoot(
@@ -146,8 +147,22 @@ final class Epoch {
             run.spec.getStartAtMillis() - nowMillis,
             run.getState().getGateClosureMillis(run.spec.key()) - nowMillis,
             run.getMillisUntilClose());
+    String title =
+        iteration == null
+            ? "LOAD"
+            : "%s %d/%d".formatted(iteration.getKind(), grant.grant().epoch(), (int) lastId);
+    Timeline.Step times = run.timeline.startStep("decide", 1);
     new DecisionCall(run, scheduler, calls, root, this::end)
-        .start(task, hasRounds, uncommittedNanos, result -> handleResult(task, result));
+        .start(
+            task,
+            hasRounds,
+            uncommittedNanos,
+            result -> {
+              times.recordAnswer(() -> "agent " + root.agent());
+              times.close();
+              run.logTimeline(title);
+              handleResult(task, result);
+            });
   }
 
   private void handleResult(RoleTask.Decide task, RoleResult result) {
@@ -228,6 +243,7 @@ final class Epoch {
   }
 
   private void takeAction(RoleResult.Decision decision) {
+    run.timeline.recordWait(decision.round().isPresent() ? "record" : "apply");
     switch (decision.action()) {
       case ITERATE -> {
         Order order = decision.order().orElseThrow();
@@ -307,6 +323,7 @@ final class Epoch {
 
   /** Passes the iteration's duration to {@code onFinished}. */
   private void startIteration(Order order, LongConsumer onFinished) {
+    run.timeline.recordWait("pause");
     if (order.redraws() || layout.needsRedraw()) {
       layout =
           new Layout(

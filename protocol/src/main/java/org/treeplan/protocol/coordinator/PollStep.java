@@ -15,6 +15,7 @@ import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.protocol.authority.DropReason;
 import org.treeplan.protocol.message.CohortPoll;
@@ -48,6 +49,7 @@ final class PollStep {
   private final Map<Integer, Message.RelayPoll> pendingByGateway = new TreeMap<>();
   private final Map<Integer, List<CohortSum>> partsByCohort = new TreeMap<>();
   private long resendAfterNanos = FIRST_RESEND_NANOS;
+  private Timeline.@Nullable Step times;
   private boolean isFinished;
 
   PollStep(IterationContext context, int wave, Consumer<List<Result>> onFinished) {
@@ -86,6 +88,7 @@ final class PollStep {
               context.rules().withWaitNanos(context.getWaitNanos())));
     }
     pendingByGateway.forEach(run.environment.network()::send);
+    times = run.timeline.startStep("poll", gateways.length);
     context.scheduler().schedule(TICK_NANOS, this::checkGateways);
   }
 
@@ -97,6 +100,9 @@ final class PollStep {
                 && reply.wave() == wave
                 && pendingByGateway.remove(gateway) != null,
             DropReason.OUT_OF_TURN)) {
+      int answerCount = reply.answers().stream().mapToInt(group -> group.agents().length).sum();
+      Objects.requireNonNull(times)
+          .recordAnswer(() -> "gateway %d, %d homes".formatted(gateway, answerCount));
       run.attendance.recordReply(gateway, reply);
       reply.answers().forEach(this::recordReports);
       reply
@@ -199,6 +205,7 @@ final class PollStep {
   private void finishIfComplete() {
     if (pendingByGateway.isEmpty() && !isFinished) {
       isFinished = true;
+      Objects.requireNonNull(times).close();
       onFinished.accept(partsByCohort.values().stream().map(this::mergeParts).toList());
     }
   }

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -123,8 +124,17 @@ final class RoleCalls {
     if (assignments.isEmpty()) {
       onResults.accept(List.of());
     } else {
-      new StepCall<>(run.getDetector(step), resultType, wait, onResults).start(assignments);
+      new StepCall<>(run.getDetector(step), resultType, wait, onResults).start(step, assignments);
     }
+  }
+
+  String describeRequest(Call.RoleRequest request) {
+    return "agent %d, gateway %d, %d new keys, %d sealed inputs"
+        .formatted(
+            request.agent(),
+            run.getGateway(request.agent()),
+            request.task() instanceof RoleTask.CheckList list ? list.newKeys().size() : 0,
+            request.task().streamSealed().count());
   }
 
   private final class StepCall<T extends RoleResult> {
@@ -137,6 +147,7 @@ final class RoleCalls {
     private final List<Optional<T>> results = new ArrayList<>();
     private @Nullable Consumer<List<Optional<T>>> onResults;
     private @Nullable ReplyWindow window;
+    private Timeline.@Nullable Step times;
     private long sentNanos = startNanos;
 
     StepCall(
@@ -150,7 +161,7 @@ final class RoleCalls {
       this.onResults = onResults;
     }
 
-    void start(List<Assignment> assignments) {
+    void start(CoordinatedRun.Step step, List<Assignment> assignments) {
       int sentCount = 0;
       int unsuspectedCount = 0;
 
@@ -173,6 +184,7 @@ final class RoleCalls {
           detector.recordMiss(agent, startNanos);
         }
       }
+      times = run.timeline.startStep(step.name().toLowerCase(Locale.ROOT), assignments.size());
       window =
           new ReplyWindow(
               scheduler,
@@ -202,7 +214,9 @@ final class RoleCalls {
       if (isExpected) {
         onResult.run();
       }
-      if (missingByIndex.remove(index) != null) {
+      Call.RoleRequest request = missingByIndex.remove(index);
+      if (request != null) {
+        Objects.requireNonNull(times).recordAnswer(() -> describeRequest(request));
         results.set(index, isExpected ? Optional.of(resultType.cast(result)) : Optional.empty());
         replies.recordAnswer();
         if (missingByIndex.isEmpty()) {
@@ -282,6 +296,7 @@ final class RoleCalls {
       Consumer<List<Optional<T>>> callback = onResults;
       List<Optional<T>> finished = List.copyOf(results);
       onResults = null;
+      Objects.requireNonNull(times).close();
       if (LOG.isDebugEnabled() && results.contains(Optional.empty())) {
         LOG.debug(
             "After {} ms, {} of {} results of type {} are missing; silent agents: {}",

@@ -65,6 +65,7 @@ final class RootElection {
     byte[] publicKey = response.sender().publicKey();
     if (response.result() instanceof RoleResult.Acceptance acceptance
         && Keys.isValidPublicKey(publicKey)) {
+      run.timeline.recordWait("invite");
       invitations.cancel();
       invitedByRequestId.clear();
       grantEpoch(new Party(agent, publicKey), acceptance.seedShare());
