@@ -18,6 +18,7 @@ import org.treeplan.node.http.HttpApi;
 import org.treeplan.node.tls.Credentials;
 import org.treeplan.node.transport.EventLoopScheduler;
 import org.treeplan.node.transport.GatewayDirectory;
+import org.treeplan.node.transport.GatewayTransport;
 import org.treeplan.node.transport.Transport;
 import org.treeplan.node.transport.TransportSettings;
 import org.treeplan.protocol.authority.DropCounter;
@@ -40,6 +41,7 @@ public final class GatewayProcess implements HttpApi {
   private final GatewayConfig config;
   private final Credentials credentials;
   private final Transport<Message> transport;
+  private final GatewayTransport<Message> gatewayTransport;
   private final StandaloneGateway node;
 
   private GatewayProcess(NodeProcess process, ProcessSettings settings) throws IOException {
@@ -50,20 +52,23 @@ public final class GatewayProcess implements HttpApi {
     GatewayDirectory directory =
         new GatewayDirectory(
             new ReplicaStore(config.cluster(), configDirectory, settings.dataDirectory()),
+            scheduler,
             this::fetchHosts);
     transport =
         process.addTransport(
             credentials, scheduler, directory, TransportSettings.createForGateway(), linkFaults);
+    gatewayTransport = process.addGatewayTransport(transport, scheduler);
     node =
         new StandaloneGateway(
             credentials.getPeer(),
-            scheduler,
-            transport,
+            gatewayTransport,
+            gatewayTransport,
             drops,
             new SecureRandom(),
             () -> {
               directory.invalidateKeys();
               transport.reauthorizePeers();
+              gatewayTransport.reauthorizeHosts();
             });
     node.watchGateways(
         new Reply.Gateways(List.of(), directory.getReplicaRecords()), directory::replaceReplicas);
@@ -103,7 +108,8 @@ public final class GatewayProcess implements HttpApi {
   private void startServices(NodeProcess process, ProcessSettings settings) throws IOException {
     transport.setDisconnectListener(node::onDisconnected);
     transport.start(node::receive);
-    transport.listen(settings.getTransportBindAddress(config.transportAddress()));
+    gatewayTransport.start(node::receive, node::onDisconnected);
+    gatewayTransport.listen(settings.getTransportBindAddress(config.transportAddress()));
     node.start();
     process.startHttpServer(
         settings.getApiBindAddress(config.apiAddress()),

@@ -20,6 +20,7 @@ import org.treeplan.node.tls.CertificateAuthority;
 import org.treeplan.node.tls.Certificates;
 import org.treeplan.node.tls.Credentials;
 import org.treeplan.node.transport.EventLoopScheduler;
+import org.treeplan.node.transport.GatewayTransport;
 import org.treeplan.node.transport.PeerDirectory;
 import org.treeplan.node.transport.RegistryDirectory;
 import org.treeplan.node.transport.Transport;
@@ -27,6 +28,8 @@ import org.treeplan.node.transport.TransportSettings;
 import org.treeplan.node.upgrade.LedgerUpgrade;
 import org.treeplan.protocol.authority.DropCounter;
 import org.treeplan.protocol.coordinator.ReplicaNode;
+import org.treeplan.protocol.gateway.Gateway;
+import org.treeplan.protocol.gateway.GatewayNode;
 import org.treeplan.protocol.ledger.Ledger;
 import org.treeplan.protocol.ledger.LedgerState;
 import org.treeplan.protocol.ledger.ReplicaEnvironment;
@@ -79,18 +82,23 @@ public final class LedgerProcess {
     Ledger ledger = new Ledger(new LedgerUpgrade(log, migrating, settings.dataDirectory()), state);
 
     EventLoopScheduler scheduler = new EventLoopScheduler();
-    PeerDirectory directory = new RegistryDirectory(config.cluster(), ledger, scheduler);
+    PeerDirectory directory = new RegistryDirectory(config.cluster(), ledger);
     Transport<Message> transport =
         process.addTransport(
             credentials, scheduler, directory, TransportSettings.createForGateway(), linkFaults);
+    GatewayTransport<Message> gatewayTransport =
+        process.addGatewayTransport(transport, new EventLoopScheduler("treeplan-relay"));
+    var gateway = new GatewayNode(gatewayTransport, gatewayTransport, drops);
     ReplicaNode node =
         new ReplicaNode(
             new ReplicaEnvironment(
-                ledger, authority.toLedgerKey(), scheduler, transport, clock::millis, drops));
+                ledger, authority.toLedgerKey(), scheduler, transport, clock::millis, drops),
+            Gateway.createProxy(gateway, gatewayTransport));
     ClusterConfig.Replica replica = config.getReplica();
     transport.setDisconnectListener(node::onDisconnected);
     transport.start(node::receive);
-    transport.listen(settings.getTransportBindAddress(replica.transportAddress()));
+    gatewayTransport.start(gateway::receive, gateway::onDisconnected);
+    gatewayTransport.listen(settings.getTransportBindAddress(replica.transportAddress()));
     node.start();
 
     LedgerApi api =

@@ -20,7 +20,7 @@ public abstract class ClusterDirectory implements PeerDirectory {
       List<ReplicaRecord> records, List<Integer> peers, Map<Integer, Endpoint> addresses) {}
 
   private final ClusterConfig cluster;
-  private Replicas replicas;
+  private volatile Replicas replicas;
 
   ClusterDirectory(ClusterConfig cluster) {
     this.cluster = cluster;
@@ -40,22 +40,26 @@ public abstract class ClusterDirectory implements PeerDirectory {
 
   @Override
   public Optional<Endpoint> findAddress(int peer) {
-    return Optional.ofNullable(refreshReplicas().addresses().get(peer));
+    return Peers.isReplica(peer)
+        ? Optional.ofNullable(refreshReplicas().addresses().get(peer))
+        : Optional.empty();
   }
 
   @Override
   public final CompletableFuture<Authorization> authorizePeer(int peer, String keyFingerprint) {
-    return refreshReplicas().addresses().containsKey(peer)
+    return Peers.isReplica(peer) && refreshReplicas().addresses().containsKey(peer)
         ? CompletableFuture.completedFuture(Authorization.of(PeerKind.OPERATOR))
         : authorizeOtherPeer(peer, keyFingerprint);
   }
 
   private Replicas refreshReplicas() {
     List<ReplicaRecord> records = getReplicaRecords();
-    if (!records.equals(replicas.records())) {
-      replicas = indexReplicas(cluster, records);
+    Replicas current = replicas;
+    if (!records.equals(current.records())) {
+      current = indexReplicas(cluster, records);
+      replicas = current;
     }
-    return replicas;
+    return current;
   }
 
   private static Replicas indexReplicas(ClusterConfig cluster, List<ReplicaRecord> records) {

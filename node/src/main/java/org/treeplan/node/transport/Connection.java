@@ -11,7 +11,6 @@ import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.security.cert.CertificateException;
-import java.security.cert.X509Certificate;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Objects;
@@ -23,9 +22,6 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.treeplan.node.runtime.FatalErrors;
-import org.treeplan.node.tls.Certificates;
-import org.treeplan.node.tls.Pem;
-import org.treeplan.protocol.registry.Fingerprints;
 import org.treeplan.protocol.runtime.HostRefusal;
 import org.treeplan.protocol.runtime.Peers;
 
@@ -111,7 +107,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
   /** Writes and releases {@code frames}. */
   void writeFrames(ByteBuf frames) {
     idleIntervalCount = 0;
-    context.metrics().sentBytes += frames.readableBytes();
+    context.metrics().sentBytes.add(frames.readableBytes());
     // A follower may apply a revocation only at the read barrier of the query that it now answers.
     reauthorizeIfStale();
     long delayNanos = isClosed ? LinkFaults.DROP : context.faults().getDelayNanos(peer);
@@ -151,7 +147,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
             ? TransportSettings.HOST_INTERVAL_FACTOR
             : 1;
     if (++silentIntervalCount > MAX_SILENT_INTERVALS * intervalCount) {
-      context.metrics().silentConnections++;
+      context.metrics().silentConnections.increment();
       close();
     } else if (hasOpened() && !isOutputShutDown) {
       if (++idleIntervalCount >= intervalCount) {
@@ -181,23 +177,18 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
   public void userEventTriggered(ChannelHandlerContext handlerContext, Object event)
       throws SSLPeerUnverifiedException, CertificateException {
     if (event instanceof SslHandshakeCompletionEvent handshake && handshake.isSuccess()) {
-      // The session would retain its own certificate in parsed form, which takes 6 KB.
-      X509Certificate certificate =
-          Pem.parseCertificate(
-              channel
-                  .pipeline()
-                  .get(SslHandler.class)
-                  .engine()
-                  .getSession()
-                  .getPeerCertificates()[0]
-                  .getEncoded());
-      peer = Certificates.getPeer(certificate);
-      keyFingerprint = Fingerprints.hashBytes(certificate.getPublicKey().getEncoded());
-      if (dialedPeer.orElse(peer) == peer) {
-        checkAuthorization();
-      } else {
-        refusePeer("expected peer " + dialedPeer.getAsInt() + ", but peer " + peer + " answered");
-      }
+      authorizePeer(PeerIdentity.read(channel.pipeline().get(SslHandler.class)));
+    }
+  }
+
+  /** Must be called once, after the TLS handshake. */
+  void authorizePeer(PeerIdentity identity) {
+    peer = identity.peer();
+    keyFingerprint = identity.keyFingerprint();
+    if (dialedPeer.orElse(peer) == peer) {
+      checkAuthorization();
+    } else {
+      refusePeer("expected peer " + dialedPeer.getAsInt() + ", but peer " + peer + " answered");
     }
   }
 
@@ -208,7 +199,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
       int byteCount = input.readableBytes();
       silentIntervalCount = 0;
       lastInputNanos = System.nanoTime();
-      context.metrics().receivedBytes += byteCount;
+      context.metrics().receivedBytes.add(byteCount);
       reader.readFrames(input);
       rateLimiter.recordRead(
           byteCount, lastInputNanos, context.settings().getLimits(kind).framesPerSecond());
@@ -305,7 +296,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
 
   @Override
   public void onMessageSkipped(int length) {
-    context.metrics().droppedMessages++;
+    context.metrics().droppedMessages.increment();
     context
         .log()
         .logWarning(
@@ -353,7 +344,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
     context
         .directory()
         .authorizePeer(peer, keyFingerprint)
-        .whenComplete(
+        .whenCompleteAsync(
             (result, failure) -> {
               if (failure == null) {
                 onAuthorizationResult(result);
@@ -362,7 +353,8 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
               } else {
                 refusePeer("the ledger did not confirm the key of peer " + peer);
               }
-            });
+            },
+            context.scheduler()::executeInLoop);
   }
 
   private void onAuthorizationResult(Authorization result) {
@@ -373,7 +365,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
       refusePeer("peer " + peer + " is not enrolled, or the ledger is still starting");
     } else if (!isHelloSent
         && Peers.isHost(peer)
-        && context.metrics().connectedHosts >= context.settings().maxHostCount()) {
+        && context.metrics().connectedHosts.get() >= context.settings().maxHostCount()) {
       refusePeer(
           "this process has its maximum of "
               + context.settings().maxHostCount()
@@ -381,8 +373,10 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
     } else if (!isHelloSent && !isClosed && channel.isActive()) {
       kind = result.kind().get();
       if (Peers.isHost(peer)) {
-        context.metrics().connectedHosts++;
-        channel.closeFuture().addListener(closed -> context.metrics().connectedHosts--);
+        context.metrics().connectedHosts.incrementAndGet();
+        channel
+            .closeFuture()
+            .addListener(closed -> context.metrics().connectedHosts.decrementAndGet());
       }
       isHelloSent = true;
       writeFrames(PeerInfo.LOCAL.writeHello(channel.alloc().ioBuffer()));
@@ -394,17 +388,14 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
     if (hasOpened() && !isClosed) {
       openedNanos = System.nanoTime();
       context.refusal().set(null);
-      context.metrics().openedConnections++;
+      context.metrics().openedConnections.increment();
       links.apply(peer).addConnection(this);
     }
   }
 
   private void refusePeer(String reason) {
     if (!isClosed) {
-      context.metrics().refusedConnections++;
-      context
-          .log()
-          .logWarning("Refused the connection with {}: {}", channel.remoteAddress(), reason);
+      context.recordRefusal(channel, reason);
       close();
     }
   }

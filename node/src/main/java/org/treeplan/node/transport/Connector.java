@@ -1,25 +1,18 @@
 package org.treeplan.node.transport;
 
 import io.netty.bootstrap.Bootstrap;
-import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.Epoll;
-import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import io.netty.util.concurrent.Future;
-import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.OptionalInt;
 import java.util.Set;
@@ -27,7 +20,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
-import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import javax.net.ssl.SSLException;
 import org.treeplan.node.config.Endpoint;
@@ -35,7 +27,10 @@ import org.treeplan.node.crypto.NativeProvider;
 import org.treeplan.node.tls.Credentials;
 import org.treeplan.node.tls.Tls;
 
-/** Accepts and dials mutual TLS connections, with epoll and BoringSSL where they are available. */
+/**
+ * Dials mutual TLS connections and adopts accepted ones, with epoll and BoringSSL where they are
+ * available.
+ */
 @SuppressWarnings(
     "FutureReturnValueIgnored") // Every failure closes the channel, which is observed.
 final class Connector {
@@ -48,58 +43,39 @@ final class Connector {
   private static final Executor RESOLVER =
       Executors.newFixedThreadPool(4, new DefaultThreadFactory("treeplan-resolver", true));
 
-  /** Signs and verifies for inbound handshakes, so that a burst of them does not stall the loop. */
-  private static final Executor HANDSHAKE_EXECUTOR =
-      Executors.newFixedThreadPool(
-          Runtime.getRuntime().availableProcessors(),
-          new DefaultThreadFactory("treeplan-handshake", true));
-
   private final TransportContext context;
   private final IntFunction<RemoteLink> links;
   private final SslContext clientTls;
-  private final Credentials credentials;
   private final Set<Connection> connections = ConcurrentHashMap.newKeySet();
 
-  Connector(TransportContext context, Credentials credentials, IntFunction<RemoteLink> links)
-      throws SSLException {
+  Connector(TransportContext context, SslContext clientTls, IntFunction<RemoteLink> links) {
     this.context = context;
     this.links = links;
-    clientTls =
-        buildTlsContext(
-            SslContextBuilder.forClient().keyManager(Tls.createKeyManager(credentials)),
-            credentials);
-    this.credentials = credentials;
+    this.clientTls = clientTls;
   }
 
-  /** Returns a live view that includes connections in their handshake. */
+  static SslContext createClientTls(Credentials credentials) throws SSLException {
+    return buildTlsContext(
+        SslContextBuilder.forClient().keyManager(Tls.createKeyManager(credentials)), credentials);
+  }
+
+  EventLoop getEventLoop() {
+    return context.scheduler().getEventLoop();
+  }
+
+  /** Returns a live view that includes outbound connections in their handshake. */
   Set<Connection> getConnections() {
     return connections;
   }
 
-  InetSocketAddress listen(InetSocketAddress address) throws IOException {
-    SslContext serverTls =
-        buildTlsContext(
-            SslContextBuilder.forServer(credentials.privateKey(), credentials.certificate())
-                .clientAuth(ClientAuth.REQUIRE),
-            credentials);
-    HandshakeQueue handshakes =
-        new HandshakeQueue(context, channel -> initializeInbound(channel, serverTls));
-    ChannelFuture binding =
-        new ServerBootstrap()
-            .group(context.scheduler().getEventLoop())
-            .channel(
-                Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
-            .option(ChannelOption.SO_REUSEADDR, true)
-            .childHandler(createInitializer(handshakes::addChannel))
-            .bind(resolveAddress(address))
-            .awaitUninterruptibly();
-    if (!binding.isSuccess()) {
-      throw new IOException(
-          "cannot listen on %s:%d: %s"
-              .formatted(address.getHostString(), address.getPort(), binding.cause()),
-          binding.cause());
+  /** Serves an inbound {@code channel} that has finished its handshake, and is on this loop. */
+  void adoptChannel(Channel channel, PeerIdentity identity) {
+    Connection connection = addConnection(channel, OptionalInt.empty());
+    if (context.scheduler().isClosed()) {
+      connection.close();
+    } else {
+      connection.authorizePeer(identity);
     }
-    return (InetSocketAddress) binding.channel().localAddress();
   }
 
   /** Ends in a call to {@link RemoteLink#addConnection} or to {@link Dial#reportFailure}. */
@@ -137,9 +113,9 @@ final class Connector {
   }
 
   private void initializeOutbound(Channel channel, Dial dial) {
-    Connection connection =
-        addConnection(
-            channel, clientTls.newHandler(channel.alloc()), OptionalInt.of(dial.getPeer()));
+    configureChannel(channel);
+    channel.pipeline().addLast(clientTls.newHandler(channel.alloc()));
+    Connection connection = addConnection(channel, OptionalInt.of(dial.getPeer()));
     dial.setCloser(connection::cancel);
     channel
         .closeFuture()
@@ -152,35 +128,20 @@ final class Connector {
             });
   }
 
-  private Future<Channel> initializeInbound(Channel channel, SslContext serverTls) {
-    SslHandler tls = serverTls.newHandler(channel.alloc(), HANDSHAKE_EXECUTOR);
-    addConnection(channel, tls, OptionalInt.empty());
-    return tls.handshakeFuture();
-  }
-
-  private Connection addConnection(Channel channel, SslHandler tls, OptionalInt dialedPeer) {
+  private Connection addConnection(Channel channel, OptionalInt dialedPeer) {
     Connection connection = new Connection(context, channel, links, dialedPeer);
     connections.add(connection);
     channel.closeFuture().addListener(closed -> connections.remove(connection));
-    channel.config().setAllocator(SendQueue.ALLOCATOR).setWriteBufferWaterMark(WATER_MARK);
-    channel.pipeline().addLast(tls, connection);
+
+    channel.pipeline().addLast(connection);
     return connection;
   }
 
-  private static ChannelInitializer<Channel> createInitializer(Consumer<Channel> initializer) {
-    return new ChannelInitializer<>() {
-      @Override
-      protected void initChannel(Channel channel) {
-        initializer.accept(channel);
-      }
-    };
+  static void configureChannel(Channel channel) {
+    channel.config().setAllocator(SendQueue.ALLOCATOR).setWriteBufferWaterMark(WATER_MARK);
   }
 
-  private static InetSocketAddress resolveAddress(InetSocketAddress address) {
-    return new InetSocketAddress(address.getHostString(), address.getPort());
-  }
-
-  private static SslContext buildTlsContext(SslContextBuilder builder, Credentials credentials)
+  static SslContext buildTlsContext(SslContextBuilder builder, Credentials credentials)
       throws SSLException {
     int localPeer = credentials.getPeer();
     return builder

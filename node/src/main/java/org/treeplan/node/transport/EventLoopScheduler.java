@@ -34,9 +34,11 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
   private volatile boolean isClosed;
 
   public EventLoopScheduler() {
-    this(
-        new Loop(Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory()),
-        true);
+    this("treeplan-node");
+  }
+
+  public EventLoopScheduler(String threadName) {
+    this(new Loop(threadName), true);
   }
 
   private EventLoopScheduler(Loop loop, boolean ownsLoop) {
@@ -93,6 +95,19 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
     close();
   }
 
+  static IoHandlerFactory createIoHandlerFactory() {
+    return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+  }
+
+  /** Runs {@code task} within this call on the loop, and otherwise like {@link #execute}. */
+  void executeInLoop(Runnable task) {
+    if (loop.inEventLoop()) {
+      runTask(task);
+    } else {
+      execute(task);
+    }
+  }
+
   boolean isClosed() {
     return isClosed;
   }
@@ -121,7 +136,7 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
     }
   }
 
-  private static void runTask(Runnable task) {
+  static void runTask(Runnable task) {
     try {
       task.run();
     } catch (RuntimeException | Error e) {
@@ -139,8 +154,8 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
 
     private final Map<Long, List<Runnable>> timersByDeadline = new HashMap<>();
 
-    Loop(IoHandlerFactory ioHandlerFactory) {
-      super(null, new DefaultThreadFactory("treeplan-node"), ioHandlerFactory);
+    Loop(String threadName) {
+      super(null, new DefaultThreadFactory(threadName), createIoHandlerFactory());
     }
 
     /**

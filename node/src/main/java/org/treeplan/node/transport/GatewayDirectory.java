@@ -7,6 +7,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.treeplan.node.config.ReplicaStore;
@@ -25,15 +27,19 @@ public final class GatewayDirectory extends ClusterDirectory {
   private final Function<int[], CompletableFuture<Reply.Hosts>> ledger;
   private final Queue<Lookup> waitingLookups = new ArrayDeque<>();
   private final ReplicaStore store;
-  private List<ReplicaRecord> replicas;
+  private final Executor eventLoop;
+  private final AtomicLong keyVersion = new AtomicLong();
+  private volatile List<ReplicaRecord> replicas;
   private boolean isQuerying;
-  private long keyVersion;
 
-  /** {@code ledger} returns the records of the given hosts, and completes on the event loop. */
+  /** {@code ledger} returns the records of the given hosts, and completes on {@code eventLoop}. */
   public GatewayDirectory(
-      ReplicaStore store, Function<int[], CompletableFuture<Reply.Hosts>> ledger) {
+      ReplicaStore store,
+      Executor eventLoop,
+      Function<int[], CompletableFuture<Reply.Hosts>> ledger) {
     super(store.cluster());
     this.store = store;
+    this.eventLoop = eventLoop;
     replicas = store.readReplicas();
     this.ledger = ledger;
   }
@@ -53,19 +59,22 @@ public final class GatewayDirectory extends ClusterDirectory {
 
   /** Marks all earlier authorizations as stale. */
   public void invalidateKeys() {
-    keyVersion++;
+    keyVersion.incrementAndGet();
   }
 
   @Override
   public long getKeyVersion() {
-    return keyVersion;
+    return keyVersion.get();
   }
 
   @Override
   CompletableFuture<Authorization> authorizeOtherPeer(int peer, String keyFingerprint) {
     Lookup lookup = new Lookup(peer, keyFingerprint, new CompletableFuture<>());
-    waitingLookups.add(lookup);
-    startQueryIfIdle();
+    eventLoop.execute(
+        () -> {
+          waitingLookups.add(lookup);
+          startQueryIfIdle();
+        });
     return lookup.result();
   }
 

@@ -1,9 +1,9 @@
 package org.treeplan.node.transport;
 
 import io.netty.channel.Channel;
-import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.Future;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.function.Function;
@@ -12,7 +12,7 @@ import org.treeplan.node.runtime.ConnectionBudget;
 /**
  * Bounds the concurrent inbound TLS handshakes. Further connections wait unread, at the cost of a
  * file descriptor each: closing them would make their hosts back off while this process is idle.
- * Used only on the event loop.
+ * Thread-safe.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Closing a channel cannot be retried.
 final class HandshakeQueue {
@@ -32,6 +32,8 @@ final class HandshakeQueue {
   /** Oldest first. */
   private final Set<Channel> waitingChannels = new LinkedHashSet<>();
 
+  private final Set<Channel> startedChannels = new HashSet<>();
+
   /**
    * {@code startHandshake} returns a future that completes when the handshake succeeds or fails.
    */
@@ -40,17 +42,18 @@ final class HandshakeQueue {
     this.startHandshake = startHandshake;
   }
 
-  void addChannel(Channel channel) {
+  /** {@code channel} must not be reading yet. */
+  synchronized void addChannel(Channel channel) {
     if (!tryStartHandshake(channel)) {
-      channel.config().setAutoRead(false);
+
       waitingChannels.add(channel);
-      channel.closeFuture().addListener(closed -> waitingChannels.remove(channel));
+      channel.closeFuture().addListener(closed -> removeChannel(channel));
     }
     long capacity =
         Math.min(
             MAX_WAITING_COUNT,
-            context.settings().maxHostCount() - context.metrics().connectedHosts);
-    while (waitingChannels.size() > capacity) {
+            context.settings().maxHostCount() - context.metrics().connectedHosts.get());
+    while (waitingChannels.size() > Math.max(0, capacity)) {
       refuseChannel(waitingChannels.iterator().next());
     }
   }
@@ -60,7 +63,7 @@ final class HandshakeQueue {
         budget.admitConnection(
             channel.remoteAddress(),
             () -> {
-              if (channel.pipeline().get(SslHandler.class) != null) {
+              if (startedChannels.contains(channel)) {
                 refuseChannel(channel);
               }
             });
@@ -68,25 +71,26 @@ final class HandshakeQueue {
       return false;
     }
     waitingChannels.remove(channel);
-    startHandshake
-        .apply(channel)
-        .addListener(
-            completed -> {
-              lease.release();
-              context.scheduler().execute(this::startNextHandshake);
-            });
-    channel.config().setAutoRead(true);
+    startedChannels.add(channel);
+    startHandshake.apply(channel).addListener(completed -> finishHandshake(channel, lease));
+
     return true;
   }
 
-  private void startNextHandshake() {
+  private synchronized void removeChannel(Channel channel) {
+    waitingChannels.remove(channel);
+  }
+
+  private synchronized void finishHandshake(Channel channel, ConnectionBudget.Lease lease) {
+    startedChannels.remove(channel);
+    lease.release();
     if (!waitingChannels.isEmpty()) {
       tryStartHandshake(waitingChannels.iterator().next());
     }
   }
 
   private void refuseChannel(Channel channel) {
-    context.metrics().refusedConnections++;
+    context.metrics().refusedConnections.increment();
     waitingChannels.remove(channel);
     channel.close();
   }

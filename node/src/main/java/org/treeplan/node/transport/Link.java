@@ -1,6 +1,5 @@
 package org.treeplan.node.transport;
 
-import org.treeplan.protocol.schema.WireWriter;
 
 /** The output to one peer. Messages sent in one loop turn are coalesced and flushed at its end. */
 abstract class Link {
@@ -13,8 +12,8 @@ abstract class Link {
     queue = new SendQueue(context.outputBudget(), context.metrics());
   }
 
-  void sendMessage(WireWriter message) {
-    queue.addMessage(message);
+  void sendMessage(byte[] body, int length) {
+    queue.addMessage(body, length);
     scheduleFlush();
   }
 

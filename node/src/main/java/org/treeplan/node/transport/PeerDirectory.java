@@ -5,7 +5,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.treeplan.node.config.Endpoint;
 
-/** Addresses and key status of peers. Called on the event loop. */
+/** Addresses and key status of peers. That of a node that listens is thread-safe. */
 public interface PeerDirectory {
   /** Returns the peer numbers of the ledger replicas. */
   List<Integer> getReplicas();
@@ -18,7 +18,7 @@ public interface PeerDirectory {
   /** Returns the address of {@code peer}, if this node dials it. */
   Optional<Endpoint> findAddress(int peer);
 
-  /** Completes on the event loop. Fails if the ledger cannot be asked for now. */
+  /** Completes on any thread. Fails if the ledger cannot be asked for now. */
   CompletableFuture<Authorization> authorizePeer(int peer, String keyFingerprint);
 
   /**

@@ -1,18 +1,18 @@
 package org.treeplan.node.transport;
 
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.treeplan.protocol.runtime.Peers;
 import org.treeplan.protocol.runtime.SoftwareReport;
 
-/** The software versions of a transport's peers. Only {@link #findVersion} is thread-safe. */
+/** The software versions of a transport's peers. Thread-safe. */
 final class PeerVersions {
   /** Bounds a report, since each host names its own version. Further ones are merged. */
   static final int MAX_GROUP_COUNT = 16;
@@ -20,38 +20,38 @@ final class PeerVersions {
   /** Exceeds the longest interval between the attempts of a refused host. */
   private static final long REFUSAL_EXPIRY_NANOS = TimeUnit.MINUTES.toNanos(2);
 
-  private final Map<Integer, String> versionsByPeer = new ConcurrentHashMap<>();
+  private final Map<Integer, String> versionsByPeer = new HashMap<>();
   private final Map<String, BitSet> connectedHosts = new TreeMap<>();
   private final Map<String, BitSet> refusedHosts = new TreeMap<>();
 
   /** Oldest first. */
   private final Map<Integer, Long> refusalNanosByHost = new LinkedHashMap<>();
 
-  void addPeer(int peer, String version) {
+  synchronized void addPeer(int peer, String version) {
     removePeer(peer);
     versionsByPeer.put(peer, version);
     addHost(connectedHosts, peer, version);
     removeHost(refusedHosts, peer);
   }
 
-  void removePeer(int peer) {
+  synchronized void removePeer(int peer) {
     versionsByPeer.remove(peer);
     removeHost(connectedHosts, peer);
   }
 
   /** Records a peer that has sent the HELLO of another {@code wireVersion}. */
-  void recordRefusal(int peer, int wireVersion, long nowNanos) {
+  synchronized void recordRefusal(int peer, int wireVersion, long nowNanos) {
     removeHost(refusedHosts, peer);
     addHost(refusedHosts, peer, "wire-" + wireVersion);
     refusalNanosByHost.remove(peer);
     refusalNanosByHost.put(peer, nowNanos);
   }
 
-  Optional<String> findVersion(int peer) {
+  synchronized Optional<String> findVersion(int peer) {
     return Optional.ofNullable(versionsByPeer.get(peer));
   }
 
-  SoftwareReport createReport(long nowNanos) {
+  synchronized SoftwareReport createReport(long nowNanos) {
     List<Integer> expired =
         refusalNanosByHost.entrySet().stream()
             .takeWhile(refusal -> nowNanos - refusal.getValue() > REFUSAL_EXPIRY_NANOS)

@@ -34,7 +34,7 @@ final class ReadRateLimiter {
       byteCount = 0;
     } else if (frameCount + byteCount / BYTES_PER_FRAME > framesPerSecond
         && channelConfig.isAutoRead()) {
-      context.metrics().readPauses++;
+      context.metrics().readPauses.increment();
       channelConfig.setAutoRead(false);
       context.scheduler().schedule(remainingNanos, () -> channelConfig.setAutoRead(true));
     }

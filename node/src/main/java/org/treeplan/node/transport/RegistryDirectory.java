@@ -2,7 +2,6 @@ package org.treeplan.node.transport;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import org.treeplan.node.config.ClusterConfig;
 import org.treeplan.protocol.ledger.Ledger;
 import org.treeplan.protocol.ledger.LedgerState;
@@ -14,12 +13,11 @@ import org.treeplan.protocol.runtime.Peers;
 public final class RegistryDirectory extends ClusterDirectory {
   private final Ledger ledger;
   private final LedgerState state;
-  private final Executor eventLoop;
 
-  public RegistryDirectory(ClusterConfig cluster, Ledger ledger, Executor eventLoop) {
+  public RegistryDirectory(ClusterConfig cluster, Ledger ledger) {
     super(cluster);
     this.ledger = ledger;
-    this.eventLoop = eventLoop;
+
     state = ledger.getLocalState();
   }
 
@@ -40,7 +38,7 @@ public final class RegistryDirectory extends ClusterDirectory {
         ? CompletableFuture.completedFuture(authorizeLocally(peer, keyFingerprint))
         : ledger
             .read(latest -> latest)
-            .handleAsync((latest, failure) -> authorizeLocally(peer, keyFingerprint), eventLoop);
+            .handle((latest, failure) -> authorizeLocally(peer, keyFingerprint));
   }
 
   private Authorization authorizeLocally(int peer, String keyFingerprint) {

@@ -5,7 +5,6 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.protocol.runtime.Peers;
-import org.treeplan.protocol.schema.WireWriter;
 
 /**
  * The link to another peer. It sends on the newest connection, whichever side dialed it, and dials
@@ -55,8 +54,8 @@ final class RemoteLink extends Link {
   }
 
   @Override
-  void sendMessage(WireWriter message) {
-    queue.addMessage(message);
+  void sendMessage(byte[] body, int length) {
+    queue.addMessage(body, length);
     // A home gets one message per loop turn, and can work on it while thousands of others are
     // encoded.
     writeBatches(active != null && active.getKind() == PeerKind.HOME ? 0 : 1);

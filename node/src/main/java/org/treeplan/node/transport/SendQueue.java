@@ -7,7 +7,6 @@ import io.netty.util.ResourceLeakDetector;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.TimeUnit;
-import org.treeplan.protocol.schema.WireWriter;
 
 /** The bounded output to one peer, as batches of whole frames. */
 final class SendQueue {
@@ -51,21 +50,18 @@ final class SendQueue {
    * Appends a frame, or drops it if this queue holds more than half of the free budget. That
    * threshold falls as queues grow, so stalled peers cannot exhaust the memory of the others.
    */
-  void addMessage(WireWriter message) {
+  void addMessage(byte[] body, int length) {
     if (queuedBytes > Math.max(BATCH_BYTES, budget.getFreeBytes() / 2)) {
-      metrics.droppedMessages++;
+      metrics.droppedMessages.increment();
       return;
     }
-    int frameBytes = Frames.HEADER_BYTES + message.getLength();
+    int frameBytes = Frames.HEADER_BYTES + length;
     Batch batch = batches.peekLast();
     if (batch == null || batch.frames.readableBytes() + frameBytes > BATCH_BYTES) {
       batch = new Batch(Math.max(frameBytes, batch == null ? expectedBatchBytes : BATCH_BYTES));
       batches.add(batch);
     }
-    batch
-        .frames
-        .writeInt(message.getLength())
-        .writeBytes(message.getArray(), 0, message.getLength());
+    batch.frames.writeInt(length).writeBytes(body, 0, length);
     batch.messageCount++;
     queuedBytes += frameBytes;
     budget.reserve(frameBytes);
@@ -78,7 +74,7 @@ final class SendQueue {
   /** Removes the oldest batch for sending; the caller releases it. */
   ByteBuf takeBatch() {
     Batch batch = removeBatch();
-    metrics.sentMessages += batch.messageCount;
+    metrics.sentMessages.add(batch.messageCount);
     expectedBatchBytes =
         Math.min(BATCH_BYTES, Math.max(batch.frames.readableBytes(), expectedBatchBytes / 2));
     return batch.frames;
@@ -99,7 +95,7 @@ final class SendQueue {
 
   private void dropBatch() {
     Batch batch = removeBatch();
-    metrics.droppedMessages += batch.messageCount;
+    metrics.droppedMessages.add(batch.messageCount);
     batch.frames.release();
   }
 

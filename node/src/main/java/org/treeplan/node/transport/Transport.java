@@ -2,17 +2,20 @@ package org.treeplan.node.transport;
 
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.handler.ssl.SslContext;
 import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntConsumer;
+import java.util.function.IntFunction;
 import java.util.function.ObjIntConsumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +42,12 @@ public final class Transport<M> implements Network<M>, AutoCloseable {
     void receive(int peer, M message);
   }
 
+  /** A {@link Receiver} that also gets the encoded length. */
+  @FunctionalInterface
+  interface LengthReceiver<M> {
+    void receive(int peer, M message, int byteCount);
+  }
+
   private static final Logger LOG = LoggerFactory.getLogger(Transport.class);
 
   /** The transports on one thread share these buffers, which thus stay in the cache. */
@@ -53,7 +62,14 @@ public final class Transport<M> implements Network<M>, AutoCloseable {
   private final TransportContext context;
   private final Connector connector;
   private final LocalLink localLink;
-  private @Nullable Receiver<M> receiver;
+  private final Credentials credentials;
+  private final SslContext clientTls;
+
+  /** This transport and those of {@link #createSibling}. */
+  private final List<Transport<M>> family = new ArrayList<>(List.of(this));
+
+  private @Nullable LengthReceiver<M> receiver;
+  private @Nullable Listener listener;
   private IntConsumer disconnectListener = peer -> {};
   private volatile UnaryOperator<M> outputFault = UnaryOperator.identity();
   private ObjIntConsumer<M> sendObserver = (message, bytes) -> {};
@@ -82,19 +98,47 @@ public final class Transport<M> implements Network<M>, AutoCloseable {
             new InputBudget(settings.bufferBytes()),
             new ByteBudget(settings.bufferBytes()),
             this::deliverMessage);
-    connector = new Connector(context, credentials, this::getLink);
+    this.credentials = credentials;
+    clientTls = Connector.createClientTls(credentials);
+    connector = new Connector(context, clientTls, this::getLink);
     localLink = new LocalLink(context);
+  }
+
+  private Transport(Transport<M> parent, EventLoopScheduler loop, int loopCount) {
+    codec = parent.codec;
+    context = parent.context.createSibling(loop, loopCount, this::deliverMessage);
+    credentials = parent.credentials;
+    clientTls = parent.clientTls;
+    connector = new Connector(context, clientTls, this::getLink);
+    localLink = new LocalLink(context);
+  }
+
+  /**
+   * Returns a transport of the same node for other peers, on one of {@code loopCount} further
+   * loops. It shares the metrics, the software versions and the limit on hosts.
+   */
+  Transport<M> createSibling(EventLoopScheduler loop, int loopCount) {
+    Transport<M> sibling = new Transport<>(this, loop, loopCount);
+    family.add(sibling);
+    return sibling;
+  }
+
+  EventLoopScheduler getScheduler() {
+    return context.scheduler();
   }
 
   public void registerMetrics(MeterRegistry registry) {
     context.metrics().registerCounters(registry);
-    Gauge.builder(TransportMetrics.PREFIX + "connections", connector.getConnections(), Set::size)
+    Gauge.builder(
+            TransportMetrics.PREFIX + "connections",
+            family,
+            all -> all.stream().mapToInt(each -> each.connector.getConnections().size()).sum())
         .description("Open connections")
         .register(registry);
     Gauge.builder(
             TransportMetrics.PREFIX + "queued.bytes",
-            context.outputBudget(),
-            ByteBudget::getUsedBytes)
+            family,
+            all -> all.stream().mapToLong(each -> each.context.outputBudget().getUsedBytes()).sum())
         .description("Bytes queued for sending")
         .register(registry);
   }
@@ -104,7 +148,7 @@ public final class Transport<M> implements Network<M>, AutoCloseable {
    * older value.
    */
   public long getTransferredBytes() {
-    return context.metrics().sentBytes + context.metrics().receivedBytes;
+    return context.metrics().sentBytes.sum() + context.metrics().receivedBytes.sum();
   }
 
   /** Reports each sent message with its encoded length. Call it before {@link #start}. */
@@ -137,13 +181,32 @@ public final class Transport<M> implements Network<M>, AutoCloseable {
 
   /** Sets the receiver and starts keepalives. Call it once, before sending or listening. */
   public void start(Receiver<M> receiver) {
+    startWithLengths((peer, message, byteCount) -> receiver.receive(peer, message));
+  }
+
+  void startWithLengths(LengthReceiver<M> receiver) {
     this.receiver = receiver;
     context.scheduler().execute(this::maintainLinks);
   }
 
   /** Accepts connections and returns the bound address. A host does not call this. */
   public InetSocketAddress listen(InetSocketAddress address) throws IOException {
-    return connector.listen(address);
+    return listen(address, 1, peer -> this);
+  }
+
+  /** Passes each accepted connection to the transport that {@code transportsByPeer} returns. */
+  InetSocketAddress listen(
+      InetSocketAddress address,
+      int handshakeThreadCount,
+      IntFunction<Transport<M>> transportsByPeer)
+      throws IOException {
+    listener =
+        new Listener(
+            context,
+            credentials,
+            handshakeThreadCount,
+            peer -> transportsByPeer.apply(peer).connector);
+    return listener.bind(address);
   }
 
   /**
@@ -168,18 +231,29 @@ public final class Transport<M> implements Network<M>, AutoCloseable {
     WireWriter writer = WRITERS.get();
     codec.write(writer, outputFault.apply(message));
     sendObserver.accept(message, writer.getLength());
-    if (writer.getLength() > Frames.MAX_MESSAGE_BYTES) {
-      context.metrics().droppedMessages++;
+    sendBody(peer, writer.getArray(), writer.getLength());
+  }
+
+  /** Thread-safe. */
+  byte[] encodeMessage(M message) {
+    WireWriter writer = WRITERS.get();
+    codec.write(writer, outputFault.apply(message));
+    return Arrays.copyOf(writer.getArray(), writer.getLength());
+  }
+
+  /** Sends the encoded message in the first {@code length} bytes of {@code body}. */
+  void sendBody(int peer, byte[] body, int length) {
+    if (length > Frames.MAX_MESSAGE_BYTES) {
+      context.metrics().droppedMessages.increment();
       LOG.error(
-          "Dropped a {} of {} bytes to peer {}: the limit is {} bytes",
-          message.getClass().getSimpleName(),
-          writer.getLength(),
+          "Dropped a message of {} bytes to peer {}: the limit is {} bytes",
+          length,
           peer,
           Frames.MAX_MESSAGE_BYTES);
     } else if (peer == context.localPeer()) {
-      localLink.sendMessage(writer);
+      localLink.sendMessage(body, length);
     } else {
-      getLink(peer).sendMessage(writer);
+      getLink(peer).sendMessage(body, length);
     }
   }
 
@@ -196,6 +270,7 @@ public final class Transport<M> implements Network<M>, AutoCloseable {
   /** Closes the connections and the scheduler, and discards queued messages. */
   @Override
   public void close() {
+    Optional.ofNullable(listener).ifPresent(Listener::close);
     context
         .scheduler()
         .closeAfter(
@@ -231,9 +306,9 @@ public final class Transport<M> implements Network<M>, AutoCloseable {
       context.log().logWarning("Dropped a message from peer {}: {}", peer, e.toString());
       return;
     }
-    context.metrics().receivedMessages++;
+    context.metrics().receivedMessages.increment();
     try {
-      Objects.requireNonNull(receiver).receive(peer, message);
+      Objects.requireNonNull(receiver).receive(peer, message, length);
     } catch (RuntimeException e) {
       LOG.error("Failed to handle a {} from peer {}", message.getClass().getSimpleName(), peer, e);
     }

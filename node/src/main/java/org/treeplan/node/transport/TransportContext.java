@@ -1,5 +1,6 @@
 package org.treeplan.node.transport;
 
+import io.netty.channel.Channel;
 import java.nio.ByteBuffer;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -23,5 +24,31 @@ record TransportContext(
   /** Homes have their own budget, so that their incomplete frames cannot displace a replica's. */
   InputBudget getInputBudget(PeerKind kind) {
     return kind == PeerKind.HOME ? homeInputBudget : operatorInputBudget;
+  }
+
+  /** Returns the context of another loop, with {@code 1 / loopCount} of the buffer memory. */
+  TransportContext createSibling(
+      EventLoopScheduler loop, int loopCount, Transport.Receiver<ByteBuffer> loopReceiver) {
+    long bufferBytes = settings.bufferBytes() / loopCount;
+    return new TransportContext(
+        localPeer,
+        loop,
+        directory,
+        settings,
+        faults,
+        metrics,
+        log,
+        versions,
+        refusal,
+        new InputBudget(bufferBytes),
+        new InputBudget(bufferBytes),
+        new ByteBudget(bufferBytes),
+        loopReceiver);
+  }
+
+  /** Counts and logs a connection that this node refuses. Thread-safe. */
+  void recordRefusal(Channel channel, String reason) {
+    metrics.refusedConnections.increment();
+    log.logWarning("Refused the connection with {}: {}", channel.remoteAddress(), reason);
   }
 }

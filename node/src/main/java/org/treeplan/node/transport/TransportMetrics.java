@@ -6,26 +6,27 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.ToDoubleFunction;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
 import org.treeplan.protocol.schema.UnknownValueException;
 
 /**
- * The transport's counters, written only by the event loop. Byte counts include framing, and
- * exclude TLS overhead and messages to self.
+ * The transport's counters, which all its loops share. Byte counts include framing, and exclude TLS
+ * overhead and messages to self.
  */
 final class TransportMetrics {
   static final String PREFIX = "treeplan.transport.";
 
-  long sentBytes;
-  long receivedBytes;
-  long sentMessages;
-  long receivedMessages;
-  long droppedMessages;
-  long openedConnections;
-  long refusedConnections;
-  long silentConnections;
-  long readPauses;
-  int connectedHosts;
+  final LongAdder sentBytes = new LongAdder();
+  final LongAdder receivedBytes = new LongAdder();
+  final LongAdder sentMessages = new LongAdder();
+  final LongAdder receivedMessages = new LongAdder();
+  final LongAdder droppedMessages = new LongAdder();
+  final LongAdder openedConnections = new LongAdder();
+  final LongAdder refusedConnections = new LongAdder();
+  final LongAdder silentConnections = new LongAdder();
+  final LongAdder readPauses = new LongAdder();
+  final AtomicInteger connectedHosts = new AtomicInteger();
 
   private final Map<UnknownValueException.Kind, Long> unknownMessages = new ConcurrentHashMap<>();
 
@@ -43,46 +44,28 @@ final class TransportMetrics {
           .tag("reason", reason.name().toLowerCase(Locale.ROOT))
           .register(registry);
     }
-    Gauge.builder(PREFIX + "hosts", this, metrics -> metrics.connectedHosts)
+    Gauge.builder(PREFIX + "hosts", this, metrics -> metrics.connectedHosts.get())
         .description("Connected hosts")
         .register(registry);
+    addCounter(registry, "sent.bytes", "Bytes sent, without TLS overhead", sentBytes);
+    addCounter(registry, "received.bytes", "Bytes received, without TLS overhead", receivedBytes);
+    addCounter(registry, "sent.messages", "Messages sent", sentMessages);
+    addCounter(registry, "received.messages", "Messages received", receivedMessages);
     addCounter(
-        registry, "sent.bytes", "Bytes sent, without TLS overhead", metrics -> metrics.sentBytes);
-    addCounter(
-        registry,
-        "received.bytes",
-        "Bytes received, without TLS overhead",
-        metrics -> metrics.receivedBytes);
-    addCounter(registry, "sent.messages", "Messages sent", metrics -> metrics.sentMessages);
-    addCounter(
-        registry, "received.messages", "Messages received", metrics -> metrics.receivedMessages);
-    addCounter(
-        registry,
-        "dropped.messages",
-        "Messages dropped instead of delivered",
-        metrics -> metrics.droppedMessages);
-    addCounter(
-        registry, "opened.connections", "Connections opened", metrics -> metrics.openedConnections);
-    addCounter(
-        registry,
-        "refused.connections",
-        "Connections refused",
-        metrics -> metrics.refusedConnections);
+        registry, "dropped.messages", "Messages dropped instead of delivered", droppedMessages);
+    addCounter(registry, "opened.connections", "Connections opened", openedConnections);
+    addCounter(registry, "refused.connections", "Connections refused", refusedConnections);
     addCounter(
         registry,
         "silent.connections",
         "Connections closed after a read timeout",
-        metrics -> metrics.silentConnections);
-    addCounter(
-        registry, "read.pauses", "Reads paused by the rate limit", metrics -> metrics.readPauses);
+        silentConnections);
+    addCounter(registry, "read.pauses", "Reads paused by the rate limit", readPauses);
   }
 
-  private void addCounter(
-      MeterRegistry registry,
-      String name,
-      String description,
-      ToDoubleFunction<TransportMetrics> getValue) {
-    FunctionCounter.builder(PREFIX + name, this, getValue)
+  private static void addCounter(
+      MeterRegistry registry, String name, String description, LongAdder counter) {
+    FunctionCounter.builder(PREFIX + name, counter, LongAdder::doubleValue)
         .description(description)
         .register(registry);
   }

@@ -33,6 +33,7 @@ class DirectoryTest {
   private final GatewayDirectory gateway =
       new GatewayDirectory(
           new ReplicaStore(CLUSTER, Path.of("absent"), Path.of("absent")),
+          Runnable::run,
           hosts -> {
             queries.add(new CompletableFuture<>());
             return queries.get(queries.size() - 1);

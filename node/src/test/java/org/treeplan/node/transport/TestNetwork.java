@@ -41,6 +41,7 @@ final class TestNetwork implements PeerDirectory, AutoCloseable {
   final Set<Integer> revokedPeers = ConcurrentHashMap.newKeySet();
   final Set<Integer> pendingPeers = ConcurrentHashMap.newKeySet();
   final Set<Integer> homes = ConcurrentHashMap.newKeySet();
+  volatile Runnable onKeyVersionRead = () -> {};
   TransportSettings settings = TransportSettings.createDefault();
   private final List<Peer> peers = new ArrayList<>();
 
@@ -155,6 +156,7 @@ final class TestNetwork implements PeerDirectory, AutoCloseable {
 
   @Override
   public long getKeyVersion() {
+    onKeyVersionRead.run();
     return revokedPeers.size();
   }
 

@@ -6,7 +6,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import org.treeplan.protocol.authority.DropReason;
-import org.treeplan.protocol.gateway.GatewayNode;
+import org.treeplan.protocol.gateway.Gateway;
 import org.treeplan.protocol.ledger.LedgerNode;
 import org.treeplan.protocol.ledger.ReplicaEnvironment;
 import org.treeplan.protocol.message.Call;
@@ -23,14 +23,15 @@ public final class ReplicaNode {
   private static final long TICK_NANOS = 25_000_000;
 
   private final ReplicaEnvironment environment;
-  private final GatewayNode gateway;
+  private final Gateway gateway;
   private final LedgerNode ledgerNode;
   private final Routes routes;
   private final Map<Long, Coordinator> coordinators = new TreeMap<>();
 
-  public ReplicaNode(ReplicaEnvironment environment) {
+  /** {@code gateway} is the embedded one, which this node starts. */
+  public ReplicaNode(ReplicaEnvironment environment, Gateway gateway) {
     this.environment = environment;
-    gateway = new GatewayNode(environment.scheduler(), environment.network(), environment.drops());
+    this.gateway = gateway;
     routes = new Routes(environment.scheduler());
     ledgerNode = new LedgerNode(environment, host -> routes.getGateway(host) != Routes.NONE);
   }
@@ -43,7 +44,7 @@ public final class ReplicaNode {
 
   public void receive(int peer, Message message) {
     if (Peers.isHost(peer)) {
-      gateway.receiveFromHost(peer, message);
+      gateway.receive(peer, message);
     } else if (message instanceof Message.Forwarded forwarded
         && forwarded.call() instanceof Call.RoleResponse response) {
       findCoordinator(response.run())
@@ -66,7 +67,7 @@ public final class ReplicaNode {
     } else if (message instanceof Message.Heartbeat heartbeat) {
       environment.ledger().getLocalState().recordHeartbeat(heartbeat);
     } else {
-      gateway.receiveFromReplica(peer, message);
+      gateway.receive(peer, message);
     }
   }
 

@@ -21,7 +21,7 @@ import org.treeplan.protocol.timing.Timeouts;
  * replicas, and lets no host reach another. It holds no key and no state that must survive. Runs on
  * one {@link Scheduler}.
  */
-public final class GatewayNode {
+public final class GatewayNode implements Gateway {
   private static final long PRESENCE_DELAY_NANOS = 10_000_000;
 
   private final Scheduler scheduler;
@@ -46,12 +46,21 @@ public final class GatewayNode {
     replicas = new ReplicaSelector(scheduler);
   }
 
-  /** Starts reporting to the replicas. Thread-safe. */
+  @Override
   public void start() {
     scheduler.execute(this::repeatPresence);
   }
 
-  public void receiveFromHost(int host, Message message) {
+  @Override
+  public void receive(int peer, Message message) {
+    if (Peers.isHost(peer)) {
+      receiveFromHost(peer, message);
+    } else {
+      receiveFromReplica(peer, message);
+    }
+  }
+
+  void receiveFromHost(int host, Message message) {
     activeHosts.set(host);
     if (!hosts.get(host) || (message instanceof Message.Watch watch && watch.isFirst())) {
       hosts.set(host);
@@ -83,7 +92,7 @@ public final class GatewayNode {
     }
   }
 
-  public void receiveFromReplica(int replica, Message message) {
+  void receiveFromReplica(int replica, Message message) {
     if (message instanceof Message.RelayPoll poll) {
       relays
           .computeIfAbsent(
@@ -101,7 +110,7 @@ public final class GatewayNode {
     }
   }
 
-  /** Must be called when the last connection to {@code peer} has closed. */
+  @Override
   public void onDisconnected(int peer) {
     if (Peers.isHost(peer) && hosts.get(peer)) {
       hosts.clear(peer);

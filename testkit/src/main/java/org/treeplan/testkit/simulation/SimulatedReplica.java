@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.protocol.coordinator.ReplicaNode;
+import org.treeplan.protocol.gateway.GatewayNode;
 import org.treeplan.protocol.ledger.Ledger;
 import org.treeplan.protocol.ledger.LedgerFormat;
 import org.treeplan.protocol.ledger.LedgerState;
@@ -14,6 +15,7 @@ import org.treeplan.protocol.ledger.ReplicaEnvironment;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.Reply;
+import org.treeplan.protocol.runtime.Network;
 import org.treeplan.protocol.runtime.ReplicatedLog;
 import org.treeplan.protocol.schema.Codec;
 
@@ -108,15 +110,17 @@ public final class SimulatedReplica extends Machine {
     ledger =
         new Ledger(
             new ObservedLog(simulation, simulation.getMutation().wrapLog(new LogClient())), state);
+    Network<Message> network = simulation.getNetwork().createEndpoint(this);
     node =
         new ReplicaNode(
             new ReplicaEnvironment(
                 ledger,
                 simulation.getCryptography(),
                 getProcess(),
-                simulation.getNetwork().createEndpoint(this),
+                network,
                 this::getWallClockMillis,
-                simulation.getDrops()));
+                simulation.getDrops()),
+            new GatewayNode(getProcess(), network, simulation.getDrops()));
     node.start();
   }
 
