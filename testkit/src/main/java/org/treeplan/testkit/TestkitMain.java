@@ -10,6 +10,7 @@ import org.treeplan.testkit.fault.FleetFaultsCommand;
 import org.treeplan.testkit.field.FieldCommand;
 import org.treeplan.testkit.field.FleetFieldCommand;
 import org.treeplan.testkit.history.CheckCommand;
+import org.treeplan.testkit.ledger.LedgerLoadCommand;
 import org.treeplan.testkit.privacy.PrivacyCommand;
 import org.treeplan.testkit.search.BurdenCommand;
 import org.treeplan.testkit.search.SearchCommand;
@@ -45,7 +46,8 @@ public final class TestkitMain {
                 new CheckCommand(),
                 new RosterCommand(),
                 new ManifestCommand(),
-                new FaultsCommand())
+                new FaultsCommand(),
+                new LedgerLoadCommand())
             .execute(arguments));
   }
 }

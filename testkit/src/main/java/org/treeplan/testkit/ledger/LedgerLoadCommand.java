@@ -1,0 +1,321 @@
+package org.treeplan.testkit.ledger;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.treeplan.cli.client.ApiClient;
+import org.treeplan.cli.enroll.GatewayEnrollment;
+import org.treeplan.cli.local.ClusterManifest;
+import org.treeplan.cli.local.ClusterManifest.ProcessEntry;
+import org.treeplan.cli.local.ClusterSpec;
+import org.treeplan.cli.local.ExitCleanup;
+import org.treeplan.cli.local.LocalCluster;
+import org.treeplan.cli.local.PlanDirectory;
+import org.treeplan.node.config.Endpoint;
+import org.treeplan.node.ledgerapi.GridBody;
+import org.treeplan.node.ledgerapi.OpenRunBody;
+import org.treeplan.node.raft.RaftConfig;
+import org.treeplan.node.raft.RemoteLog;
+import org.treeplan.node.raft.ReplicaProtocol.EntryKind;
+import org.treeplan.node.storage.DurableFiles;
+import org.treeplan.protocol.ledger.LedgerFormat;
+import org.treeplan.protocol.message.Command;
+import org.treeplan.protocol.message.Query;
+import org.treeplan.protocol.message.Reply;
+import org.treeplan.protocol.message.Request;
+import org.treeplan.protocol.run.RunSpec;
+import org.treeplan.protocol.run.TreeSettings;
+import org.treeplan.protocol.schema.Codec;
+import picocli.CommandLine;
+import picocli.CommandLine.Option;
+
+@CommandLine.Command(
+    name = "ledger-load",
+    description =
+        "Time every command, query and page of three ledger replicas, without connected homes.")
+public final class LedgerLoadCommand implements Callable<Integer> {
+  private static final int REPLICA_COUNT = 3;
+  private static final int HOMES_PER_FEEDER = 100;
+  private static final int SUBSTATION_COUNT = 24;
+  private static final Codec<Reply> REPLY = Codec.of(Reply.class);
+
+  @Option(names = "--homes", description = "Homes to enroll (default: ${DEFAULT-VALUE}).")
+  private int homeCount = 1_000_000;
+
+  @Option(names = "--runs", description = "Runs on consecutive dates (default: ${DEFAULT-VALUE}).")
+  private int runCount = 1;
+
+  @Option(names = "--backup-bytes", description = "Size of a backup (default: ${DEFAULT-VALUE}).")
+  private int backupBytes = 800;
+
+  @Option(
+      names = "--window",
+      description = "Concurrent requests of hosts (default: ${DEFAULT-VALUE}).")
+  private int windowSize = 30_000;
+
+  @Option(
+      names = "--data-dir",
+      required = true,
+      description = "The ledger's directory. Homes that it has are not enrolled again.")
+  private Path directory = Path.of("");
+
+  @Option(names = "--jvm-option", description = "A JVM option of the replicas.")
+  private List<String> jvmOptions = new ArrayList<>();
+
+  @Option(
+      names = "--steps",
+      split = ",",
+      description = "Of runs, pages, snapshot, restart, failover and grid (default: all).")
+  private Set<String> steps = Set.of("runs", "pages", "snapshot", "restart", "failover", "grid");
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    try (ExitCleanup cleanup = new ExitCleanup()) {
+      LocalCluster cluster = LocalCluster.start(directory, createSpec(), cleanup);
+      Path gatewayDirectory = directory.resolve("gateway");
+      boolean isNew = !Files.exists(gatewayDirectory);
+      if (isNew) {
+        // Nothing dials a gateway that has no hosts.
+        new GatewayEnrollment("synthetic", Endpoint.createLoopback(1), Endpoint.createLoopback(2))
+            .addGateway(directory.resolve("deployment/operator"), gatewayDirectory);
+      }
+      Path replica = directory.resolve("deployment/ledger-0");
+      var gateway = cleanup.addResource(new SyntheticGateway(gatewayDirectory));
+      var load =
+          new Load(
+              cluster,
+              gateway,
+              cleanup.addResource(new StepTimer(gateway)),
+              cleanup.addResource(
+                  new RemoteLog(
+                      RaftConfig.read(replica.resolve("config"), replica.resolve("data")))));
+      if (isNew) {
+        var enrollment = new SyntheticEnrollment(cluster, homeCount);
+        load.timer.measureStep("invite", enrollment::inviteHomes);
+        load.timer.measureStep("enroll", enrollment::enrollHomes);
+      }
+      load.measureSteps();
+    }
+    return 0;
+  }
+
+  private ClusterSpec createSpec() {
+    List<String> options = new ArrayList<>(List.of("-XX:-UseParallelGC", "-XX:+UseG1GC", "-Xmx3g"));
+    options.addAll(jvmOptions);
+    return new ClusterSpec(
+        new PlanDirectory(directory, 1, 96, 0, List.of()),
+        ClusterSpec.createNominalDay(),
+        1,
+        0,
+        REPLICA_COUNT,
+        TreeSettings.DEFAULT_MIN_MOVERS,
+        false,
+        options);
+  }
+
+  private final class Load {
+    final LocalCluster cluster;
+    final SyntheticGateway gateway;
+    final StepTimer timer;
+    final RemoteLog log;
+    final ApiClient api;
+    final List<ProcessEntry> replicas;
+    String runId = "";
+
+    Load(LocalCluster cluster, SyntheticGateway gateway, StepTimer timer, RemoteLog log) {
+      this.cluster = cluster;
+      this.gateway = gateway;
+      this.timer = timer;
+      this.log = log;
+      api = cluster.getLedgerClient();
+      replicas = cluster.getManifest().listProcesses(ClusterManifest.Role.LEDGER);
+    }
+
+    void measureSteps() throws IOException, InterruptedException {
+      for (int run = 0; run < runCount && steps.contains("runs"); run++) {
+        measureRun();
+      }
+      if (steps.contains("pages")) {
+        measurePages();
+      }
+      if (steps.contains("snapshot")) {
+        timer.measureStep(
+            "snapshot: capture",
+            () -> log.submit(findLeader(), EntryKind.SNAPSHOT, new byte[0]).join());
+        timer.measureStep("snapshot: the next 30 s", () -> Thread.sleep(30_000));
+      }
+      if (steps.contains("failover")) {
+        measureFailover();
+      }
+      if (steps.contains("restart")) {
+        ProcessEntry follower = replicas.get((findLeader() + 1) % REPLICA_COUNT);
+        cluster.killProcess(follower);
+        DurableFiles.deleteRecursively(Path.of(follower.dataDirectory()));
+        timer.measureStep(
+            "restart a follower with an empty disk", () -> cluster.restartProcess(follower));
+      }
+      if (steps.contains("grid")) {
+        timer.measureStep("grid set", () -> api.sendRequest("PUT", "/v1/grid", createGrid()));
+        timer.measureStep("grid show", () -> api.getJson("/v1/grid"));
+        RunSpec spec = openRun();
+        timer.measureStep("grid clear", () -> api.sendRequest("DELETE", "/v1/grid", null));
+        System.out.println("zones: " + spec.getGrid().getZoneCount());
+      }
+    }
+
+    private RunSpec openRun() throws IOException, InterruptedException {
+      String date =
+          LocalDate.now(ZoneOffset.UTC)
+              .plusDays(2L + api.getJson("/v1/runs").findValues("id").size())
+              .toString();
+      Map<String, String> body =
+          Map.of(
+              "date",
+              date,
+              "cutoff",
+              Instant.now().plus(Duration.ofHours(1)).toString(),
+              "finalize",
+              "converged");
+      timer.measureStep(
+          "open a run",
+          () -> runId = api.sendJson("POST", "/v1/runs", body, OpenRunBody.Opened.class).id());
+      long key = ((Reply.Runs) gateway.sendRequest(0, new Query.GetRuns(date)).join()).runs()[0];
+      Reply reply = gateway.sendRequest(0, new Query.GetSpec(key)).join();
+      System.out.println("bytes of a home's definition of the run: " + REPLY.encode(reply).length);
+      return ((Reply.Spec) reply).spec();
+    }
+
+    private void measureRun() throws IOException, InterruptedException {
+      RunSpec spec = openRun();
+      long key = spec.key();
+      var run = new SyntheticRun(spec);
+      var selection =
+          new Query.GetTokens(
+              new Query.RoundSelector(runId, false, Optional.empty()), Optional.empty());
+      measureRequests("all homes: definition", host -> new Query.GetSpec(key), Reply.Spec.class);
+      measureCommand("attendance of all", run.createAttendance());
+      measureCommand("tokens of round 0", run.createTokens(1));
+      measureCommand("round 0", run.createJoins());
+      Reply.Tokens initial = (Reply.Tokens) gateway.sendRequest(0, selection).join();
+      System.out.println("bytes of a home's selection: " + REPLY.encode(initial).length);
+      for (int percent : new int[] {60, 5}) {
+        measureCommand("tokens of " + percent + "%", run.createTokens(percent / 100.0));
+        measureCommand("round", run.createRound(initial.totalWatts()));
+      }
+      timer.measureStep("5 s of an open run", () -> Thread.sleep(5000));
+      measureCommand("close", new Command.CloseRun(key, 0));
+      measureRequests("all homes: selection", host -> selection, Reply.Tokens.class);
+      byte[] ciphertext = new byte[backupBytes];
+      new SplittableRandom(1).nextBytes(ciphertext);
+      measureRequests(
+          "all homes: store the backup",
+          host -> new Command.StoreBackups(key, List.of(new Command.Backup(host, ciphertext))),
+          Reply.Done.class);
+      measureRequests(
+          "all homes: read the backup",
+          host -> new Query.GetBackups(key, new int[] {host}),
+          Reply.Backups.class);
+      measureRequests(
+          "all homes: own enrollment",
+          host -> new Query.GetAgents(new int[] {host}),
+          Reply.Agents.class);
+    }
+
+    private void measurePages() throws InterruptedException {
+      String run = "/v1/runs/" + runId;
+      for (String path :
+          List.of(
+              "/metrics",
+              "/v1/runs",
+              "/v1/current-runs",
+              "/v1/versions",
+              run,
+              run + "/rounds",
+              run + "/baseline",
+              run + "/agents?limit=200&details=true&sort=missed_days",
+              run + "/agents?search=999999&limit=200",
+              run + "/agents.csv",
+              run + "/agents",
+              "/v1/agents?from=" + homeCount / 2)) {
+        timer.measureStep(path.replace(runId, "ID"), () -> api.sendRequest("GET", path, null));
+      }
+    }
+
+    private void measureFailover() throws IOException, InterruptedException {
+      int leader = findLeader();
+      timer.measureStep(
+          "kill the leader, until a commit",
+          () -> {
+            cluster.killProcess(replicas.get(leader));
+            for (int attempt = 0;
+                log.submit(
+                        (leader + 1 + attempt % 2) % REPLICA_COUNT, EntryKind.BARRIER, new byte[0])
+                    .handle((result, failure) -> failure != null)
+                    .join();
+                attempt++) {
+              Thread.sleep(5);
+            }
+          });
+      timer.measureStep("restart it", () -> cluster.restartProcess(replicas.get(leader)));
+    }
+
+    private void measureCommand(String name, Command command)
+        throws IOException, InterruptedException {
+      int leader = findLeader();
+      byte[] entry = LedgerFormat.encodeCommand(command);
+      timer.measureStep(
+          name + " (" + entry.length + " bytes)",
+          () -> {
+            if (REPLY.decode(log.submit(leader, EntryKind.COMMAND, entry).join())
+                instanceof Reply.Refused refused) {
+              throw refused.toException();
+            }
+          });
+    }
+
+    private void measureRequests(
+        String name, IntFunction<Request> createRequest, Class<? extends Reply> replyType)
+        throws InterruptedException {
+      timer.measureStep(
+          name, () -> gateway.sendFromAllHosts(homeCount, windowSize, createRequest, replyType));
+    }
+
+    private int findLeader() throws IOException, InterruptedException {
+      return replicas.indexOf(cluster.findLeader());
+    }
+
+    private GridBody createGrid() {
+      long limitWatts = 1_000_000_000;
+      List<GridBody.Node> nodes = new ArrayList<>();
+      for (int index = 0; index < SUBSTATION_COUNT; index++) {
+        nodes.add(
+            new GridBody.Node("substation-" + index, null, limitWatts, limitWatts, List.of()));
+      }
+      for (int first = 0; first < homeCount; first += HOMES_PER_FEEDER) {
+        nodes.add(
+            new GridBody.Node(
+                "feeder-" + first,
+                "substation-" + first / HOMES_PER_FEEDER % SUBSTATION_COUNT,
+                limitWatts,
+                limitWatts,
+                IntStream.range(first, Math.min(homeCount, first + HOMES_PER_FEEDER))
+                    .mapToObj(SyntheticRun::getAgentId)
+                    .toList()));
+      }
+      return new GridBody(nodes);
+    }
+  }
+}
