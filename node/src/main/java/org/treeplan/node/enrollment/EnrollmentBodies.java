@@ -50,8 +50,10 @@ public final class EnrollmentBodies {
         throw new IllegalArgumentException(
             "agent_public_key has " + agentPublicKey.length + " bytes, expected " + Keys.KEY_BYTES);
       }
-      // Refuses a low-order point, with which no mask holder could agree a key.
-      Keys.agreeSecret(new byte[Keys.KEY_BYTES], agentPublicKey);
+      if (!Keys.isValidPublicKey(agentPublicKey)) {
+        throw new IllegalArgumentException(
+            "agent_public_key is a low-order X25519 point, with which no key can be agreed");
+      }
     }
   }
 

@@ -19,6 +19,8 @@ import org.treeplan.node.http.Requests;
 import org.treeplan.node.tls.CertificateAuthority;
 import org.treeplan.node.tls.Certificates;
 import org.treeplan.node.tls.Pem;
+import org.treeplan.protocol.ledger.Ledger;
+import org.treeplan.protocol.ledger.RedemptionQueue;
 import org.treeplan.protocol.registry.AgentRecord;
 import org.treeplan.protocol.registry.FallbackCurve;
 import org.treeplan.protocol.registry.Fingerprints;
@@ -34,16 +36,18 @@ import org.treeplan.protocol.runtime.RefusedException.Reason;
  */
 final class DeviceRoutes {
   private final RegistryAccess access;
+  private final RedemptionQueue redemptions;
   private final Supplier<ClusterConfig> cluster;
   private final CertificateAuthority authority;
   private final InstantSource clock;
 
   DeviceRoutes(
-      RegistryAccess access,
+      Ledger ledger,
       Supplier<ClusterConfig> cluster,
       CertificateAuthority authority,
       InstantSource clock) {
-    this.access = access;
+    access = new RegistryAccess(ledger);
+    redemptions = new RedemptionQueue(ledger::execute);
     this.cluster = cluster;
     this.authority = authority;
     this.clock = clock;
@@ -65,21 +69,24 @@ final class DeviceRoutes {
             request.agentPublicKey(),
             request.fallbackWatts());
     return access
-        .updateRegistry(registry -> checkRedemption(registry, command))
+        .readRegistry(registry -> needsRedemption(registry, command))
+        .thenCompose(
+            isNeeded ->
+                isNeeded ? redemptions.submitRedemption(command) : CompletableFuture.allOf())
         .thenCompose(redeemed -> access.readRegistry(registry -> findRedeemer(registry, command)))
         .thenApplyAsync(
             redeemer -> createResponse(redeemer, request), Requests.getExecutor(context));
   }
 
-  private Optional<RegistryCommand> checkRedemption(
-      Registry registry, RegistryCommand.Redeem command) {
+  /** Returns false for a repeated request, and refuses an invalid one. */
+  private boolean needsRedemption(Registry registry, RegistryCommand.Redeem command) {
     if (findRedeemer(registry, command).isPresent()) {
-      return Optional.empty();
+      return false;
     }
     FallbackCurve.validate(
         command.fallbackWatts(),
         registry.getInvitations().getPending(command.tokenHash(), clock.millis()).dailyWattHours());
-    return Optional.of(command);
+    return true;
   }
 
   /** Returns the invited agent if it has both keys of {@code command}. */

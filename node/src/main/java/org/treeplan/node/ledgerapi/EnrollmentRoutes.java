@@ -44,6 +44,7 @@ final class EnrollmentRoutes {
   private static final int MAX_VALID_DAYS = 365;
 
   private final RegistryAccess access;
+  private final DeviceRoutes deviceRoutes;
   private final Supplier<List<ReplicaRecord>> recordedReplicas;
   private final Supplier<ClusterConfig> cluster;
   private final CertificateAuthority authority;
@@ -60,6 +61,7 @@ final class EnrollmentRoutes {
     cluster = () -> configured.withReplicas(recordedReplicas.get());
     this.authority = authority;
     this.clock = clock;
+    deviceRoutes = new DeviceRoutes(ledger, cluster, authority, clock);
   }
 
   /**
@@ -73,7 +75,7 @@ final class EnrollmentRoutes {
         "/v1/agents/{agent}/replacement", access.createOperatorHandler(this::inviteReplacement));
     routes.post("/v1/agents/{agent}/revocation", access.createOperatorHandler(this::revokeAgent));
     routes.delete("/v1/agents/{agent}", access.createOperatorHandler(this::removeAgent));
-    new DeviceRoutes(access, cluster, authority, clock).registerRoutes(routes);
+    deviceRoutes.registerRoutes(routes);
     new CredentialRoutes(access).registerRoutes(routes);
     new GatewayRoutes(access, cluster, authority).registerRoutes(routes);
   }

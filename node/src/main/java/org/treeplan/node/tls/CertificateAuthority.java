@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
 import java.security.KeyPair;
 import java.security.PrivateKey;
 import java.security.PublicKey;
@@ -29,6 +30,7 @@ import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.bouncycastle.util.IPAddress;
 import org.treeplan.node.crypto.AuthorityKey;
+import org.treeplan.node.crypto.NativeProvider;
 import org.treeplan.protocol.crypto.Keys;
 import org.treeplan.protocol.crypto.LedgerKey;
 
@@ -50,10 +52,22 @@ public final class CertificateAuthority {
 
   private final X509Certificate certificate;
   private final PrivateKey privateKey;
+  private final PrivateKey signingKey;
 
   private CertificateAuthority(X509Certificate certificate, PrivateKey privateKey) {
     this.certificate = certificate;
     this.privateKey = privateKey;
+    signingKey = translateKey(privateKey);
+  }
+
+  /** The provider would otherwise convert the key for each signature. */
+  private static PrivateKey translateKey(PrivateKey key) {
+    try {
+      return (PrivateKey)
+          KeyFactory.getInstance("EC", NativeProvider.getSignatureProvider()).translateKey(key);
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("the CA key is no EC key", e);
+    }
   }
 
   /** Creates a self-signed CA with a new key. */
@@ -124,7 +138,7 @@ public final class CertificateAuthority {
                   false,
                   new JcaX509ExtensionUtils()
                       .createAuthorityKeyIdentifier(certificate.getPublicKey()));
-      return signCertificate(builder, privateKey);
+      return signCertificate(builder, signingKey);
     } catch (IOException | GeneralSecurityException | OperatorCreationException e) {
       throw new IllegalStateException("cannot issue a certificate for peer " + peer, e);
     }
@@ -144,7 +158,11 @@ public final class CertificateAuthority {
   private static X509Certificate signCertificate(X509v3CertificateBuilder builder, PrivateKey key)
       throws GeneralSecurityException, OperatorCreationException {
     return new JcaX509CertificateConverter()
-        .getCertificate(builder.build(new JcaContentSignerBuilder("SHA256withECDSA").build(key)));
+        .getCertificate(
+            builder.build(
+                new JcaContentSignerBuilder("SHA256withECDSA")
+                    .setProvider(NativeProvider.getSignatureProvider())
+                    .build(key)));
   }
 
   /** Returns 32 bytes that only a holder of the CA key can compute from {@code input}. */

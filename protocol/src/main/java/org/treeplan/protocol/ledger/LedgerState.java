@@ -4,6 +4,7 @@ import static org.treeplan.protocol.runtime.RefusedException.Reason.CONFLICT;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -401,6 +402,8 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
       registry.apply(
           administer.command(), deletesByTime ? getConfirmedMillis(nowMillis) : nowMillis);
       revocationHash = registry.getRevocationHash();
+    } else if (command instanceof Command.RedeemInvitations batch) {
+      return redeemInvitations(batch.redemptions(), nowMillis);
     } else if (command instanceof Command.PutSetting setting) {
       putSetting(setting);
     } else if (command instanceof Command.Reconfigure change) {
@@ -430,6 +433,21 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
       }
     }
     return new Reply.Done();
+  }
+
+  private Reply redeemInvitations(List<RegistryCommand.Redeem> redemptions, long nowMillis) {
+    List<Reply.Outcome> outcomes = new ArrayList<>();
+    for (RegistryCommand.Redeem redemption : redemptions) {
+      try {
+        registry.apply(redemption, nowMillis);
+        outcomes.add(new Reply.Outcome(Optional.empty()));
+      } catch (RefusedException e) {
+        outcomes.add(
+            new Reply.Outcome(Optional.of(new Reply.Refused(e.getReason(), e.getMessage()))));
+      }
+    }
+    revocationHash = registry.getRevocationHash();
+    return new Reply.Outcomes(outcomes);
   }
 
   private void applyWrite(Command.Write write, long nowMillis) {

@@ -32,6 +32,9 @@ public sealed interface Command extends Request {
 
   record Administer(RegistryCommand command) implements Change {}
 
+  /** Applies each of {@code redemptions} by itself. The reply is {@link Reply.Outcomes}. */
+  record RedeemInvitations(List<RegistryCommand.Redeem> redemptions) implements Command {}
+
   /** Stores an operator setting; an empty {@code value} removes it. */
   record PutSetting(String key, String value) implements Command {}
 

@@ -26,6 +26,11 @@ public sealed interface Reply {
     }
   }
 
+  /** The outcome of each item of a command, in their order. */
+  record Outcomes(List<Outcome> outcomes) implements Reply {}
+
+  record Outcome(Optional<Refused> refusal) {}
+
   record Opened(String id) implements Reply {}
 
   /**

@@ -17,13 +17,21 @@ public final class InvitationStore {
   private final Map<String, Invitation> invitationsByHash = new TreeMap<>();
   private final Map<String, List<Invitation>> pendingByAgentId = new TreeMap<>();
 
+  /** No invitation expires before this time. */
+  private long earliestExpiryMillis = Long.MAX_VALUE;
+
   InvitationStore(List<Invitation> pending, List<Invitation> closed) {
-    closed.forEach(invitation -> invitationsByHash.put(invitation.tokenHash(), invitation));
+    closed.forEach(this::putInvitation);
     pending.forEach(this::addInvitation);
   }
 
-  void addInvitation(Invitation invitation) {
+  private void putInvitation(Invitation invitation) {
     invitationsByHash.put(invitation.tokenHash(), invitation);
+    earliestExpiryMillis = Math.min(earliestExpiryMillis, invitation.expiresAtMillis());
+  }
+
+  void addInvitation(Invitation invitation) {
+    putInvitation(invitation);
     pendingByAgentId
         .computeIfAbsent(invitation.agentId(), agentId -> new ArrayList<>(1))
         .add(invitation);
@@ -57,13 +65,24 @@ public final class InvitationStore {
   }
 
   void removeExpired(long nowMillis) {
+    if (nowMillis < earliestExpiryMillis) {
+      return;
+    }
     Predicate<Invitation> isExpired = invitation -> invitation.expiresAtMillis() <= nowMillis;
     invitationsByHash.values().stream().filter(isExpired).forEach(this::closeInvitation);
     invitationsByHash.values().removeIf(isExpired);
+    earliestExpiryMillis =
+        invitationsByHash.values().stream()
+            .mapToLong(Invitation::expiresAtMillis)
+            .min()
+            .orElse(Long.MAX_VALUE);
   }
 
   /** Erases the homes' data from the closed invitations of {@code agentIds}. */
   void eraseAgents(Set<String> agentIds) {
+    if (agentIds.isEmpty()) {
+      return;
+    }
     invitationsByHash.replaceAll(
         (hash, invitation) ->
             agentIds.contains(invitation.agentId()) && !isPending(invitation)

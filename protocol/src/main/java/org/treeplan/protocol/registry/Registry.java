@@ -211,9 +211,9 @@ public final class Registry {
             .filter(isIncluded.negate())
             .collect(BitSet::new, BitSet::set, BitSet::or);
     List<Roster.Range> ranges = new ArrayList<>();
-    BitSet unreachableHosts = new BitSet();
+
     for (HostEntry entry : hosts) {
-      unreachableHosts.set(entry.host().number(), entry.host().address().isEmpty());
+
       int start = omitted.nextClearBit(entry.firstAgent());
       while (start < entry.getEndAgent()) {
         int nextRemoved = omitted.nextSetBit(start);
@@ -223,7 +223,7 @@ public final class Registry {
         start = omitted.nextClearBit(end);
       }
     }
-    return new Roster(ranges, unreachableHosts);
+    return new Roster(ranges);
   }
 
   /** Returns the agent with {@code number}, even if it is removed. */

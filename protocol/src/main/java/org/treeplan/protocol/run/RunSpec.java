@@ -87,7 +87,7 @@ public record RunSpec(
 
   /** Returns this without the parts that grow with the roster. */
   public RunSpec withoutAgents() {
-    return copyWith(request, new Roster(List.of(), new BitSet()), runGrid.withoutAgents());
+    return copyWith(request, new Roster(List.of()), runGrid.withoutAgents());
   }
 
   /** Returns when the ledger finalizes the run: early enough to survive a leader election. */

@@ -1,6 +1,5 @@
 package org.treeplan.protocol.topology;
 
-import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -8,10 +7,8 @@ import java.util.stream.IntStream;
  * The frozen set of agents in a run, as ranges of agent numbers in ascending order. An agent's
  * roster index is its rank in that order. Every host downloads it, so its size must not follow the
  * host count.
- *
- * @param unreachableHosts hosts that accept no connections, which every tree role but member needs
  */
-public record Roster(List<Range> ranges, BitSet unreachableHosts) {
+public record Roster(List<Range> ranges) {
   /** Consecutively numbered agents that fill consecutively numbered hosts. */
   public record Range(int firstAgent, int agentCount, int firstHost, int agentsPerHost) {
     int getHost(int offset) {

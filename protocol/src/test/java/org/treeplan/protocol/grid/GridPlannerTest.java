@@ -5,7 +5,6 @@ import static org.treeplan.core.grid.Grid.NO_NODE;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -148,7 +147,7 @@ class GridPlannerTest {
   }
 
   private RunGrid planRun(int standInCount, GridDefinition definition) {
-    Roster roster = new Roster(List.of(new Roster.Range(0, agentCount, 0, 1)), new BitSet());
+    Roster roster = new Roster(List.of(new Roster.Range(0, agentCount, 0, 1)));
     return new GridPlanner(
             definition,
             new RosterPolicy(

@@ -1,6 +1,5 @@
 package org.treeplan.protocol.run;
 
-import java.util.BitSet;
 import java.util.List;
 import org.treeplan.core.calendar.StandardProfile;
 import org.treeplan.core.cost.Objective;
@@ -29,8 +28,7 @@ public final class TestSpecs {
             finalizeWhenConverged,
             TreeSettings.create(4, 512, 32, 1),
             SearchSettings.create(Objective.of("peak")));
-    Roster roster =
-        new Roster(List.of(new Roster.Range(0, AGENT_COUNT, 0, AGENTS_PER_HOST)), new BitSet());
+    Roster roster = new Roster(List.of(new Roster.Range(0, AGENT_COUNT, 0, AGENTS_PER_HOST)));
     return new RunSpec(1, 1, "2027-01-12-1", 0, request, roster, RunGrid.NONE);
   }
 }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
@@ -25,7 +24,7 @@ class TopologyTest {
       Roster.appendAgents(ranges, agent, agentCount, host);
       agent += agentCount;
     }
-    return new RosterIndex(new Roster(ranges, new BitSet()), hostCount);
+    return new RosterIndex(new Roster(ranges), hostCount);
   }
 
   @Property(seed = "1", tries = 100)
@@ -84,7 +83,7 @@ class TopologyTest {
         new int[][] {{0, 5, 0}, {5, 5, 1}, {11, 2, 1}, {14, 3, 1}, {17, 3, 2}, {25, 1, 4}}) {
       Roster.appendAgents(ranges, segment[0], segment[1], segment[2]);
     }
-    RosterIndex roster = new RosterIndex(new Roster(ranges, new BitSet()), 5);
+    RosterIndex roster = new RosterIndex(new Roster(ranges), 5);
     RoleDraw draw = new RoleDraw(roster, 0, roster.getHostCount(), 1);
 
     assertThat(

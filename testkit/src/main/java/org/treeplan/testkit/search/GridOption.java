@@ -3,7 +3,6 @@ package org.treeplan.testkit.search;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.cli.grid.GridFiles;
@@ -43,7 +42,7 @@ public final class GridOption {
 
   /** Returns the enforced nodes of a roster that repeats {@code fileCount} plan files. */
   RunGrid planRun(int agentCount, int fileCount, TreeSettings tree) {
-    Roster roster = new Roster(List.of(new Roster.Range(0, agentCount, 0, 1)), new BitSet());
+    Roster roster = new Roster(List.of(new Roster.Range(0, agentCount, 0, 1)));
     return new GridPlanner(
             readDefinition(),
             new RosterPolicy(new RosterIndex(roster, 0), tree),
