@@ -61,6 +61,7 @@ final class SyntheticGateway implements Closeable {
             scheduler,
             new GatewayDirectory(
                 new ReplicaStore(config.cluster(), configDirectory, configDirectory),
+                scheduler,
                 hosts -> new CompletableFuture<>()),
             TransportSettings.createForGateway(),
             LinkFaults.NONE);
