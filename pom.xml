@@ -23,8 +23,8 @@
   </modules>
 
   <properties>
-    <!-- One test JVM per eight cores, and at least one. -->
-    <forkCount>0.125C</forkCount>
+    <!-- One test JVM per four cores, and at least one. -->
+    <forkCount>0.25C</forkCount>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- Tests that take over a minute; run them with -Dgroups=slow -DexcludedGroups=. -->

@@ -1,0 +1,80 @@
+# Journal
+
+Each entry has a problem, the options with their numbers, and what failed. Entries describe the code of their time; the [manual](../README.md#documentation) describes today's.
+This index has the key decisions. Most other entries record single fixes.
+
+## Search
+
+| Decision | Entries |
+| --- | --- |
+| A price signal over a tree of cohorts, with approval at the root | [0001](0001-plan-selection.md), [0010](0010-price-controller.md), [0013](0013-startup-schedule.md) |
+| One loop for every cost and limit, with a Newton step on the prices | [0320](0320-one-search-loop.md), [0321](0321-fitted-gains.md), [0300](0300-second-derivatives.md) |
+| Stop on a proof; the price of comfort | [0011](0011-certificate-and-comfort.md), [0102](0102-comfort-and-grid-limits.md) |
+| Classic I-EPOS on the same engine | [0060](0060-classic-mode.md) |
+| Prices per grid node, zones, and which nodes are enforced | [0220](0220-node-prices.md), [0221](0221-zones-in-the-tree.md), [0225](0225-enforced-nodes.md) |
+| An amendment moves few homes | [0205](0205-inherited-results.md), [0206](0206-few-moves.md) |
+| Rest days | [0235](0235-rest-days.md), [0265](0265-price-of-rest-days.md) |
+
+## Protocol and privacy
+
+| Decision | Entries |
+| --- | --- |
+| **One counted plan per home, under one disclosure rule** | [1280](1280-one-counted-plan.md), [1360](1360-splices.md), [1400](1400-updates.md), [1420](1420-ledger-without-anchors.md) |
+| What a waiting home follows | [1361](1361-following-while-waiting.md) |
+| Open only sums of 32 changes; who holds the masks | [0002](0002-privacy.md), [0100](0100-who-holds-the-masks.md) |
+| The leader coordinates, and homes only answer | [0150](0150-coordinator-and-roles.md), [0171](0171-messages-without-authority.md) |
+| Late replies count, and one rule for all waits | [0101](0101-late-replies.md), [0391](0391-one-wait-rule.md) |
+| Naming a faulty device | [0172](0172-naming-the-right-device.md), [1402](1402-accusations.md) |
+| Masks from fixed-key AES | [0241](0241-fixed-key-masks.md), [0360](0360-fixed-key-masks-reviewed.md) |
+| When a run's horizon is fixed | [0200](0200-lookahead-horizon.md), [0201](0201-lookahead-peak.md) |
+
+## Ledger
+
+| Decision | Entries |
+| --- | --- |
+| Durable Ratis, and recovery before Raft starts | [0020](0020-replica-recovery.md), [0021](0021-ratis-log.md), [0110](0110-synced-index.md), [1300](1300-append-after-a-vote.md) |
+| Membership changes, demotion and a slow leader | [1301](1301-slow-leader.md), [1302](1302-membership.md), [1303](1303-demotion.md), [1322](1322-learning-the-replicas.md) |
+| Reads without a write | [1304](1304-reads-without-a-write.md) |
+| Restores | [0075](0075-restore.md), [0570](0570-restore-identity.md) |
+| Protocol Buffers, and conversion of earlier formats | [0130](0130-protocol-buffers.md), [1340](1340-conversion-in-the-log.md), [1341](1341-conversion-of-a-host.md) |
+
+## Homes
+
+| Decision | Entries |
+| --- | --- |
+| **The host never guesses a load** | [1380](1380-no-guessed-loads.md) |
+| Enrollment, identity and the first sign-in | [0026](0026-certificates.md), [0031](0031-enrollment.md), [0345](0345-first-sign-in.md) |
+| One reader of time series, with parameters for ambiguous files | [0120](0120-one-time-series-reader.md), [1320](1320-parameters-for-ambiguous-files.md) |
+| The page and MQTT | [0236](0236-household-page.md), [0237](0237-mqtt.md) |
+
+## Scale
+
+| Decision | Entries |
+| --- | --- |
+| The transport and standalone gateways | [0025](0025-transport.md), [0162](0162-standalone-gateways.md), [0247](0247-overload-and-reconnection.md) |
+| The cost of a connection and of a reply | [0249](0249-cost-of-a-connection.md), [0250](0250-resident-memory.md), [0242](0242-reply-path.md), [0390](0390-gateway-shards.md) |
+| Cold `solve` | [0047](0047-cold-solve.md), [0240](0240-shared-processes.md), [0400](0400-cold-solve.md) |
+
+## Tests
+
+| Decision | Entries |
+| --- | --- |
+| The simulator's ground truth and privacy audit | [0050](0050-simulator-liveness.md), [1440](1440-ground-truth-and-audit.md), [1441](1441-small-splits.md) |
+| The history checker, and benchmarks that check their answers | [0055](0055-history-checker.md), [0046](0046-benchmark.md), [0160](0160-fleet-driver.md) |
+| Review of the tests that the redesign changed | [1460](1460-review-of-the-redesigns-tests.md) |
+
+## Replaced
+
+The fixes of these mechanisms, which are most entries from 0500 to 1230, went with them.
+
+| Decision | Entries | Replaced by |
+| --- | --- | --- |
+| One-byte tokens that index a plan set; relays among homes | [0003](0003-tree-roles.md) | [0150](0150-coordinator-and-roles.md), [1280](1280-one-counted-plan.md) |
+| Joins at the root, a reserve for late plans, and arrival heuristics | [0004](0004-joining.md), [0056](0056-late-joins.md), [0152](0152-late-joins-in-the-field.md), [0154](0154-reserve.md), [0262](0262-persistent-cover.md), [0621](0621-search-delay.md), [0765](0765-initial-wait.md) | [1280](1280-one-counted-plan.md), [1400](1400-updates.md) |
+| Anchors, shifts, references, estimates and batches | [0301](0301-late-plans-as-shifts.md), [0310](0310-anchors-and-shifts.md), [0311](0311-repeated-batches.md), [0620](0620-batch-selection.md), [0625](0625-subtracted-batch.md), [0790](0790-references.md), [0980](0980-moved-loads-form-a-batch.md) | [1280](1280-one-counted-plan.md) |
+| Slack in a bound for estimates | [0596](0596-claims-with-estimates.md), [0762](0762-slack-of-estimates.md), [0961](0961-slack-without-plans.md) | [1280](1280-one-counted-plan.md) |
+| Sketches, difference counts and guards on published totals | [0207](0207-differences-between-results.md), [0261](0261-differences-of-rounds.md), [0370](0370-revealing-rounds.md), [0542](0542-sketches-in-later-runs.md), [0796](0796-difference-counts.md), [0797](0797-sums-of-totals.md) | [1280](1280-one-counted-plan.md), [1440](1440-ground-truth-and-audit.md) |
+| Inferring cars, batteries and night loads from power | [0509](0509-energy-in-fixed-slots.md), [0510](0510-setpoints-follow-the-power.md), [0511](0511-carry-over-of-other-lengths.md), [0702](0702-named-loads.md), [0703](0703-removed-night-loads.md), [0920](0920-changes-that-both-days-make.md), [0922](0922-omitted-night-loads.md), [1126](1126-loads-that-hid-a-change.md) | [1380](1380-no-guessed-loads.md) |
+| Header patterns that guess at ambiguous files | [0820](0820-phases-counters-and-labels.md), [0829](0829-input-rules-that-fail-closed.md) | [1320](1320-parameters-for-ambiguous-files.md) |
+| A wire encoding derived from the record types | [0007](0007-wire-codec.md) | [0130](0130-protocol-buffers.md) |
+| Hand-fitted cooling cycles | [0140](0140-cooling-cycles.md), [0141](0141-tuned-numbers.md) | [0320](0320-one-search-loop.md) |
