@@ -6,9 +6,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.treeplan.protocol.message.IterationKind;
@@ -30,8 +29,13 @@ final class Attendance {
   private static final int MAX_FAULT_COUNT = 3;
 
   private final CoordinatedRun run;
-  private final MemberStatus[] statuses;
-  private final Message.@Nullable Announcement[] announcements;
+  private final MemberStatuses statuses;
+
+  /** The members that have announced a key and a power limit. */
+  private final BitSet announcedAgents = new BitSet();
+
+  private final byte[][] publicKeys;
+  private final int[] powerLimitsWatts;
   private final int[] keyIds;
   private final int[] announcementIds;
 
@@ -72,9 +76,9 @@ final class Attendance {
   Attendance(CoordinatedRun run, int agentCount) {
     this.run = run;
 
-    statuses = new MemberStatus[agentCount];
-    Arrays.fill(statuses, MemberStatus.UNKNOWN);
-    announcements = new Message.Announcement[agentCount];
+    statuses = new MemberStatuses(agentCount);
+    publicKeys = new byte[agentCount][];
+    powerLimitsWatts = new int[agentCount];
     keyIds = new int[agentCount];
     announcementIds = new int[agentCount];
     pollingGateways = new int[agentCount];
@@ -101,19 +105,21 @@ final class Attendance {
   void recordReply(int gateway, Message.RelayReply reply) {
     replyNanosByGateway.put(gateway, run.scheduler.getNanoTime());
     if (reply.isFirst()) {
-      unsettleAgents(agent -> pollingGateways[agent] == gateway);
+      unsettleGateway(gateway);
     }
     for (Message.Announcement announcement : reply.announcements()) {
       int agent = announcement.agent();
       int keyId = Party.computeKeyId(announcement.publicKey());
-      if (announcements[agent] != null) {
+      if (announcedAgents.get(agent)) {
         // No bound covers the plans of a member that still waits.
-        if (statuses[agent] != MemberStatus.WAITING) {
+        if (getStatus(agent) != MemberStatus.WAITING) {
           changedAgents.set(agent);
         }
         run.waitingMembers.recordRevision(agent, /* isRestart= */ keyId != keyIds[agent]);
       }
-      announcements[agent] = announcement;
+      announcedAgents.set(agent);
+      publicKeys[agent] = announcement.publicKey();
+      powerLimitsWatts[agent] = announcement.powerLimitWatts();
       announcementIds[agent] = announcement.computeId();
       keyIds[agent] = keyId;
     }
@@ -122,14 +128,18 @@ final class Attendance {
         recordAnswer(agent, group.report().status(), group.isPrompt());
       }
     }
-    Arrays.stream(reply.lateAgents()).forEach(settledAgents::clear);
+    for (int agent : reply.lateAgents()) {
+      settledAgents.clear(agent);
+      // Its answer is reported with its cohort's next poll, which a sample may put off.
+      silentAgents.clear(agent);
+    }
     Arrays.stream(reply.requestingAgents()).forEach(settledAgents::clear);
   }
 
   /** Sets the status that follows from a change of the working token, until the next answer. */
   void assumeStatus(int agent, MemberStatus status) {
     if (!isFaulty(agent)) {
-      statuses[agent] = status;
+      statuses.setStatus(agent, status);
       settledAgents.clear(agent);
       absentAgents.clear(agent);
     }
@@ -141,24 +151,43 @@ final class Attendance {
 
   /** Makes the next roll call poll {@code agents}. */
   void unsettleAgents(BitSet agents) {
-    agents.stream().filter(agent -> !isFaulty(agent)).forEach(settledAgents::clear);
+    settledAgents.andNot(subtract(agents, selectAgents(MemberStatus.FAULTY::equals)));
   }
 
   /** Makes the next roll call poll everyone, since another horizon may have changed any report. */
   void unsettleAll() {
-    unsettleAgents(agent -> true);
+    unsettleAgents(settledAgents);
   }
 
-  private void unsettleAgents(IntPredicate filter) {
-    IntStream.range(0, statuses.length)
-        .filter(agent -> filter.test(agent) && !isFaulty(agent))
-        .forEach(settledAgents::clear);
+  private void unsettleGateway(int gateway) {
+    BitSet agents = new BitSet();
+    for (int agent = 0; agent < pollingGateways.length; agent++) {
+      if (pollingGateways[agent] == gateway) {
+        agents.set(agent);
+      }
+    }
+    unsettleAgents(agents);
+  }
+
+  /** Returns a new set of the members whose status passes {@code filter}. */
+  BitSet selectAgents(Predicate<MemberStatus> filter) {
+    return statuses.selectAgents(filter);
+  }
+
+  /** Returns a new set of those {@code agents} that are {@link #isReachable} now. */
+  BitSet selectReachable(BitSet agents) {
+    long nowNanos = run.scheduler.getNanoTime();
+    BitSet reachable = intersect(agents, run.getConnectedAgents());
+    intersect(reachable, silentAgents).stream()
+        .filter(agent -> !isReachable(agent, nowNanos))
+        .forEach(reachable::clear);
+    return reachable;
   }
 
   /** Stops polling {@code agent} and giving it roles. It stays counted at its working token. */
   void excludeFaulty(int agent, String cause) {
     if (!isFaulty(agent)) {
-      statuses[agent] = MemberStatus.FAULTY;
+      statuses.setStatus(agent, MemberStatus.FAULTY);
       faultCounts.merge(agent, 1, Integer::sum);
       accusations.discardEvidence(agent);
       LOG.warn("Run {} excludes the device of {}: {}", run.spec.id(), run.getAgentId(agent), cause);
@@ -168,7 +197,7 @@ final class Attendance {
   }
 
   MemberStatus getStatus(int agent) {
-    return statuses[agent];
+    return statuses.getStatus(agent);
   }
 
   /** Records that {@code accuser} has found the sealed input of some of its senders damaged. */
@@ -206,7 +235,7 @@ final class Attendance {
   }
 
   boolean isFaulty(int agent) {
-    return statuses[agent] == MemberStatus.FAULTY;
+    return getStatus(agent) == MemberStatus.FAULTY;
   }
 
   IntStream streamFaulty() {
@@ -220,7 +249,7 @@ final class Attendance {
   boolean canTakeRole(int agent) {
     return keyIds[agent] != 0
         && !isBarredFromRoles(agent)
-        && statuses[agent] != MemberStatus.REFUSING
+        && getStatus(agent) != MemberStatus.REFUSING
         && isReachable(agent, run.scheduler.getNanoTime());
   }
 
@@ -234,71 +263,61 @@ final class Attendance {
 
   /** Requires that {@code agent} has announced a key, like {@link #getPowerLimitWatts}. */
   Party getParty(int agent) {
-    return new Party(agent, Objects.requireNonNull(announcements[agent]).publicKey());
+    return new Party(agent, Objects.requireNonNull(publicKeys[agent]));
   }
 
   int getPowerLimitWatts(int agent) {
-    return Objects.requireNonNull(announcements[agent]).powerLimitWatts();
+    return powerLimitsWatts[agent];
   }
 
   /** Sums the power limits of the joined agents. One that has announced none counts at the mean. */
   long estimateLimitWatts(TokenTable tokens) {
+    BitSet joined = tokens.selectJoined();
     double meanWatts =
-        IntStream.range(0, tokens.getSize())
-            .filter(agent -> announcements[agent] != null && tokens.isJoined(agent))
+        intersect(joined, announcedAgents).stream()
             .mapToLong(this::getPowerLimitWatts)
             .average()
             .orElse(0);
-    return Math.round(meanWatts * tokens.countJoined());
+    return Math.round(meanWatts * joined.cardinality());
   }
 
   /** Counts the members after an iteration of {@code kind} that started from {@code tokens}. */
   MemberCounts countMembers(
       IterationKind kind, TokenTable tokens, int lateReplyCount, int updateCount) {
-    long nowNanos = run.scheduler.getNanoTime();
-    int presentCount = 0;
-    int joinedCount = 0;
-    int activeCount = 0;
-    int waitingCount = 0;
-    int optOutCount = 0;
-    int returnedCount = 0;
-    for (int agent = 0; agent < statuses.length; agent++) {
-      MemberStatus status = statuses[agent];
-      boolean isReachable = isReachable(agent, nowNanos);
-      boolean isJoined = tokens.isJoined(agent);
-      boolean hasLostPlan = status == MemberStatus.UNRESOLVED || status == MemberStatus.REFUSING;
-      presentCount += isReachable && keyIds[agent] != 0 ? 1 : 0;
-      joinedCount += isJoined ? 1 : 0;
-      waitingCount += isReachable && (status.canUpdate() || (isJoined && hasLostPlan)) ? 1 : 0;
-      if (isReachable && isJoined && (status.canMove() || status == MemberStatus.UNKNOWN)) {
-        activeCount++;
-        optOutCount += status == MemberStatus.OPTED_OUT ? 1 : 0;
-        boolean hasReturned = absentAgents.get(agent) && settledAgents.get(agent);
-        returnedCount += hasReturned || changedAgents.get(agent) ? 1 : 0;
-        if (hasReturned) {
-          absentAgents.clear(agent);
-        }
-        if (!coveredAgents.get(agent) && !absentAgents.get(agent)) {
-          coveredAgents.set(agent);
-          revision++;
-        }
-      } else if (isJoined && kind == IterationKind.MOVE && !isFaulty(agent)) {
-        absentAgents.set(agent);
-        coveredAgents.clear(agent);
-        settledAgents.set(agent, isReachable && settledAgents.get(agent));
-      }
+    BitSet reachable = selectReachable(run.getConnectedAgents());
+    BitSet joined = tokens.selectJoined();
+    BitSet waiting =
+        selectAgents(
+            status -> status == MemberStatus.UNRESOLVED || status == MemberStatus.REFUSING);
+    waiting.and(joined);
+    waiting.or(selectAgents(MemberStatus::canUpdate));
+    waiting.and(reachable);
+    BitSet active = selectAgents(status -> status.canMove() || status == MemberStatus.UNKNOWN);
+    active.and(joined);
+    active.and(reachable);
+    BitSet returned = intersect(intersect(absentAgents, settledAgents), active);
+    absentAgents.andNot(returned);
+    returned.or(intersect(changedAgents, active));
+    BitSet newlyCovered = subtract(subtract(active, coveredAgents), absentAgents);
+    coveredAgents.or(newlyCovered);
+    revision += newlyCovered.isEmpty() ? 0 : 1;
+    if (kind == IterationKind.MOVE) {
+      BitSet absent = subtract(subtract(joined, active), selectAgents(MemberStatus.FAULTY::equals));
+      absentAgents.or(absent);
+      coveredAgents.andNot(absent);
+      settledAgents.andNot(subtract(absent, reachable));
     }
     int changedCount = changedAgents.cardinality();
     changedAgents.clear();
     revision += changedCount > 0 ? 1 : 0;
     return new MemberCounts(
-        presentCount,
-        joinedCount,
-        activeCount,
-        optOutCount,
-        waitingCount,
+        intersect(reachable, announcedAgents).cardinality(),
+        joined.cardinality(),
+        active.cardinality(),
+        intersect(selectAgents(MemberStatus.OPTED_OUT::equals), active).cardinality(),
+        waiting.cardinality(),
         updateCount,
-        returnedCount,
+        returned.cardinality(),
         changedCount,
         lateReplyCount);
   }
@@ -313,15 +332,9 @@ final class Attendance {
 
   /** Also counts the members that have reconnected, but have not been polled yet. */
   boolean hasUncoveredChanges() {
-    long nowNanos = run.scheduler.getNanoTime();
     return revision != committedRevision
         || !changedAgents.isEmpty()
-        || IntStream.range(0, statuses.length)
-            .anyMatch(
-                agent ->
-                    !coveredAgents.get(agent)
-                        && statuses[agent].canMove()
-                        && isReachable(agent, nowNanos));
+        || !selectReachable(subtract(selectAgents(MemberStatus::canMove), coveredAgents)).isEmpty();
   }
 
   private void recordAnswer(int agent, MemberStatus status, boolean isPrompt) {
@@ -330,19 +343,19 @@ final class Attendance {
     if (status == MemberStatus.FAULTY) {
       excludeFaulty(agent, "its secret is not the enrolled one, or its answer is damaged");
     } else if (status != MemberStatus.UNKNOWN && !isFaulty(agent)) {
-      if (statuses[agent].canMove()
+      if (getStatus(agent).canMove()
           ? !status.canMove()
-          : statuses[agent] == MemberStatus.WAITING && status.canMove()) {
+          : getStatus(agent) == MemberStatus.WAITING && status.canMove()) {
         changedAgents.set(agent);
       }
-      statuses[agent] = status;
+      statuses.setStatus(agent, status);
       settledAgents.set(agent);
     }
   }
 
   private boolean readmit(int agent) {
     if (faultCounts.getOrDefault(agent, 0) < MAX_FAULT_COUNT) {
-      statuses[agent] = MemberStatus.UNKNOWN;
+      statuses.setStatus(agent, MemberStatus.UNKNOWN);
     }
     return !isFaulty(agent);
   }
@@ -357,5 +370,17 @@ final class Attendance {
     return run.getGateway(agent) != Routes.NONE
         && (!silentAgents.get(agent)
             || nowNanos - silentSinceNanos[agent] < Timeouts.MAX_LATENCY_NANOS);
+  }
+
+  private static BitSet intersect(BitSet first, BitSet second) {
+    BitSet result = (BitSet) first.clone();
+    result.and(second);
+    return result;
+  }
+
+  private static BitSet subtract(BitSet first, BitSet second) {
+    BitSet result = (BitSet) first.clone();
+    result.andNot(second);
+    return result;
   }
 }

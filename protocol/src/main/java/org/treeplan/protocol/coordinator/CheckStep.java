@@ -2,6 +2,7 @@ package org.treeplan.protocol.coordinator;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -20,6 +21,10 @@ import org.treeplan.protocol.privacy.SumSize;
  */
 final class CheckStep {
 
+  /** What all holders of {@code cohort} are told about each of its replies. */
+  private record MemberList(
+      PollStep.Result cohort, int[] memberIndexes, long[] nonceAges, int[] keyIds) {}
+
   private final IterationContext context;
   private final Attendance attendance;
   private final List<CheckedSum> checkedSums = new ArrayList<>();
@@ -36,38 +41,49 @@ final class CheckStep {
     CheckStep step = new CheckStep(context);
     context.callHolderSets(
         CoordinatedRun.Step.CHECK,
-        cohorts.stream().filter(cohort -> !cohort.holders().isEmpty()).toList(),
+        cohorts.stream()
+            .filter(cohort -> !cohort.holders().isEmpty())
+            .map(step::createList)
+            .toList(),
         step::assignList,
         RoleResult.ListChecked.class,
-        step::verifyReplies,
+        (list, checks) -> step.verifyReplies(list.cohort(), checks),
         () -> onFinished.accept(step.checkedSums));
   }
 
-  private RoleCalls.Assignment assignList(PollStep.Result cohort, int side) {
-    CohortSum sum = cohort.sum();
-    Layout layout = context.layout();
-    int[] deliveredKeyIds = layout.getSeat(sum.cohort(), side).getDeliveredKeyIds();
-    int[] memberIndexes = new int[sum.agents().length];
-    long[] nonceAges = new long[memberIndexes.length];
+  private MemberList createList(PollStep.Result cohort) {
+    int[] agents = cohort.sum().agents();
+    MemberList list =
+        new MemberList(
+            cohort, new int[agents.length], new long[agents.length], new int[agents.length]);
+    for (int row = 0; row < agents.length; row++) {
+      list.memberIndexes()[row] = context.layout().getMemberIndex(agents[row]);
+      list.nonceAges()[row] = context.getReplyAge(cohort.sum(), row);
+      list.keyIds()[row] = attendance.getKeyId(agents[row]);
+    }
+    return list;
+  }
+
+  private RoleCalls.Assignment assignList(MemberList list, int side) {
+    CohortSum sum = list.cohort().sum();
+    int[] memberIndexes = list.memberIndexes();
+    int[] keyIds = list.keyIds();
+    int[] deliveredKeyIds = context.layout().getSeat(sum.cohort(), side).getDeliveredKeyIds();
     List<Party> newKeys = new ArrayList<>();
+    BitSet newKeyRows = new BitSet();
     for (int row = 0; row < memberIndexes.length; row++) {
-      int agent = sum.agents()[row];
-      memberIndexes[row] = layout.getMemberIndex(agent);
-      nonceAges[row] = context.getReplyAge(sum, row);
-      if (deliveredKeyIds[memberIndexes[row]] != attendance.getKeyId(agent)) {
+      if (deliveredKeyIds[memberIndexes[row]] != keyIds[row]) {
         deliveredKeyIds[memberIndexes[row]] = 0;
-        newKeys.add(attendance.getParty(agent));
+        newKeys.add(attendance.getParty(sum.agents()[row]));
+        newKeyRows.set(row);
       }
     }
     return new RoleCalls.Assignment(
-        cohort.holders().get(side),
+        list.cohort().holders().get(side),
         new RoleTask.CheckList(
-            context.createScope(sum.cohort()), memberIndexes, nonceAges, newKeys, side),
+            context.createScope(sum.cohort()), memberIndexes, list.nonceAges(), newKeys, side),
         () ->
-            newKeys.forEach(
-                key ->
-                    deliveredKeyIds[layout.getMemberIndex(key.agent())] =
-                        Party.computeKeyId(key.publicKey())));
+            newKeyRows.stream().forEach(row -> deliveredKeyIds[memberIndexes[row]] = keyIds[row]));
   }
 
   private void verifyReplies(PollStep.Result cohort, List<RoleResult.ListChecked> checks) {
@@ -89,11 +105,6 @@ final class CheckStep {
       return;
     }
     long[] countMasks = checks.stream().mapToLong(RoleResult.ListChecked::countMask).toArray();
-    int hidingCount =
-        (int)
-            Arrays.stream(sum.agents())
-                .filter(context.run().rosterPolicy::countsTowardMinMovers)
-                .count();
     ReplyLayout.openCounts(ReplyLayout.getCountWord(sum.words()), countMasks, memberCount)
         .ifPresentOrElse(
             movers ->
@@ -102,7 +113,7 @@ final class CheckStep {
                         sum,
                         cohort.holders(),
                         countMasks,
-                        SumSize.ofMembers(hidingCount, countLateReplies(sum)).add(movers),
+                        countHidingReplies(sum).add(movers),
                         countLongPlans(sum))),
             () -> suspectHolders(cohort));
   }
@@ -162,12 +173,16 @@ final class CheckStep {
     attendance.excludeFaulty(agent, cause);
   }
 
-  private int countLateReplies(CohortSum sum) {
-    return (int)
-        IntStream.range(0, sum.agents().length)
-            .filter(row -> context.getReplyAge(sum, row) > 0)
-            .filter(row -> context.run().rosterPolicy.countsTowardMinMovers(sum.agents()[row]))
-            .count();
+  private SumSize countHidingReplies(CohortSum sum) {
+    int hidingCount = 0;
+    int lateCount = 0;
+    for (int row = 0; row < sum.agents().length; row++) {
+      if (context.run().rosterPolicy.countsTowardMinMovers(sum.agents()[row])) {
+        hidingCount++;
+        lateCount += context.getReplyAge(sum, row) > 0 ? 1 : 0;
+      }
+    }
+    return SumSize.ofMembers(hidingCount, lateCount);
   }
 
   /** A late reply may answer a poll that permitted a change of the lookahead. */

@@ -73,6 +73,7 @@ final class CoordinatedRun {
   int root = -1;
 
   private final int[] hosts;
+  private final ConnectedAgents connectedAgents;
   private final Map<Step, FailureDetector> detectors = new EnumMap<>(Step.class);
   private long lastRequestId;
 
@@ -86,6 +87,7 @@ final class CoordinatedRun {
     rosterPolicy = new RosterPolicy(roster, spec.request().tree());
 
     hosts = IntStream.range(0, roster.getSize()).map(roster::getHost).toArray();
+    connectedAgents = new ConnectedAgents(hosts);
     zones = spec.createZoneIndex();
 
     attendance = new Attendance(this, hosts.length);
@@ -117,6 +119,11 @@ final class CoordinatedRun {
 
   int getGateway(int agent) {
     return routes.getGateway(hosts[agent]);
+  }
+
+  /** Returns the agents that have a gateway, which the caller must not modify. */
+  BitSet getConnectedAgents() {
+    return connectedAgents.selectAgents(routes.getConnectedHosts());
   }
 
   String getAgentId(int agent) {

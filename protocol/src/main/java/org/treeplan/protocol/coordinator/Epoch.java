@@ -361,7 +361,8 @@ final class Epoch {
             order.zoneSignals(),
             run.lookaheadPolicy.listModes(order.kind()),
             order.skippedCohorts(),
-            run.replyValidity.createRules(run.spec.request(), poll, order.waitNanos()),
+            run.replyValidity.createRules(
+                run.spec.request(), poll, order.waitNanos(), order.skippedCohorts()),
             scheduler.getNanoTime(),
             isPolled);
     iteration =

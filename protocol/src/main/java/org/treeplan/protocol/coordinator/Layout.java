@@ -1,6 +1,7 @@
 package org.treeplan.protocol.coordinator;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -103,6 +104,21 @@ final class Layout {
 
   int[] getMembers(int cohort) {
     return members[cohort];
+  }
+
+  /** Returns a new set of the members of the distinct {@code cohorts}. */
+  BitSet selectMembers(int[] cohorts) {
+    BitSet agents = new BitSet(memberIndexes.length);
+    if (cohorts.length == members.length) {
+      agents.set(0, memberIndexes.length);
+      return agents;
+    }
+    for (int cohort : cohorts) {
+      for (int agent : members[cohort]) {
+        agents.set(agent);
+      }
+    }
+    return agents;
   }
 
   int getMemberIndex(int agent) {

@@ -12,9 +12,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.IntUnaryOperator;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.protocol.authority.DropReason;
@@ -31,6 +28,7 @@ import org.treeplan.protocol.token.TokenTable;
 /** Polls some cohorts through all gateways, and adds up each cohort's partial sums. */
 final class PollStep {
   private static final long TICK_NANOS = 50_000_000;
+  private static final long[] NO_FEEDBACK = {};
   private static final long FIRST_RESEND_NANOS = 500_000_000;
 
   /** A relay that is still working on a large poll would only be slowed by a copy of it. */
@@ -38,6 +36,9 @@ final class PollStep {
 
   /** The masked sum of a whole cohort, and the holders that its members were told. */
   record Result(CohortSum sum, List<Party> holders) {}
+
+  /** The polled members of one gateway, cohort by cohort. */
+  private record GatewayMembers(IntBuffer agents, int[] cohortSizes) {}
 
   private final IterationContext context;
   private final CoordinatedRun run;
@@ -64,30 +65,17 @@ final class PollStep {
   /** Sends the polls. Each member is in that of one gateway, so no reply can count twice. */
   void start(int[] cohorts, Map<Integer, long[]> feedbackByCohort) {
     int[] gateways = run.routes.listGateways();
-    List<List<CohortPoll>> polls =
-        Stream.<List<CohortPoll>>generate(ArrayList::new).limit(gateways.length).toList();
     // A poll resets its members' promptness, by which the holders of all cohorts are chosen.
     for (int cohort : cohorts) {
       holdersByCohort.put(cohort, prepareHolders(cohort));
     }
-    short[] gatewayIndexes = selectMembers(cohorts, gateways);
-    for (int cohort : cohorts) {
-      addPolls(cohort, feedbackByCohort.getOrDefault(cohort, new long[0]), gatewayIndexes, polls);
-    }
+    List<GatewayMembers> members = groupMembers(cohorts, gateways);
     for (int index = 0; index < gateways.length; index++) {
-      int[] agents = concatenateAgents(polls.get(index).stream().map(CohortPoll::agents).toList());
-      resendAfterNanos += RESEND_NANOS_PER_AGENT * agents.length;
-      pendingByGateway.put(
-          gateways[index],
-          new Message.RelayPoll(
-              context.poll(),
-              wave,
-              polls.get(index),
-              mapAgents(agents, run::getHost),
-              mapAgents(agents, run.attendance::getAnnouncementId),
-              context.rules().withWaitNanos(context.getWaitNanos())));
+      Message.RelayPoll poll = createPoll(members.get(index), cohorts, feedbackByCohort);
+      resendAfterNanos += RESEND_NANOS_PER_AGENT * poll.hosts().length;
+      pendingByGateway.put(gateways[index], poll);
+      run.environment.network().send(gateways[index], poll);
     }
-    pendingByGateway.forEach(run.environment.network()::send);
     times = run.timeline.startStep("poll", gateways.length);
     context.scheduler().schedule(TICK_NANOS, this::checkGateways);
   }
@@ -132,61 +120,82 @@ final class PollStep {
         : context.layout().prepareHolders(cohort, !isRollCall);
   }
 
-  /**
-   * Returns for each agent its index in {@code gateways}, or -1 if it is not polled. Roster order
-   * saves several cache misses per agent.
-   */
-  private short[] selectMembers(int[] cohorts, int[] gateways) {
-    BitSet members = new BitSet();
-    for (int cohort : cohorts) {
-      for (int agent : context.layout().getMembers(cohort)) {
-        members.set(agent);
+  /** Begins the poll of the members of {@code cohorts}, and returns them per gateway. */
+  private List<GatewayMembers> groupMembers(int[] cohorts, int[] gateways) {
+    BitSet members = context.layout().selectMembers(cohorts);
+    members.and(run.getConnectedAgents());
+    // Per agent, 1 plus its index in gateways, or 0 if it is not polled.
+    short[] gatewayNumbers = new short[context.tokens().getSize()];
+    int[] counts = new int[gateways.length];
+    // Roster order saves several cache misses per agent.
+    for (int agent = members.nextSetBit(0); agent >= 0; agent = members.nextSetBit(agent + 1)) {
+      int gateway = run.getGateway(agent);
+      if (context.isPolled().test(agent)
+          && run.attendance.beginPoll(agent, gateway, context.poll().kind(), startNanos)) {
+        int index = Arrays.binarySearch(gateways, gateway);
+        gatewayNumbers[agent] = (short) (index + 1);
+        counts[index]++;
       }
     }
-    short[] gatewayIndexes = new short[members.length()];
-
-    for (int agent = 0; agent < gatewayIndexes.length; agent++) {
-      int gateway = run.getGateway(agent);
-      boolean isPolled =
-          members.get(agent)
-              && gateway != Routes.NONE
-              && context.isPolled().test(agent)
-              && run.attendance.beginPoll(agent, gateway, context.poll().kind(), startNanos);
-      gatewayIndexes[agent] = (short) (isPolled ? Arrays.binarySearch(gateways, gateway) : -1);
+    List<GatewayMembers> groups =
+        Arrays.stream(counts)
+            .mapToObj(
+                count -> new GatewayMembers(IntBuffer.allocate(count), new int[cohorts.length]))
+            .toList();
+    for (int cohortIndex = 0; cohortIndex < cohorts.length; cohortIndex++) {
+      for (int agent : context.layout().getMembers(cohorts[cohortIndex])) {
+        if (gatewayNumbers[agent] > 0) {
+          GatewayMembers group = groups.get(gatewayNumbers[agent] - 1);
+          group.agents().put(agent);
+          group.cohortSizes()[cohortIndex]++;
+        }
+      }
     }
-    return gatewayIndexes;
+    return groups;
   }
 
-  private void addPolls(
-      int cohort, long[] feedback, short[] gatewayIndexes, List<List<CohortPoll>> polls) {
-    List<Party> holders = Objects.requireNonNull(holdersByCohort.get(cohort));
-    List<IntStream.Builder> agentsByGateway =
-        Stream.generate(IntStream::builder).limit(polls.size()).toList();
-    for (int agent : context.layout().getMembers(cohort)) {
-      if (gatewayIndexes[agent] >= 0) {
-        agentsByGateway.get(gatewayIndexes[agent]).add(agent);
+  private Message.RelayPoll createPoll(
+      GatewayMembers members, int[] cohorts, Map<Integer, long[]> feedbackByCohort) {
+    List<CohortPoll> polls = new ArrayList<>();
+    int[] agents = members.agents().array();
+    for (int cohortIndex = 0, end = 0; cohortIndex < cohorts.length; cohortIndex++) {
+      int start = end;
+      end += members.cohortSizes()[cohortIndex];
+      if (end > start) {
+        int cohort = cohorts[cohortIndex];
+        polls.add(
+            createCohortPoll(
+                cohort,
+                Arrays.copyOfRange(agents, start, end),
+                feedbackByCohort.getOrDefault(cohort, NO_FEEDBACK)));
       }
     }
-    for (int index = 0; index < polls.size(); index++) {
-      int[] agents = agentsByGateway.get(index).build().toArray();
-      if (agents.length > 0) {
-        polls
-            .get(index)
-            .add(
-                new CohortPoll(
-                    cohort,
-                    holders,
-                    feedback,
-                    agents,
-                    context.tokens().select(agents),
-                    context.getZoneSignal(cohort),
-                    committed.round() < 0
-                        ? Optional.empty()
-                        : Optional.of(committed.select(agents)),
-                    context.getLookaheadMode(cohort),
-                    run.seenTotals.selectTokens(agents)));
-      }
+    int[] hosts = new int[agents.length];
+    int[] announcementIds = new int[agents.length];
+    for (int row = 0; row < agents.length; row++) {
+      hosts[row] = run.getHost(agents[row]);
+      announcementIds[row] = run.attendance.getAnnouncementId(agents[row]);
     }
+    return new Message.RelayPoll(
+        context.poll(),
+        wave,
+        polls,
+        hosts,
+        announcementIds,
+        context.rules().withWaitNanos(context.getWaitNanos()));
+  }
+
+  private CohortPoll createCohortPoll(int cohort, int[] agents, long[] feedback) {
+    return new CohortPoll(
+        cohort,
+        Objects.requireNonNull(holdersByCohort.get(cohort)),
+        feedback,
+        agents,
+        context.tokens().select(agents),
+        context.getZoneSignal(cohort),
+        committed.round() < 0 ? Optional.empty() : Optional.of(committed.select(agents)),
+        context.getLookaheadMode(cohort),
+        run.seenTotals.selectTokens(agents));
   }
 
   /** A relay bounds its own wait, so it is awaited for as long as it is up. */
@@ -214,14 +223,6 @@ final class PollStep {
     IntBuffer agents = IntBuffer.allocate(parts.stream().mapToInt(part -> part.length).sum());
     parts.forEach(agents::put);
     return agents.array();
-  }
-
-  private static int[] mapAgents(int[] agents, IntUnaryOperator function) {
-    int[] values = new int[agents.length];
-    for (int row = 0; row < agents.length; row++) {
-      values[row] = function.applyAsInt(agents[row]);
-    }
-    return values;
   }
 
   private Result mergeParts(List<CohortSum> parts) {

@@ -1,5 +1,6 @@
 package org.treeplan.protocol.coordinator;
 
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.message.Message;
@@ -9,6 +10,7 @@ import org.treeplan.protocol.run.RunRequest;
 /** Decides which of the late replies that the relays keep may still be summed. */
 final class ReplyValidity {
   private @Nullable Poll previous;
+  private BitSet previousSkippedCohorts = new BitSet();
   private long firstValidIteration;
 
   /** Voids all held replies, which were chosen without knowledge of a new seen total. */
@@ -17,7 +19,8 @@ final class ReplyValidity {
   }
 
   /** Returns the rules of the next iteration. */
-  Message.RelayRules createRules(RunRequest request, Poll poll, long waitNanos) {
+  Message.RelayRules createRules(
+      RunRequest request, Poll poll, long waitNanos, BitSet skippedCohorts) {
     // An iteration that awaits everyone does so to get all regrets at the same prices.
     // A home that has left an idle run would never learn that its kept move was approved.
     boolean followsIdle = previous != null && previous.kind() == IterationKind.ROLL_CALL;
@@ -25,6 +28,10 @@ final class ReplyValidity {
         poll.kind() == IterationKind.MOVE
             ? waitNanos > 0 || followsIdle
             : poll.kind() == IterationKind.UPDATE;
+    // A reply that is held for a skipped cohort answers prices of several iterations ago.
+    previousSkippedCohorts.andNot(skippedCohorts);
+    needsFreshReplies |= !previousSkippedCohorts.isEmpty();
+    previousSkippedCohorts = (BitSet) skippedCohorts.clone();
     if (previous == null || needsFreshReplies || !haveEquivalentReplies(previous, poll)) {
       firstValidIteration = poll.iteration();
     }

@@ -22,6 +22,7 @@ final class Routes {
   /** The time for which this replica has listened. Its own stalls are no silence of a gateway. */
   private long listenedNanos;
 
+  private final BitSet connectedHosts = new BitSet();
   private int[] gatewaysByHost = {};
   private long[] lastActiveNanos = {};
 
@@ -43,14 +44,13 @@ final class Routes {
     presence.activeHosts().stream().forEach(host -> lastActiveNanos[host] = nowNanos);
     changed.stream()
         .forEach(
-            host ->
-                gatewaysByHost[host] = presence.hosts().get(host) ? gateway : findReporter(host));
+            host -> setGateway(host, presence.hosts().get(host) ? gateway : findReporter(host)));
   }
 
   void removeGateway(int gateway) {
     Report report = reportsByGateway.remove(gateway);
     if (report != null) {
-      report.hosts().stream().forEach(host -> gatewaysByHost[host] = findReporter(host));
+      report.hosts().stream().forEach(host -> setGateway(host, findReporter(host)));
     }
   }
 
@@ -94,6 +94,16 @@ final class Routes {
   boolean hasHosts(int gateway) {
     Report report = reportsByGateway.get(gateway);
     return report != null && !report.hosts().isEmpty();
+  }
+
+  /** Returns the hosts that have a gateway, which the caller must not modify. */
+  BitSet getConnectedHosts() {
+    return connectedHosts;
+  }
+
+  private void setGateway(int host, int gateway) {
+    gatewaysByHost[host] = gateway;
+    connectedHosts.set(host, gateway != NONE);
   }
 
   private int findReporter(int host) {

@@ -21,6 +21,10 @@ final class WorkingTokens {
   }
 
   private final ZoneIndex zones;
+
+  /** The rows in which the working tokens may differ from the kept ones. */
+  private final BitSet unkeptAgents = new BitSet();
+
   private Version last;
   private Version kept;
   private Version working;
@@ -28,7 +32,7 @@ final class WorkingTokens {
   WorkingTokens(ZoneIndex zones, TokenTable committed) {
     this.zones = zones;
     last = new Version(committed, new BitSet());
-    kept = last;
+    kept = last.copy();
     working = last.copy();
   }
 
@@ -39,7 +43,7 @@ final class WorkingTokens {
 
   void addMoves(CohortSum sum) {
     for (int row = 0; row < sum.agents().length; row++) {
-      working.tokens().set(sum.agents()[row], sum.tokens().get(row));
+      setToken(sum.agents()[row], sum.tokens().get(row));
     }
   }
 
@@ -53,8 +57,7 @@ final class WorkingTokens {
       Token token = sum.tokens().get(row);
       long profileChecksum =
           getTable().isJoined(agent) ? 0 : frozenProfileChecksums.applyAsLong(agent);
-      getTable()
-          .set(agent, token.withBlindedChecksum(token.getBlindedChecksum() + profileChecksum));
+      setToken(agent, token.withBlindedChecksum(token.getBlindedChecksum() + profileChecksum));
       working.updatedAgents().set(agent);
     }
   }
@@ -62,13 +65,15 @@ final class WorkingTokens {
   void revertZone(int zone) {
     for (int rank = 0; rank < zones.getSize(zone); rank++) {
       int agent = zones.getAgent(zone, rank);
-      working.tokens().set(agent, last.tokens().get(agent));
+      setToken(agent, last.tokens().get(agent));
       working.updatedAgents().clear(agent);
     }
   }
 
   void keepWorkingTokens() {
-    kept = working.copy();
+    unkeptAgents.stream().forEach(agent -> kept.tokens().set(agent, getTable().get(agent)));
+    unkeptAgents.clear();
+    kept = new Version(kept.tokens(), (BitSet) working.updatedAgents().clone());
   }
 
   /** Makes the tokens of {@code source} those of the last round, and returns them. */
@@ -78,8 +83,14 @@ final class WorkingTokens {
     }
     Version round = source == RoundNotice.Source.KEPT ? kept : working;
     last = new Version(round.tokens(), new BitSet());
-    kept = last;
+    kept = last.copy();
     working = last.copy();
+    unkeptAgents.clear();
     return round;
+  }
+
+  private void setToken(int agent, Token token) {
+    getTable().set(agent, token);
+    unkeptAgents.set(agent);
   }
 }

@@ -6,6 +6,6 @@ import org.treeplan.protocol.token.TokenTable;
 public record CommittedTokens(int round, TokenTable tokens) {
   /** Returns the tokens at {@code indexes}, without the tags that only a reply needs. */
   public CommittedTokens select(int[] indexes) {
-    return new CommittedTokens(round, tokens.select(indexes).withoutTags());
+    return new CommittedTokens(round, tokens.withoutTags().select(indexes).withoutTags());
   }
 }

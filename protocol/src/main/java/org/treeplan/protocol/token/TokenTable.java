@@ -31,9 +31,10 @@ public record TokenTable(long[] nonces, long[] ciphertexts, long[] tags) {
     TokenTable joined = create(parts.stream().mapToInt(TokenTable::getSize).sum());
     int row = 0;
     for (TokenTable part : parts) {
-      for (int index = 0; index < part.getSize(); index++) {
-        joined.set(row++, part.get(index));
-      }
+      System.arraycopy(part.nonces, 0, joined.nonces, row, part.getSize());
+      System.arraycopy(part.ciphertexts, 0, joined.ciphertexts, row, part.getSize());
+      System.arraycopy(part.tags, 0, joined.tags, row, part.tags.length);
+      row += part.getSize();
     }
     return joined;
   }
@@ -54,6 +55,15 @@ public record TokenTable(long[] nonces, long[] ciphertexts, long[] tags) {
 
   public boolean isJoined(int index) {
     return nonces[index] != 0;
+  }
+
+  /** Returns the indexes that are {@link #isJoined}. */
+  public BitSet selectJoined() {
+    long[] words = new long[(getSize() + Long.SIZE - 1) / Long.SIZE];
+    for (int index = 0; index < nonces.length; index++) {
+      words[index / Long.SIZE] |= (nonces[index] == 0 ? 0L : 1L) << index;
+    }
+    return BitSet.valueOf(words);
   }
 
   public int countJoined() {
@@ -84,11 +94,10 @@ public record TokenTable(long[] nonces, long[] ciphertexts, long[] tags) {
 
   /** Returns a table of the tokens at {@code indexes}. */
   public TokenTable select(int[] indexes) {
-    TokenTable selected = create(indexes.length);
-    for (int row = 0; row < indexes.length; row++) {
-      selected.set(row, get(indexes[row]));
-    }
-    return selected;
+    return new TokenTable(
+        selectValues(nonces, indexes),
+        selectValues(ciphertexts, indexes),
+        tags.length == 0 ? new long[indexes.length] : selectValues(tags, indexes));
   }
 
   public void apply(TokenUpdate update) {
@@ -126,6 +135,14 @@ public record TokenTable(long[] nonces, long[] ciphertexts, long[] tags) {
           updates.add(new TokenUpdate(nonce, agents, changed.ciphertexts, changed.tags));
         });
     return updates;
+  }
+
+  private static long[] selectValues(long[] column, int[] indexes) {
+    long[] values = new long[indexes.length];
+    for (int row = 0; row < indexes.length; row++) {
+      values[row] = column[indexes[row]];
+    }
+    return values;
   }
 
   private static long getValue(long[] column, int index) {

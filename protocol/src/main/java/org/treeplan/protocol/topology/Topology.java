@@ -17,6 +17,12 @@ public final class Topology {
    */
   public static final int CANDIDATE_COUNT = 24;
 
+  /**
+   * The cohorts of a private run grow rather than exceed this number, because the leader reads one
+   * partial sum per cohort and gateway (journal/1540-leader-per-home-work.md).
+   */
+  private static final int TARGET_COHORT_COUNT = 512;
+
   private final ZoneIndex zones;
   private final ZoneCohorts cohorts;
   private final CohortTree tree;
@@ -42,7 +48,13 @@ public final class Topology {
 
   /** Throws {@link RefusedException} if a zone of {@code size} agents is too small. */
   public static int computeCohortCount(int size, TreeSettings settings) {
-    int cohortCount = Math.max(2, size / settings.cohortSize());
+    return computeCohortCount(size, size, settings);
+  }
+
+  static int computeCohortCount(int size, int rosterSize, TreeSettings settings) {
+    int minCohortSize =
+        settings.toOpeningPolicy().isPrivate() ? rosterSize / TARGET_COHORT_COUNT : 0;
+    int cohortCount = Math.max(2, size / Math.max(minCohortSize, settings.cohortSize()));
     if (size / cohortCount < settings.minMovers()) {
       throw new RefusedException(
           RefusedException.Reason.INVALID,

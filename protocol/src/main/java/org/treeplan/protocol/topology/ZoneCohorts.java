@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.treeplan.protocol.run.TreeSettings;
 
 /** The consecutive cohorts of each zone, which are the same in every layout. Immutable. */
@@ -15,10 +16,12 @@ public final class ZoneCohorts {
 
   /** Throws like {@link Topology#computeCohortCount} if a zone is too small. */
   public ZoneCohorts(ZoneIndex zones, TreeSettings settings) {
+    int rosterSize = IntStream.range(0, zones.getZoneCount()).map(zones::getSize).sum();
     firstCohorts = new int[zones.getZoneCount() + 1];
     for (int zone = 0; zone < zones.getZoneCount(); zone++) {
       firstCohorts[zone + 1] =
-          firstCohorts[zone] + Topology.computeCohortCount(zones.getSize(zone), settings);
+          firstCohorts[zone]
+              + Topology.computeCohortCount(zones.getSize(zone), rosterSize, settings);
     }
   }
 

@@ -2,6 +2,7 @@ package org.treeplan.protocol.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.BitSet;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -14,6 +15,7 @@ import org.treeplan.protocol.run.TestSpecs;
 
 class ReplyValidityTest {
   private final ReplyValidity validity = new ReplyValidity();
+  private final BitSet skippedCohorts = new BitSet();
   private long iteration;
 
   /** A relay may hold the dry-run replies of the epoch in between, whose tokens name no plan. */
@@ -41,10 +43,24 @@ class ReplyValidityTest {
     assertThat(acceptsLateReplies(1, IterationKind.UPDATE)).isFalse();
   }
 
+  @Test
+  void lateRepliesDoNotOutliveTheSkippingOfTheirCohort() {
+    acceptsLateReplies(1, IterationKind.MOVE);
+    skippedCohorts.set(3);
+    assertThat(acceptsLateReplies(1, IterationKind.MOVE)).isTrue();
+    assertThat(acceptsLateReplies(1, IterationKind.MOVE)).isTrue();
+
+    skippedCohorts.clear();
+
+    assertThat(acceptsLateReplies(1, IterationKind.MOVE)).isFalse();
+  }
+
   private boolean acceptsLateReplies(int epoch, IterationKind kind) {
     SignedGrant grant = new SignedGrant(new Grant(1, epoch, 0, new byte[0], 0, false), new byte[0]);
     Poll poll = new Poll(grant, ++iteration, kind, 0, true, Optional.empty(), 1, 0);
-    return validity.createRules(TestSpecs.createSpec(true).request(), poll, 0).firstValidIteration()
+    return validity
+            .createRules(TestSpecs.createSpec(true).request(), poll, 0, skippedCohorts)
+            .firstValidIteration()
         < iteration;
   }
 }
