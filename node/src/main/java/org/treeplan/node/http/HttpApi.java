@@ -25,4 +25,9 @@ public interface HttpApi {
 
   /** Updates the gauges whose labels change. Called before each scrape, by one thread at a time. */
   default void refreshMetrics() {}
+
+  /** Returns the number of connections above which idle ones are evicted. */
+  default int getMaxConnections() {
+    return HttpServer.MAX_CONNECTIONS;
+  }
 }

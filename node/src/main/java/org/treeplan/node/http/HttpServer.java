@@ -36,7 +36,7 @@ public final class HttpServer implements Closeable {
   private static final int MAX_THREADS = 16;
 
   /** A connection carries one request at a time, so this also bounds the request queue. */
-  private static final int MAX_CONNECTIONS = 4096;
+  static final int MAX_CONNECTIONS = 4096;
 
   private final Javalin javalin;
 
@@ -67,7 +67,7 @@ public final class HttpServer implements Closeable {
               config.http.prefer405over404 = true;
               JavalinJackson jsonMapper = new JavalinJackson(Json.MAPPER, false);
               config.jsonMapper(jsonMapper);
-              BufferingHandler handler = new BufferingHandler(MAX_CONNECTIONS);
+              BufferingHandler handler = new BufferingHandler(api.getMaxConnections());
               // Javalin appends its own handler to a sequence.
               handler.setHandler(
                   new HeadHandler(

@@ -35,6 +35,9 @@ import org.treeplan.protocol.runtime.RefusedException;
 public final class GatewayProcess implements HttpApi {
   private static final Logger LOG = LoggerFactory.getLogger(GatewayProcess.class);
 
+  /** Only monitoring uses them. As many descriptors again are left to the JVM. */
+  private static final int MAX_HTTP_CONNECTIONS = 256;
+
   private final EventLoopScheduler scheduler = new EventLoopScheduler();
   private final LinkFaultInjector linkFaults = new LinkFaultInjector();
   private final DropCounter drops = new DropCounter();
@@ -56,7 +59,11 @@ public final class GatewayProcess implements HttpApi {
             this::fetchHosts);
     transport =
         process.addTransport(
-            credentials, scheduler, directory, TransportSettings.createForGateway(), linkFaults);
+            credentials,
+            scheduler,
+            directory,
+            TransportSettings.createForGateway(2 * MAX_HTTP_CONNECTIONS),
+            linkFaults);
     gatewayTransport = process.addGatewayTransport(transport, scheduler);
     node =
         new StandaloneGateway(
@@ -82,6 +89,11 @@ public final class GatewayProcess implements HttpApi {
 
   @Override
   public void registerRoutes(RoutesConfig routes) {}
+
+  @Override
+  public int getMaxConnections() {
+    return MAX_HTTP_CONNECTIONS;
+  }
 
   @Override
   public String getOpenApiResource() {

@@ -85,7 +85,7 @@ public final class LedgerProcess {
     PeerDirectory directory = new RegistryDirectory(config.cluster(), ledger);
     Transport<Message> transport =
         process.addTransport(
-            credentials, scheduler, directory, TransportSettings.createForGateway(), linkFaults);
+            credentials, scheduler, directory, TransportSettings.createForReplica(), linkFaults);
     GatewayTransport<Message> gatewayTransport =
         process.addGatewayTransport(transport, new EventLoopScheduler("treeplan-relay"));
     var gateway = new GatewayNode(gatewayTransport, gatewayTransport, drops);

@@ -43,7 +43,15 @@ public record TransportSettings(
   }
 
   /** Leaves a quarter of the file descriptors to handshakes, storage, replication and HTTP. */
-  public static TransportSettings createForGateway() {
+  public static TransportSettings createForReplica() {
+    return createForGateway(Integer.MAX_VALUE);
+  }
+
+  /**
+   * Leaves a quarter of the file descriptors, or {@code otherDescriptorCount} and those of the
+   * handshakes if that is less.
+   */
+  public static TransportSettings createForGateway(long otherDescriptorCount) {
     TransportSettings base = createDefault();
     long descriptorLimit =
         ((UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean())
@@ -51,7 +59,13 @@ public record TransportSettings(
     return new TransportSettings(
         base.keepaliveInterval,
         base.bufferBytes,
-        (int) Math.min(Integer.MAX_VALUE, descriptorLimit / 4 * 3),
+        (int)
+            Math.min(
+                Integer.MAX_VALUE,
+                descriptorLimit
+                    - Math.min(
+                        descriptorLimit / 4,
+                        otherDescriptorCount + HandshakeQueue.MAX_HANDSHAKE_COUNT)),
         base.homeLimits,
         base.operatorLimits);
   }

@@ -55,7 +55,9 @@ public final class ReplicaNode {
     } else if (message instanceof Message.RelayReply reply) {
       findCoordinator(reply.run()).ifPresent(coordinator -> coordinator.receiveReply(peer, reply));
     } else if (message instanceof Message.Presence presence) {
-      routes.recordPresence(peer, presence);
+      if (!routes.recordPresence(peer, presence)) {
+        environment.network().send(peer, new Message.PresenceRequest());
+      }
       ledgerNode.addGateway(peer);
     } else if (message instanceof Message.Software software) {
       environment

@@ -4,7 +4,6 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.runtime.Scheduler;
 import org.treeplan.protocol.timing.Timeouts;
@@ -14,15 +13,26 @@ final class Routes {
   /** No gateway has this peer number. */
   static final int NONE = 0;
 
-  private record Report(BitSet hosts, long receivedNanos) {}
+  /** This replica's copy of one gateway's hosts. */
+  private static final class Report {
+    final int gateway;
+    final BitSet hosts = new BitSet();
+    int hostCount;
+    long hostsHash;
+    long receivedNanos;
+
+    Report(int gateway) {
+      this.gateway = gateway;
+    }
+  }
 
   private final Scheduler scheduler;
   private final Map<Integer, Report> reportsByGateway = new TreeMap<>();
+  private final BitSet connectedHosts = new BitSet();
 
   /** The time for which this replica has listened. Its own stalls are no silence of a gateway. */
   private long listenedNanos;
 
-  private final BitSet connectedHosts = new BitSet();
   private int[] gatewaysByHost = {};
   private long[] lastActiveNanos = {};
 
@@ -30,27 +40,38 @@ final class Routes {
     this.scheduler = scheduler;
   }
 
-  /** A host that two gateways report belongs to the one that has heard from it last. */
-  void recordPresence(int gateway, Message.Presence presence) {
-    Report previous = reportsByGateway.put(gateway, new Report(presence.hosts(), listenedNanos));
-    BitSet changed = previous == null ? new BitSet() : previous.hosts();
-    changed.xor(presence.hosts());
-    changed.or(presence.activeHosts());
-    if (changed.length() > gatewaysByHost.length) {
-      gatewaysByHost = Arrays.copyOf(gatewaysByHost, 2 * changed.length());
-      lastActiveNanos = Arrays.copyOf(lastActiveNanos, gatewaysByHost.length);
+  /**
+   * A host that two gateways report belongs to the one that has heard from it last.
+   *
+   * @return false if a change is missing, so that the gateway must send a complete report
+   */
+  boolean recordPresence(int gateway, Message.Presence presence) {
+    Report report = reportsByGateway.computeIfAbsent(gateway, Report::new);
+    report.receivedNanos = listenedNanos;
+    if (presence.isComplete()) {
+      BitSet missingHosts = (BitSet) report.hosts.clone();
+      Arrays.stream(presence.addedHosts()).forEach(missingHosts::clear);
+      missingHosts.stream().forEach(host -> removeHost(report, host));
+    }
+    for (int host : presence.removedHosts()) {
+      removeHost(report, host);
+    }
+    for (int host : presence.addedHosts()) {
+      addHost(report, host);
     }
     long nowNanos = scheduler.getNanoTime();
-    presence.activeHosts().stream().forEach(host -> lastActiveNanos[host] = nowNanos);
-    changed.stream()
-        .forEach(
-            host -> setGateway(host, presence.hosts().get(host) ? gateway : findReporter(host)));
+    for (int host : presence.activeHosts()) {
+      addHost(report, host);
+      gatewaysByHost[host] = gateway;
+      lastActiveNanos[host] = nowNanos;
+    }
+    return report.hostsHash == presence.hostsHash();
   }
 
   void removeGateway(int gateway) {
     Report report = reportsByGateway.remove(gateway);
     if (report != null) {
-      report.hosts().stream().forEach(host -> setGateway(host, findReporter(host)));
+      report.hosts.stream().forEach(host -> rerouteHost(host, gateway));
     }
   }
 
@@ -60,20 +81,24 @@ final class Routes {
    */
   void removeSilentGateways(long tickNanos) {
     listenedNanos += tickNanos;
-    reportsByGateway.entrySet().stream()
+    reportsByGateway.values().stream()
         .filter(
-            entry ->
-                listenedNanos - entry.getValue().receivedNanos()
+            report ->
+                listenedNanos - report.receivedNanos
                     > Timeouts.PRESENCE_EXPIRY_NANOS
-                        + Timeouts.computeQueueingNanos(entry.getValue().hosts().cardinality()))
-        .map(Map.Entry::getKey)
+                        + Timeouts.computeQueueingNanos(report.hostCount))
         .toList()
-        .forEach(this::removeGateway);
+        .forEach(report -> removeGateway(report.gateway));
   }
 
   /** Returns the gateway of {@code host}, or {@link #NONE}. */
   int getGateway(int host) {
     return host < gatewaysByHost.length ? gatewaysByHost[host] : NONE;
+  }
+
+  /** Returns a live view of the hosts that have a gateway, which must not be modified. */
+  BitSet getConnectedHosts() {
+    return connectedHosts;
   }
 
   /**
@@ -93,27 +118,45 @@ final class Routes {
 
   boolean hasHosts(int gateway) {
     Report report = reportsByGateway.get(gateway);
-    return report != null && !report.hosts().isEmpty();
+    return report != null && report.hostCount > 0;
   }
 
-  /** Returns the hosts that have a gateway, which the caller must not modify. */
-  BitSet getConnectedHosts() {
-    return connectedHosts;
+  private void addHost(Report report, int host) {
+    if (!report.hosts.get(host)) {
+      report.hosts.set(host);
+      report.hostCount++;
+      report.hostsHash += Message.Presence.hashHost(host);
+      if (host >= gatewaysByHost.length) {
+        gatewaysByHost = Arrays.copyOf(gatewaysByHost, 2 * host + 1);
+        lastActiveNanos = Arrays.copyOf(lastActiveNanos, gatewaysByHost.length);
+      }
+      gatewaysByHost[host] = report.gateway;
+      connectedHosts.set(host);
+    }
   }
 
-  private void setGateway(int host, int gateway) {
-    gatewaysByHost[host] = gateway;
-    connectedHosts.set(host, gateway != NONE);
+  private void removeHost(Report report, int host) {
+    if (report.hosts.get(host)) {
+      report.hosts.clear(host);
+      report.hostCount--;
+      report.hostsHash -= Message.Presence.hashHost(host);
+      rerouteHost(host, report.gateway);
+    }
+  }
+
+  private void rerouteHost(int host, int lostGateway) {
+    if (gatewaysByHost[host] == lostGateway) {
+      gatewaysByHost[host] = findReporter(host);
+      connectedHosts.set(host, gatewaysByHost[host] != NONE);
+    }
   }
 
   private int findReporter(int host) {
-    return Stream.concat(Stream.of(getGateway(host)), reportsByGateway.keySet().stream())
-        .filter(
-            gateway -> {
-              Report report = reportsByGateway.get(gateway);
-              return report != null && report.hosts().get(host);
-            })
-        .findFirst()
-        .orElse(NONE);
+    for (Report report : reportsByGateway.values()) {
+      if (report.hosts.get(host)) {
+        return report.gateway;
+      }
+    }
+    return NONE;
   }
 }

@@ -22,33 +22,31 @@ import org.treeplan.protocol.timing.Timeouts;
  * one {@link Scheduler}.
  */
 public final class GatewayNode implements Gateway {
-  private static final long PRESENCE_DELAY_NANOS = 10_000_000;
 
   private final Scheduler scheduler;
   private final Network<Message> network;
   private final DropCounter drops;
   private final ReplicaSelector replicas;
-  private final BitSet hosts = new BitSet();
+  private final PresenceReporter presence;
   private final Map<Long, Relay> relays = new HashMap<>();
 
   /** The hosts whose probe has had no answer, for lack of a leader. */
   private final BitSet probingHosts = new BitSet();
 
-  private BitSet activeHosts = new BitSet();
   private Message.@Nullable RunList runList;
   private long runListNanos;
-  private boolean isPresenceScheduled;
 
   public GatewayNode(Scheduler scheduler, Network<Message> network, DropCounter drops) {
     this.scheduler = scheduler;
     this.network = network;
     this.drops = drops;
     replicas = new ReplicaSelector(scheduler);
+    presence = new PresenceReporter(scheduler, network, this::hasLeader);
   }
 
   @Override
   public void start() {
-    scheduler.execute(this::repeatPresence);
+    scheduler.execute(presence::repeatReport);
   }
 
   @Override
@@ -61,12 +59,7 @@ public final class GatewayNode implements Gateway {
   }
 
   void receiveFromHost(int host, Message message) {
-    activeHosts.set(host);
-    if (!hosts.get(host) || (message instanceof Message.Watch watch && watch.isFirst())) {
-      hosts.set(host);
-
-      schedulePresence();
-    }
+    presence.recordActivity(host);
     if (message instanceof Message.MemberAnswer answer) {
       Relay relay = relays.get(answer.run());
       if (relay == null) {
@@ -77,7 +70,11 @@ public final class GatewayNode implements Gateway {
     } else if (message instanceof Message.PollRequest request) {
       Optional.ofNullable(relays.get(request.run()))
           .ifPresent(relay -> relay.receivePollRequest(host, request.agents()));
-    } else if (message instanceof Message.Watch) {
+    } else if (message instanceof Message.Watch watch) {
+      if (watch.isFirst()) {
+        // The replicas may still route to the gateway that this host has just left.
+        presence.scheduleReport();
+      }
       findRunList().ifPresentOrElse(list -> network.send(host, list), () -> probingHosts.set(host));
     } else if (message instanceof Message.Forwarded forwarded
         && Peers.isReplica(forwarded.peer())
@@ -96,15 +93,18 @@ public final class GatewayNode implements Gateway {
     if (message instanceof Message.RelayPoll poll) {
       relays
           .computeIfAbsent(
-              poll.poll().getRun(), unused -> new Relay(scheduler, network, hosts::get, drops))
+              poll.poll().getRun(),
+              unused -> new Relay(scheduler, network, presence::hasHost, drops))
           .startPoll(replica, poll);
     } else if (message instanceof Message.Forwarded forwarded && Peers.isHost(forwarded.peer())) {
-      if (hosts.get(forwarded.peer())) {
+      if (presence.hasHost(forwarded.peer())) {
         network.send(forwarded.peer(), new Message.Forwarded(replica, forwarded.call()));
       }
     } else if (message instanceof Message.RunList list) {
       replicas.recordLeader(replica);
       receiveRunList(list);
+    } else if (message instanceof Message.PresenceRequest) {
+      presence.sendCompleteReport(replica);
     } else {
       drops.recordDrop(DropReason.WRONG_SENDER);
     }
@@ -112,11 +112,9 @@ public final class GatewayNode implements Gateway {
 
   @Override
   public void onDisconnected(int peer) {
-    if (Peers.isHost(peer) && hosts.get(peer)) {
-      hosts.clear(peer);
-      activeHosts.clear(peer);
+    if (Peers.isHost(peer)) {
       probingHosts.clear(peer);
-      schedulePresence();
+      presence.removeHost(peer);
     } else if (Peers.isReplica(peer)) {
       replicas.recordFailure(peer);
     }
@@ -151,9 +149,10 @@ public final class GatewayNode implements Gateway {
     runListNanos = scheduler.getNanoTime();
     if (hasChanged || !hadLeader) {
       relays.keySet().removeIf(run -> !isUnfinished(list, run));
-      (hasChanged ? hosts : probingHosts).stream().forEach(host -> network.send(host, list));
+      (hasChanged ? presence.streamHosts() : probingHosts.stream())
+          .forEach(host -> network.send(host, list));
       probingHosts.clear();
-      schedulePresence();
+      presence.scheduleReport();
     }
   }
 
@@ -175,32 +174,5 @@ public final class GatewayNode implements Gateway {
                     list.revocationHash(),
                     list.gatewayListHash(),
                     list.hostCount()));
-  }
-
-  private void repeatPresence() {
-    scheduler.schedule(Timeouts.PRESENCE_INTERVAL_NANOS, this::repeatPresence);
-    schedulePresence();
-  }
-
-  private void schedulePresence() {
-    if (!isPresenceScheduled) {
-      isPresenceScheduled = true;
-      scheduler.schedule(PRESENCE_DELAY_NANOS, this::sendPresence);
-    }
-  }
-
-  private void sendPresence() {
-    isPresenceScheduled = false;
-    network.createSoftwareReport().map(Message.Software::new).ifPresent(this::sendToReplicas);
-    Message presence =
-        hasLeader()
-            ? new Message.Presence(hosts, activeHosts)
-            : new Message.Presence(new BitSet(), new BitSet());
-    sendToReplicas(presence);
-    activeHosts = new BitSet();
-  }
-
-  private void sendToReplicas(Message message) {
-    network.getReplicas().forEach(replica -> network.send(replica, message));
   }
 }

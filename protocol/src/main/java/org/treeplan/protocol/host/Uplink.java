@@ -23,6 +23,11 @@ final class Uplink {
 
   private static final long REBALANCE_NANOS = 600_000_000_000L;
 
+  /**
+   * With this many standalone gateways, a replica serves only the homes that reach none of them.
+   */
+  private static final int MIN_STANDALONE_COUNT = 3;
+
   /** A handshake costs a gateway about as much as this many requests. */
   private static final int REQUESTS_PER_HANDSHAKE = 50;
 
@@ -167,7 +172,7 @@ final class Uplink {
     } else if (isUrgent && ownSilenceNanos >= getProbeDelayNanos()) {
       // Polls of offline agents get no answer, and the ledger takes a silent host for offline.
       send(new Message.Watch(false));
-    } else if (rebalanceDelayNanos < 0
+    } else if ((rebalanceDelayNanos < 0 || hasOnlyLearnedOfGateways())
         && (!gateways.equals(network.getGateways())
             || scheduler.getNanoTime() - chosenNanos > REBALANCE_NANOS)) {
       gateways = network.getGateways();
@@ -186,6 +191,16 @@ final class Uplink {
     long idleNanos =
         isUrgent ? 0 : Math.max(0, scheduler.getNanoTime() - silenceNanos - lastUrgentNanos);
     return Math.min(IDLE_PROBE_NANOS, URGENT_PROBE_NANOS + queueingNanos + idleNanos);
+  }
+
+  /**
+   * A new home knows only the replicas. It leaves even during a run, because they have no room for
+   * all homes.
+   */
+  private boolean hasOnlyLearnedOfGateways() {
+    return scheduler.getNanoTime() - chosenNanos < MAX_TIMEOUT_NANOS
+        && gateways.stream().allMatch(Peers::isReplica)
+        && sparesReplicas(network.getGateways());
   }
 
   private long computeRebalanceDelayNanos() {
@@ -231,8 +246,15 @@ final class Uplink {
 
   /** Each host has its own order, so the homes of a lost gateway spread over all others. */
   private List<Integer> listGatewaysInOrder() {
+    boolean sparesReplicas = sparesReplicas(network.getGateways());
     return network.getGateways().stream()
-        .sorted(Comparator.comparingLong(peer -> SplitMix.mix(SplitMix.mix(0, host), peer)))
+        .sorted(
+            Comparator.<Integer, Boolean>comparing(peer -> sparesReplicas && Peers.isReplica(peer))
+                .thenComparingLong(peer -> SplitMix.mix(SplitMix.mix(0, host), peer)))
         .toList();
+  }
+
+  private static boolean sparesReplicas(List<Integer> peers) {
+    return peers.stream().filter(peer -> !Peers.isReplica(peer)).count() >= MIN_STANDALONE_COUNT;
   }
 }

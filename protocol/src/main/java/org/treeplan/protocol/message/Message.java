@@ -1,8 +1,9 @@
 package org.treeplan.protocol.message;
 
-import java.util.BitSet;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import org.treeplan.protocol.crypto.SplitMix;
 import org.treeplan.protocol.privacy.Change;
 import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.run.RunSpec;
@@ -63,13 +64,39 @@ public sealed interface Message {
   record Forwarded(int peer, Call call) implements Message {}
 
   /**
-   * Gateway to every replica: the hosts that it serves. The leader answers with a {@link RunList}.
+   * Gateway to every replica: the change in the hosts that it serves, since its previous message.
+   * The leader answers with a {@link RunList}.
    *
+   * @param isComplete whether {@code addedHosts} are all hosts, in answer to a {@link
+   *     PresenceRequest}
    * @param activeHosts those that have sent anything since the previous message
+   * @param hostsHash the sum of {@link #hashHost} over all hosts, which reveals a lost or reordered
+   *     change
    */
-  record Presence(BitSet hosts, BitSet activeHosts) implements Message {}
+  record Presence(
+      boolean isComplete, int[] addedHosts, int[] removedHosts, int[] activeHosts, long hostsHash)
+      implements Message {
+    public static long hashHost(int host) {
+      return SplitMix.mix(1, host);
+    }
 
-  /** Gateway to every replica, with each {@link Presence}. */
+    /** Returns the complete report of {@code hosts}. */
+    public static Presence createComplete(int[] hosts, int[] activeHosts) {
+      return new Presence(
+          true,
+          hosts,
+          new int[0],
+          activeHosts,
+          Arrays.stream(hosts).mapToLong(Presence::hashHost).sum());
+    }
+  }
+
+  /**
+   * Replica to gateway: its copy of the gateway's hosts does not match {@link Presence#hostsHash}.
+   */
+  record PresenceRequest() implements Message {}
+
+  /** Gateway to every replica, before a {@link Presence}. */
   record Software(SoftwareReport report) implements Message {}
 
   /**

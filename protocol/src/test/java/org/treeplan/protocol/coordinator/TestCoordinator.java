@@ -39,7 +39,9 @@ final class TestCoordinator {
             spec);
     BitSet hosts = new BitSet();
     hosts.set(0, committed.getSize());
-    routes.recordPresence(GATEWAY, new Message.Presence(hosts, hosts));
+    routes.recordPresence(
+        GATEWAY,
+        Message.Presence.createComplete(hosts.stream().toArray(), hosts.stream().toArray()));
   }
 
   /** Delivers the report of {@code agent} on the {@code working} tokens. */

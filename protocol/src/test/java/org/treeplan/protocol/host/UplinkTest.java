@@ -18,6 +18,7 @@ class UplinkTest {
   private static final int HOST_COUNT = 1000;
 
   private int sentMessageCount;
+  private List<Integer> knownGateways = List.of(-1, -2, -3);
   private final ManualScheduler scheduler = new ManualScheduler();
   private final Network<Message> network =
       new Network<>() {
@@ -29,6 +30,11 @@ class UplinkTest {
         @Override
         public List<Integer> getReplicas() {
           return List.of(-1, -2, -3);
+        }
+
+        @Override
+        public List<Integer> getGateways() {
+          return knownGateways;
         }
 
         @Override
@@ -50,6 +56,20 @@ class UplinkTest {
       assertThat(answerForOneSecond(uplinks, false)).isLessThan(HOST_COUNT / 50);
     }
     assertThat(uplinks).map(Uplink::getGateway).isEqualTo(preferredGateways);
+  }
+
+  @Test
+  void leavesTheReplicasOfALargeClusterUntilAllGatewaysHaveFailed() {
+    List<Uplink> uplinks = IntStream.range(0, HOST_COUNT).mapToObj(this::startUplink).toList();
+    answerForOneSecond(uplinks, true);
+    knownGateways = List.of(-1, -2, -3, -1001, -1002, -1003);
+    for (int failureCount = 0; failureCount < 3; failureCount++) {
+      answerForOneSecond(uplinks, true);
+      answerForOneSecond(uplinks, true);
+      assertThat(uplinks).map(Uplink::getGateway).containsOnly(-1001, -1002, -1003);
+      uplinks.forEach(uplink -> uplink.onDisconnected(uplink.getGateway()));
+    }
+    assertThat(uplinks).map(Uplink::getGateway).containsOnly(-1, -2, -3);
   }
 
   @Test

@@ -63,7 +63,7 @@ final class SyntheticGateway implements Closeable {
                 new ReplicaStore(config.cluster(), configDirectory, configDirectory),
                 scheduler,
                 hosts -> new CompletableFuture<>()),
-            TransportSettings.createForGateway(),
+            TransportSettings.createForReplica(),
             LinkFaults.NONE);
     transport.start(this::receive);
     scheduler.execute(this::resendOverdueRequests);
