@@ -120,6 +120,9 @@ final class Attendance {
       announcedAgents.set(agent);
       publicKeys[agent] = announcement.publicKey();
       powerLimitsWatts[agent] = announcement.powerLimitWatts();
+      if (announcement.hasLostRun()) {
+        run.seenTotals.recordLostRun(agent);
+      }
       announcementIds[agent] = announcement.computeId();
       keyIds[agent] = keyId;
     }

@@ -109,7 +109,8 @@ final class Committer {
   private void recordTokens(long id, TokenTable tokens, Runnable onRecorded) {
     long key = run.spec.key();
     Command command =
-        new Command.RecordTokens(key, epoch, id, baseId, tokens.computeUpdates(baseTokens));
+        new Command.RecordTokens(
+            key, epoch, id, baseId, tokens.computeUpdates(baseTokens), run.seenTotals.hasLostRun());
     run.callLedger(
         scheduler,
         ledger ->

@@ -11,12 +11,16 @@ import org.treeplan.protocol.message.SeenTokens;
 
 /** The date's seen totals, and how many of them each member has acknowledged. */
 final class SeenTotals {
+  /** Fewer reports of a lost run could be those of faulty devices. */
+  private static final int MIN_LOST_RUN_REPORTS = 3;
+
   private final CoordinatedRun run;
 
   /** Valid for {@link #laggingAgents}; the others know all totals. */
   private final int[] knownCounts;
 
   private final BitSet laggingAgents = new BitSet();
+  private final BitSet lostRunAgents = new BitSet();
   private @Nullable SeenHistory history;
 
   SeenTotals(CoordinatedRun run, int agentCount) {
@@ -33,7 +37,8 @@ final class SeenTotals {
   }
 
   /** Must not be called during a poll. */
-  void setHistory(SeenHistory next) {
+  void setHistory(SeenHistory recorded) {
+    SeenHistory next = hasLostRun() ? recorded.toIncomplete() : recorded;
     int knownCount = next.getId() == getHistoryId() ? getCount() : 0;
     if (knownCount == 0) {
       laggingAgents.clear();
@@ -43,6 +48,23 @@ final class SeenTotals {
       Arrays.setAll(
           knownCounts, agent -> laggingAgents.get(agent) ? knownCounts[agent] : knownCount);
       laggingAgents.set(0, knownCounts.length);
+    }
+  }
+
+  /** Returns whether the date has totals that the ledger lacks, also for a home with a new disk. */
+  boolean hasLostRun() {
+    return lostRunAgents.cardinality() >= MIN_LOST_RUN_REPORTS;
+  }
+
+  /** Records that {@code agent} has answered in a run of the date that the ledger lacks. */
+  void recordLostRun(int agent) {
+    if (hasLostRun()) {
+      return;
+    }
+    lostRunAgents.set(agent);
+    if (hasLostRun() && history != null) {
+      setHistory(history);
+      run.replyValidity.voidReplies();
     }
   }
 

@@ -91,7 +91,9 @@ final class WaitingMembers {
    */
   Change getChange(int agent) {
     Change change = changes[agent];
-
+    if (run.seenTotals.hasLostRun()) {
+      return new Change(change.changedParts(), 0, change.isExposed());
+    }
     return run.seenTotals.isLagging(agent)
         ? new Change(change.changedParts(), ALL_PARTS, change.isExposed())
         : change;

@@ -531,9 +531,9 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
   private void recordTokens(RunRecord run, Command.RecordTokens command) {
     if (run.recordTokens(command)) {
       RosterIndex roster = run.getSpec().createRosterIndex();
-      runs.putHistory(
-          run.getHistoryKey(),
-          runs.getHistory(run).addTotal(command.updates(), roster::getAgentNumber));
+      SeenHistory history =
+          runs.getHistory(run).addTotal(command.updates(), roster::getAgentNumber);
+      runs.putHistory(run.getHistoryKey(), command.hasLostRun() ? history.toIncomplete() : history);
     }
   }
 

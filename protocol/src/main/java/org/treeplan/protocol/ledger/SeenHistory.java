@@ -116,7 +116,7 @@ public record SeenHistory(long id, int count, List<Block> blocks) {
     return new SeenHistory(id, count + 1, List.copyOf(next));
   }
 
-  SeenHistory toIncomplete() {
+  public SeenHistory toIncomplete() {
     return new SeenHistory(Poll.INCOMPLETE_HISTORY, count, List.of());
   }
 

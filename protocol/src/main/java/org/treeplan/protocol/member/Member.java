@@ -48,7 +48,8 @@ public final class Member {
             context.getIndex(),
             context.getKey().getParty().publicKey(),
             identity.getPowerLimitWatts(),
-            0);
+            0,
+            history.hasLostRun());
   }
 
   /** Makes the next answer read the plan source again. */
@@ -141,7 +142,8 @@ public final class Member {
               announcement.agent(),
               announcement.publicKey(),
               announcement.powerLimitWatts(),
-              plans.getRevisionCount());
+              plans.getRevisionCount(),
+              announcement.hasLostRun());
     }
   }
 

@@ -119,8 +119,10 @@ public sealed interface Command extends Request {
    * @param id of the round that will have these tokens; greater than every earlier id of the run
    * @param baseId the id of the latest round, or 0 without one
    * @param updates the tokens that differ from those of the latest round
+   * @param hasLostRun whether homes know of a run of the date that a restore has cut
    */
-  record RecordTokens(long run, int epoch, long id, long baseId, List<TokenUpdate> updates)
+  record RecordTokens(
+      long run, int epoch, long id, long baseId, List<TokenUpdate> updates, boolean hasLostRun)
       implements Fenced {}
 
   /**

@@ -151,8 +151,10 @@ public sealed interface Message {
    * A member's key in one run, and the largest magnitude that its plans can have.
    *
    * @param revisionCount how often its latest plans have changed under this key
+   * @param hasLostRun whether it has answered in a run of the date that the ledger lacks
    */
-  record Announcement(int agent, byte[] publicKey, int powerLimitWatts, int revisionCount) {
+  record Announcement(
+      int agent, byte[] publicKey, int powerLimitWatts, int revisionCount, boolean hasLostRun) {
     /** Returns an id that changes with the key and with {@code revisionCount}. */
     public int computeId() {
       return Party.computeKeyId(publicKey) + revisionCount;

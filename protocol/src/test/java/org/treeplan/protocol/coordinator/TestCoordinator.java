@@ -58,7 +58,7 @@ final class TestCoordinator {
   void deliverAnnouncement(int agent, int key, int revisionCount) {
     deliverReply(
         List.of(),
-        List.of(new Message.Announcement(agent, new byte[] {(byte) key}, 1, revisionCount)));
+        List.of(new Message.Announcement(agent, new byte[] {(byte) key}, 1, revisionCount, false)));
   }
 
   private void deliverReply(

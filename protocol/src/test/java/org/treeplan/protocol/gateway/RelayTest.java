@@ -194,7 +194,8 @@ class RelayTest {
     return new Message.MemberAnswer(
         RUN,
         iteration,
-        new Message.Announcement(AGENT, Keys.computePublicKey(new byte[Keys.KEY_BYTES]), 10_000, 0),
+        new Message.Announcement(
+            AGENT, Keys.computePublicKey(new byte[Keys.KEY_BYTES]), 10_000, 0, false),
         MemberStatus.OPTED_OUT,
         Optional.of(new MaskedReply(boundBasis, words, token, new long[0], new long[0])),
         false,

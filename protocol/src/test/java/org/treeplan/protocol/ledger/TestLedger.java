@@ -172,7 +172,8 @@ public final class TestLedger {
     tokens.set(
         home, new Token(id, 7, 0).withBlindedChecksum(tokens.get(home).getBlindedChecksum()));
     execute(
-        new Command.RecordTokens(key, 0, id, head.roundId(), tokens.computeUpdates(head.tokens())));
+        new Command.RecordTokens(
+            key, 0, id, head.roundId(), tokens.computeUpdates(head.tokens()), false));
     return id;
   }
 

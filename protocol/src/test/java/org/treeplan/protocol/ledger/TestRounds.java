@@ -52,7 +52,7 @@ final class TestRounds {
   static Command.RecordTokens createRecord(
       long run, int epoch, long id, long baseId, TokenTable tokens) {
     return new Command.RecordTokens(
-        run, epoch, id, baseId, tokens.computeUpdates(TokenTable.create(tokens.getSize())));
+        run, epoch, id, baseId, tokens.computeUpdates(TokenTable.create(tokens.getSize())), false);
   }
 
   static Command.CommitRound createCommit(

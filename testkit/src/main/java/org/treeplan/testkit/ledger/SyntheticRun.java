@@ -58,7 +58,8 @@ final class SyntheticRun {
         0,
         roundId,
         roundId - 1,
-        List.of(new TokenUpdate(nonce, agents, ciphertexts, tags)));
+        List.of(new TokenUpdate(nonce, agents, ciphertexts, tags)),
+        false);
   }
 
   Command createJoins() {

@@ -11,7 +11,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.optimize.SearchSettings;
 import org.treeplan.core.plan.PlanSet;
@@ -100,9 +99,6 @@ class LostRunTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only the homes know a lost run that opened over a day ahead",
-      withExceptions = AssertionError.class)
   void newDisksHideNoHomeOnADateFarAhead() {
     assertRandomSplit(repeatWithNewDisks(7, MIN_MOVERS));
   }
