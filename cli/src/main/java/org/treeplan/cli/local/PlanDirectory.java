@@ -82,6 +82,15 @@ public record PlanDirectory(
 
   private static FileSummary summarizeFile(String agentId, Path file, double wattsPerUnit) {
     PlanSet plans = PlanFiles.readPlans(file, wattsPerUnit);
+    return new FileSummary(
+        file,
+        plans.getSlotCount(),
+        (long) plans.getPlanCount() * plans.getSlotCount(),
+        declareAgent(agentId, plans));
+  }
+
+  /** Returns what an agent with {@code plans} declares at enrollment. */
+  public static HostSpec.Agent declareAgent(String agentId, PlanSet plans) {
     int powerLimitWatts = AgentConfig.DEFAULT_POWER_LIMIT_WATTS;
     for (int plan = 0; plan < plans.getPlanCount(); plan++) {
       for (int watts : plans.getWatts(plan)) {
@@ -90,10 +99,6 @@ public record PlanDirectory(
     }
     long dailyWattHours =
         StandardProfile.estimateDailyWattHours(plans.getWatts(plans.getDefaultIndex()));
-    return new FileSummary(
-        file,
-        plans.getSlotCount(),
-        (long) plans.getPlanCount() * plans.getSlotCount(),
-        new HostSpec.Agent(agentId, dailyWattHours, powerLimitWatts));
+    return new HostSpec.Agent(agentId, dailyWattHours, powerLimitWatts);
   }
 }

@@ -44,7 +44,8 @@ public final class HostProcess {
                   settings.configDirectory(),
                   settings.dataDirectory(),
                   new EventLoopScheduler(),
-                  importer);
+                  importer,
+                  /* locksDirectory= */ true);
           Optional<MqttConfig> mqtt = MqttConfig.readIfPresent(settings.configDirectory());
           if (mqtt.isPresent()) {
             process.addService(

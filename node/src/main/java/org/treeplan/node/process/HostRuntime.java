@@ -58,7 +58,8 @@ public final class HostRuntime {
       Path configDirectory,
       Path dataDirectory,
       EventLoopScheduler scheduler,
-      PlanImporter importer)
+      PlanImporter importer,
+      boolean locksDirectory)
       throws IOException {
     this.process = process;
     process.addService(scheduler);
@@ -69,7 +70,9 @@ public final class HostRuntime {
             config.agents().stream()
                 .collect(Collectors.toMap(AgentConfig::id, AgentConfig::number)),
             System::nanoTime);
-    process.addService(DirectoryLock.acquire(dataDirectory));
+    if (locksDirectory) {
+      process.addService(DirectoryLock.acquire(dataDirectory));
+    }
     HostUpgrade.convertIfNeeded(config, dataDirectory, Instant.now());
     PlanStore store = new PlanStore(dataDirectory.resolve("plans"));
     importer.importPlans(config.agents(), store);
@@ -114,15 +117,25 @@ public final class HostRuntime {
                 .get(1, TimeUnit.SECONDS));
   }
 
-  /** Starts a host inside this process, on {@code scheduler}, which {@link #stop} closes. */
+  /**
+   * Starts a host inside this process, on {@code scheduler}, which {@link #stop} closes. The caller
+   * keeps other processes out of {@code dataDirectory}, which saves a file descriptor per host.
+   */
   public static HostRuntime start(
       Path configDirectory, Path dataDirectory, EventLoopScheduler scheduler, PlanImporter importer)
       throws IOException {
     return NodeProcess.create(
-        process -> new HostRuntime(process, configDirectory, dataDirectory, scheduler, importer));
+        process ->
+            new HostRuntime(
+                process,
+                configDirectory,
+                dataDirectory,
+                scheduler,
+                importer,
+                /* locksDirectory= */ false));
   }
 
-  /** Closes the connection and releases the data directory. Must not be called on the scheduler. */
+  /** Closes the connection and finishes the writes. Must not be called on the scheduler. */
   public void stop() {
     process.close();
   }

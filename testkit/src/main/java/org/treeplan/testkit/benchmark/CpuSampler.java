@@ -10,15 +10,16 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 
-/** Samples the summed CPU time of this process's children, indexed by wall-clock time. */
+/** Samples the summed CPU time of some processes, indexed by wall-clock time. */
 final class CpuSampler implements AutoCloseable {
   private static final long INTERVAL_MILLIS = 20;
 
-  private final List<ProcessHandle> processes = ProcessHandle.current().children().toList();
+  private final List<ProcessHandle> processes;
   private final NavigableMap<Instant, Duration> samples = new ConcurrentSkipListMap<>();
   private final ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor();
 
-  CpuSampler() {
+  CpuSampler(List<ProcessHandle> processes) {
+    this.processes = processes;
     addSample();
     var unused =
         executor.scheduleAtFixedRate(this::addSample, 0, INTERVAL_MILLIS, TimeUnit.MILLISECONDS);

@@ -2,25 +2,28 @@ package org.treeplan.testkit.benchmark;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
+import java.time.Instant;
 import java.time.LocalDate;
-import java.util.Arrays;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
-import java.util.Objects;
-import java.util.Random;
-import java.util.Set;
+import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.treeplan.cli.generate.HomeGenerator;
 import org.treeplan.cli.generate.PlanFileWriter;
 import org.treeplan.cli.local.ClusterSpec;
 import org.treeplan.cli.local.ExitCleanup;
 import org.treeplan.cli.local.PlanDirectory;
 import org.treeplan.testkit.fleet.FleetCluster;
+import org.treeplan.testkit.fleet.FleetHistory;
+import org.treeplan.testkit.fleet.FleetOptions;
 import org.treeplan.testkit.fleet.LocalFleetCluster;
 import org.treeplan.testkit.fleet.MachineOptions;
+import org.treeplan.testkit.fleet.PlanOrigin;
+import org.treeplan.testkit.history.Verdict;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -34,27 +37,48 @@ public final class FleetBenchmarkCommand implements Callable<Integer> {
   enum Scenario {
     RUNS,
     STANDARD,
-    FAULTS,
+    LEADER,
+    GATEWAY,
     RECONNECT,
     ROLES
   }
 
+  /** The history checker sums the selections of the first and the last round. */
+  private static final int SWEPT_ROUND_COUNT = 2;
+
   @Option(
       names = "--plans",
-      required = true,
       paramLabel = "DIR",
-      description = "A directory of plan files in kW, one per home.")
-  private Path planDirectory = Path.of("");
+      description =
+          "A directory of plan files in kW, one per home, on every machine (default: generated homes).")
+  private @Nullable Path planDirectory;
+
+  @Option(
+      names = "--agents",
+      paramLabel = "N",
+      description = "Number of generated homes (default: ${DEFAULT-VALUE}).")
+  private int agentCount = 8_000;
+
+  @Option(
+      names = "--check-history",
+      description =
+          "Let clients query the replicas and the homes throughout, and check their record.")
+  private boolean checksHistory;
+
+  @Option(
+      names = "--warm-up",
+      description = "Begin with one more fault-free run, which is reported as cold.")
+  private boolean warmsUp;
 
   @Option(
       names = "--scenarios",
       split = ",",
       paramLabel = "NAME",
       description = {
-        "Default: all of these.",
+        "In the order given; default: all of these.",
         "runs: fault-free runs",
         "standard: the standard faults",
-        "faults: the standard faults, and a gateway is killed",
+        "leader, gateway: the standard faults, and that process is killed",
         "reconnect: all homes restart at once",
         "roles: the root and its children are processes with -Xmx64m"
       })
@@ -80,120 +104,91 @@ public final class FleetBenchmarkCommand implements Callable<Integer> {
 
   @Mixin private BenchmarkOptions options = new BenchmarkOptions();
 
+  @Mixin private FleetOptions fleetOptions = new FleetOptions();
+
   @ArgGroup(exclusive = false, heading = "To spread the processes over several machines:%n")
   private @Nullable MachineOptions machines;
 
   @Override
-  public Integer call() throws IOException, InterruptedException {
-    if (machines != null
-        && (scenarios.contains(Scenario.FAULTS) || scenarios.contains(Scenario.ROLES))) {
+  public Integer call() throws IOException, InterruptedException, ExecutionException {
+    if (machines != null && scenarios.contains(Scenario.ROLES)) {
       throw new IllegalArgumentException(
-          "--scenarios includes faults or roles, which start processes on one machine; with --deployment, select from runs, standard and reconnect");
+          "--scenarios includes roles, which starts processes on one machine; omit it with --deployment");
     }
     try (ExitCleanup cleanup = new ExitCleanup()) {
-      if (machines == null || machines.isDriver(gatewayCount)) {
-        measureScenarios(cleanup);
-      } else {
+      Path directory =
+          reusedDirectory == null ? options.createClusterDirectory(cleanup) : reusedDirectory;
+      if (machines != null && !machines.isDriver(gatewayCount)) {
         machines.runProcesses(
-            createDataDirectory(cleanup), gatewayCount, options.cluster.getJvmOptions());
+            directory, gatewayCount, options.cluster.getJvmOptions(), fleetOptions);
+        return 0;
       }
+      return measureCluster(directory, cleanup) ? 0 : 1;
     }
-    return 0;
   }
 
-  private Path createDataDirectory(ExitCleanup cleanup) throws IOException {
-    return reusedDirectory == null ? options.createClusterDirectory(cleanup) : reusedDirectory;
-  }
-
-  private void measureScenarios(ExitCleanup cleanup) throws IOException, InterruptedException {
-    PlanDirectory plans = PlanDirectory.validateFiles(planDirectory, PlanFileWriter.WATTS_PER_UNIT);
-    Workload workload = Workload.readFiles(plans);
-    int dayCount =
-        options.runCount
-            * (int) scenarios.stream().filter(scenario -> scenario != Scenario.RECONNECT).count();
-    ClusterSpec spec = options.createSpec(plans).withDays(firstDate, dayCount);
-    Iterator<LocalDate> dates = spec.listDates().iterator();
-    Figures figures = new Figures();
-    Random random = new Random(options.seed);
-    long startNanos = System.nanoTime();
+  /** Returns false if the history checker finds a violation. */
+  private boolean measureCluster(Path directory, ExitCleanup cleanup)
+      throws IOException, InterruptedException, ExecutionException {
+    PlanDirectory plans =
+        planDirectory == null
+            ? declareGeneratedHomes()
+            : PlanDirectory.validateFiles(planDirectory, PlanFileWriter.WATTS_PER_UNIT);
+    PlanOrigin origin =
+        planDirectory == null ? PlanOrigin.ofSeed(options.seed) : PlanOrigin.ofFiles(plans);
+    CompletableFuture<Workload> workload =
+        CompletableFuture.supplyAsync(
+            () -> {
+              Workload loaded = Workload.load(plans.agents(), origin);
+              loaded.computeBound(List.of());
+              return loaded;
+            });
+    ClusterSpec spec = options.createSpec(plans).withDayCount(0);
+    Instant start = Instant.now();
     FleetCluster cluster =
         machines == null
-            ? LocalFleetCluster.start(createDataDirectory(cleanup), spec, gatewayCount, cleanup)
+            ? LocalFleetCluster.start(directory, spec, gatewayCount, fleetOptions, cleanup)
             : machines.connectCluster(spec, gatewayCount);
-    figures.addRun("setup", Map.of("enroll_and_connect_s", (System.nanoTime() - startNanos) / 1e9));
+    Figures figures = new Figures();
+    figures.addRun(
+        "setup", FleetScenarios.describeInterval(cluster, start, "enroll_and_connect_s"));
+    Optional<FleetHistory> history =
+        checksHistory
+            ? Optional.of(cleanup.addResource(new FleetHistory(cluster, origin, directory)))
+            : Optional.empty();
+    var runner = new FleetScenarios(cluster, workload.join(), origin, options, firstDate, history);
+    if (warmsUp) {
+      figures.addRun("cold", runner.measureScenario(Scenario.RUNS));
+    }
     for (Scenario scenario : scenarios) {
       for (int index = 0; index < options.runCount; index++) {
-        figures.addRun(
-            scenario.name().toLowerCase(Locale.ROOT),
-            switch (scenario) {
-              case RUNS -> measureRun(cluster, workload, dates.next(), FaultSchedule.NONE);
-              case STANDARD ->
-                  measureRun(
-                      cluster,
-                      workload,
-                      dates.next(),
-                      new StandardFaults(cluster, workload.listAgentIds(), random.nextLong()));
-              case FAULTS ->
-                  measureRun(
-                      cluster, workload, dates.next(), createFaults(cluster, workload, random));
-              case ROLES -> measureSmallHeapRoles(cluster, workload, dates.next());
-              case RECONNECT -> measureReconnection(cluster, workload);
-            });
+        figures.addRun(scenario.name().toLowerCase(Locale.ROOT), runner.measureScenario(scenario));
       }
     }
-    figures.printSummary();
+    if (options.runCount > 1) {
+      figures.printSummary();
+    }
+    if (history.isEmpty()) {
+      return true;
+    }
+    Verdict verdict = history.get().checkHistory(SWEPT_ROUND_COUNT);
+    System.out.println(verdict);
+    return verdict.isPassed();
   }
 
-  private static FaultSchedule createFaults(
-      FleetCluster cluster, Workload workload, Random random) {
-    return new GatewayKill(
-        new StandardFaults(cluster, workload.listAgentIds(), random.nextLong()),
-        (LocalFleetCluster) cluster,
-        random);
-  }
-
-  private Map<String, Double> measureRun(
-      FleetCluster cluster, Workload workload, LocalDate date, FaultSchedule faults)
-      throws IOException, InterruptedException {
-    int pollCountBefore = Arrays.stream(cluster.fetchPollCounts()).sum();
-    long[] bytesBefore = cluster.fetchTransferredBytes();
-    RunMeasurement run =
-        new RunMeasurement(cluster, workload, date, faults, options).awaitVerification();
-    long[] bytes = cluster.fetchTransferredBytes();
-    Arrays.setAll(bytes, home -> bytes[home] - bytesBefore[home]);
-    Arrays.sort(bytes);
-    Map<String, Double> figures = run.computeConvergenceFigures();
-    figures.put(
-        "polls_per_home",
-        (double) (Arrays.stream(cluster.fetchPollCounts()).sum() - pollCountBefore) / bytes.length);
-    figures.put(
-        "final_to_disk_ms",
-        (double)
-            Duration.between(
-                    Objects.requireNonNull(run.getResult().run().finalizedAt()).toInstant(),
-                    cluster.awaitStoredRounds(date))
-                .toMillis());
-    figures.put("uncounted_homes", (double) run.countInexactHomes());
-    figures.put("iterations", (double) run.getResult().getFinalRound().iteration());
-    figures.put("median_home_kb", bytes[bytes.length / 2] / 1e3);
-    figures.put("max_home_kb", bytes[bytes.length - 1] / 1e3);
-    return figures;
-  }
-
-  private static Map<String, Double> measureReconnection(FleetCluster cluster, Workload workload) {
-    cluster.setStoppedHomes(Set.copyOf(workload.listAgentIds()));
-    long startNanos = System.nanoTime();
-    cluster.setStoppedHomes(Set.of());
-    return Map.of("all_connected_s", (System.nanoTime() - startNanos) / 1e9);
-  }
-
-  private Map<String, Double> measureSmallHeapRoles(
-      FleetCluster cluster, Workload workload, LocalDate date)
-      throws IOException, InterruptedException {
-    SmallHeapRoles roles = new SmallHeapRoles((LocalFleetCluster) cluster, workload.listAgentIds());
-    Map<String, Double> figures =
-        new RunMeasurement(cluster, workload, date, roles, options).computeConvergenceFigures();
-    figures.putAll(roles.getFigures());
-    return figures;
+  /** The result has no files. */
+  private PlanDirectory declareGeneratedHomes() {
+    return new PlanDirectory(
+        Path.of(""),
+        1,
+        HomeGenerator.SLOT_COUNT,
+        0,
+        IntStream.range(0, agentCount)
+            .parallel()
+            .mapToObj(
+                index ->
+                    PlanDirectory.declareAgent(
+                        Integer.toString(index), HomeGenerator.generateHome(options.seed, index)))
+            .toList());
   }
 }

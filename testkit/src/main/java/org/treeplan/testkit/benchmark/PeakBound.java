@@ -22,15 +22,31 @@ public final class PeakBound {
   private static final double RESTART_STEP = 0.3;
   private static final int MAX_LINE_SEARCH_STEPS = 40;
 
+  /** More agents than this start from the prices of a sample. */
+  private static final int MAX_COLD_START_COUNT = 50_000;
+
+  private static final int SAMPLE_STRIDE = 16;
+
   private record Point(double[] variables, double value, double[] gradient, int peakSlot) {}
 
   private PeakBound() {}
 
   /** Returns the bound for {@code watts}, which is indexed by agent, plan and slot. */
   public static double computeBound(List<int[][]> watts) {
-    int slotCount = watts.get(0)[0].length;
+    return findBestPoint(watts).value;
+  }
+
+  private static Point findBestPoint(List<int[][]> watts) {
     // Equal prices would be a kink: they tie all plans that only shift energy.
-    Point point = maximizeDual(watts, new Random(1).doubles(slotCount, 0.99, 1.01).toArray());
+    double[] start =
+        watts.size() <= MAX_COLD_START_COUNT
+            ? new Random(1).doubles(watts.get(0)[0].length, 0.99, 1.01).toArray()
+            : findBestPoint(
+                    IntStream.range(0, watts.size() / SAMPLE_STRIDE)
+                        .mapToObj(index -> watts.get(SAMPLE_STRIDE * index))
+                        .toList())
+                .variables;
+    Point point = maximizeDual(watts, start);
     // A price near zero has no gradient, so BFGS can stall without the slot that binds.
     while (true) {
       double[] variables = point.variables;
@@ -39,7 +55,7 @@ public final class PeakBound {
       restart[point.peakSlot] = Math.abs(restart[point.peakSlot]) + RESTART_STEP;
       Point next = maximizeDual(watts, restart);
       if (next.value - point.value <= STALL_TOLERANCE * Math.abs(point.value)) {
-        return Math.max(point.value, next.value);
+        return next.value > point.value ? next : point;
       }
       point = next;
     }

@@ -5,31 +5,35 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
-import java.time.OffsetDateTime;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.treeplan.cli.client.ApiClient;
 import org.treeplan.cli.local.ClusterClient;
+import org.treeplan.cli.local.ClusterManifest;
 import org.treeplan.cli.local.ClusterManifest.ProcessEntry;
 import org.treeplan.cli.local.ConcurrentCalls;
 import org.treeplan.cli.local.LocalRun;
 import org.treeplan.cli.solve.SolveResult;
 import org.treeplan.node.fault.LinkFaultInjector;
+import org.treeplan.node.hostapi.HostSelections;
 import org.treeplan.node.hostapi.HostSelections.AgentEntry;
 import org.treeplan.node.ledgerapi.OpenRunBody;
 import org.treeplan.node.ledgerapi.RoundView;
 import org.treeplan.node.ledgerapi.RunView;
 import org.treeplan.testkit.fleet.FleetCluster;
+import org.treeplan.testkit.fleet.Retries;
 
 /** One run under a fault schedule, with its answers checked against the workload. */
 final class RunMeasurement {
   static final String GAP_FIGURE = "gap_percent";
-  private static final long POLL_INTERVAL_MILLIS = 50;
+  private static final long POLL_INTERVAL_MILLIS = 100;
+  private static final int MAX_FETCHED_AGENT_COUNT = 128_000;
   private static final int INSTRUCTION_THREAD_COUNT = 32;
   private static final double TARGET_GAP = 0.01;
 
@@ -77,49 +81,49 @@ final class RunMeasurement {
         faults.getOfflineAgentIds().isEmpty() ? timeout : Duration.ofSeconds(options.joinSeconds);
     LocalRun run;
     RunView status;
-    CpuSampler cpu = new CpuSampler();
+    // A fleet cluster has a sampler of its own.
+    CpuSampler cpu =
+        new CpuSampler(
+            cluster instanceof FleetCluster
+                ? List.of()
+                : ProcessHandle.current().children().toList());
     try (cpu) {
       openTime = Instant.now();
       run = new LocalRun(cluster, settings, joinTimeout, joinTimeout.plus(timeout));
-      for (status = run.fetchStatus(); !status.isFinal(); status = run.fetchStatus()) {
+      for (status = fetchStatus(run); !status.isFinal(); status = fetchStatus(run)) {
         cluster.requireAllAlive();
         if (status.startedAt() != null) {
           faults.injectDueFaults(status);
         } else {
           faults.injectJoiningFaults(status);
         }
-        Thread.sleep(computePollIntervalMillis(status, faults));
+        Thread.sleep(POLL_INTERVAL_MILLIS);
       }
     }
     faults.clearFaults();
+    Set<String> offlineIds = faults.getOfflineAgentIds();
     List<RoundView> rounds = run.fetchRounds();
     long fetchStartNanos = System.nanoTime();
-    List<AgentEntry> selections = run.fetchVerifiedSelections(rounds.get(rounds.size() - 1));
+    List<AgentEntry> selections = fetchSelections(cluster, rounds.get(rounds.size() - 1));
     hostFetchMillis = (System.nanoTime() - fetchStartNanos) / 1e6;
-    workload.verifySelections(selections);
     result = new SolveResult(run, status, rounds, selections);
     inexactHomes =
         selections.stream()
-            .filter(
-                home ->
-                    home.planIndex() == null
-                        && !faults.getOfflineAgentIds().contains(home.agentId()))
+            .filter(home -> home.planIndex() == null && !offlineIds.contains(home.agentId()))
             .toList();
     instructedPeakWatts = fetchInstructedPeakWatts(cluster, date);
     cpuTime =
         cpu.getCpuTime(
             getStartTime(), getStartTime().plusMillis(result.getFinalRound().elapsedMs()));
     List<AgentEntry> offline =
-        selections.stream()
-            .filter(selection -> faults.getOfflineAgentIds().contains(selection.agentId()))
-            .toList();
+        selections.stream().filter(selection -> offlineIds.contains(selection.agentId())).toList();
     boundWatts =
         CompletableFuture.supplyAsync(
             () -> {
               double bound = workload.computeBound(offline);
               findTargetRound(bound)
-                  .map(run::fetchVerifiedSelections)
-                  .ifPresent(workload::verifySelections);
+                  .filter(round -> round.round() < result.getFinalRound().round())
+                  .ifPresent(round -> fetchSelections(cluster, round));
               return bound;
             });
   }
@@ -136,7 +140,7 @@ final class RunMeasurement {
 
   /** Returns the figures that apply with and without faults. */
   Map<String, Double> computeConvergenceFigures() {
-    Optional<RoundView> target = findTargetRound(boundWatts.join());
+    Optional<RoundView> target = findTargetRound();
     Map<String, Double> figures = new LinkedHashMap<>();
     figures.put("join_ms", (double) Duration.between(openTime, getStartTime()).toMillis());
     figures.put(
@@ -146,9 +150,7 @@ final class RunMeasurement {
         "ms_to_1_percent",
         target.map(round -> (double) round.elapsedMs()).orElse(Double.POSITIVE_INFINITY));
     figures.put(GAP_FIGURE, computeGapPercent());
-    figures.put(
-        "committed_gap_percent",
-        100 * workload.computeGap(result.getFinalRound().peakWatts(), boundWatts.join()));
+    figures.put("committed_gap_percent", computeCommittedGapPercent());
     return figures;
   }
 
@@ -171,6 +173,19 @@ final class RunMeasurement {
           cpuTime.toNanos() / 1e3 / round.agentCount() / round.iteration());
     }
     return figures;
+  }
+
+  Instant getOpenTime() {
+    return openTime;
+  }
+
+  /** Returns the first round within a gap of 1%. */
+  Optional<RoundView> findTargetRound() {
+    return findTargetRound(boundWatts.join());
+  }
+
+  double computeCommittedGapPercent() {
+    return 100 * workload.computeGap(result.getFinalRound().peakWatts(), boundWatts.join());
   }
 
   int countInexactHomes() {
@@ -213,13 +228,35 @@ final class RunMeasurement {
         .filter(round -> workload.computeGap(instructedPeakWatts, bound) <= TARGET_GAP);
   }
 
-  /** Each poll is a Raft entry, so polls are frequent only around round 0, when faults are due. */
-  private static long computePollIntervalMillis(RunView status, FaultSchedule faults) {
-    OffsetDateTime start = Objects.requireNonNullElse(status.startedAt(), status.startAt());
-    boolean startsEarly = status.startedAt() == null && faults.getOfflineAgentIds().isEmpty();
-    return startsEarly || Duration.between(start.toInstant(), Instant.now()).abs().toMillis() < 1000
-        ? POLL_INTERVAL_MILLIS
-        : 10 * POLL_INTERVAL_MILLIS;
+  /**
+   * Returns the agents' own answers for {@code round}, after checking them against the workload and
+   * the round's total.
+   */
+  private List<AgentEntry> fetchSelections(ClusterClient cluster, RoundView round) {
+    String path = "/v1/runs/" + round.run() + "/selections?round=" + round.round();
+    List<ProcessEntry> hosts = cluster.getManifest().listProcesses(ClusterManifest.Role.HOST);
+    long concurrency = 1 + (long) MAX_FETCHED_AGENT_COUNT * hosts.size() / round.agentCount();
+    List<AgentEntry> selections =
+        ConcurrentCalls.mapItems(
+                hosts,
+                (int) Math.min(ClusterClient.MAX_CONCURRENT_HOSTS, concurrency),
+                host ->
+                    Retries.repeatRequest(
+                        cluster.getClient(host),
+                        client -> client.sendJson("GET", path, null, HostSelections.class)))
+            .stream()
+            .flatMap(answer -> answer.selections().stream())
+            .toList();
+    workload.verifyTotal(selections, round);
+    return selections;
+  }
+
+  private static RunView fetchStatus(LocalRun run) throws IOException, InterruptedException {
+    RunView status = run.fetchStatus();
+    if (status.isAbandoned()) {
+      throw new IllegalStateException("run " + status.id() + " was abandoned");
+    }
+    return status;
   }
 
   private Instant getStartTime() {

@@ -87,7 +87,7 @@ final class SmallHeapRoles implements FaultSchedule {
   }
 
   @Override
-  public void clearFaults() throws IOException {
+  public void clearFaults() throws IOException, InterruptedException {
     cluster.requireAllAlive();
     figures.put("mean_64_mb_collectors", collectorCounts.getAverage());
     for (var entry : processesById.entrySet()) {

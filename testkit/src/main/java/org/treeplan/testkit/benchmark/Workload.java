@@ -9,13 +9,14 @@ import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.treeplan.cli.generate.HomeGenerator;
 import org.treeplan.cli.generate.PlanFileWriter;
 import org.treeplan.cli.local.PlanDirectory;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.node.enrollment.HostSpec;
 import org.treeplan.node.hostapi.HostSelections.AgentEntry;
+import org.treeplan.node.ledgerapi.RoundView;
 import org.treeplan.node.plans.PlanFiles;
+import org.treeplan.testkit.fleet.PlanOrigin;
 
 /** All agents' plans, held in memory as the ground truth for checking results. */
 public final class Workload {
@@ -33,16 +34,18 @@ public final class Workload {
   }
 
   public static Workload readFiles(PlanDirectory plans) {
-    return new Workload(
-        plans.agents().stream().map(HostSpec.Agent::id).toList(),
-        id -> PlanFiles.readPlans(PlanFiles.getFile(plans.path(), id), plans.wattsPerUnit()));
+    return load(plans.agents(), PlanOrigin.ofFiles(plans));
+  }
+
+  static Workload load(List<HostSpec.Agent> agents, PlanOrigin origin) {
+    return new Workload(agents.stream().map(HostSpec.Agent::id).toList(), origin::loadPlans);
   }
 
   /** Returns the homes that {@code generate} writes for the same arguments. */
   static Workload generateHomes(int agentCount, long seed) {
     return new Workload(
         IntStream.range(0, agentCount).mapToObj(Integer::toString).toList(),
-        id -> HomeGenerator.generateHome(seed, Integer.parseInt(id)));
+        PlanOrigin.ofSeed(seed)::loadPlans);
   }
 
   public int getSlotCount() {
@@ -62,6 +65,33 @@ public final class Workload {
                 + index
                 + " of its file");
       }
+    }
+  }
+
+  /**
+   * Throws unless each agent has one valid entry in {@code selections}, and they sum to the total
+   * of {@code round}.
+   */
+  void verifyTotal(List<AgentEntry> selections, RoundView round) {
+    verifySelections(selections);
+    if (selections.size() != agentIds.size()
+        || !selections.stream()
+            .map(AgentEntry::agentId)
+            .collect(Collectors.toSet())
+            .equals(wattsByAgent.keySet())) {
+      throw new IllegalStateException(
+          "round %s: the %s selections do not match the %s agents of the workload"
+              .formatted(round.round(), selections.size(), agentIds.size()));
+    }
+    long[] sum = new long[round.totalWatts().length];
+    for (AgentEntry selection : selections) {
+      Arrays.setAll(sum, slot -> sum[slot] + selection.watts()[slot]);
+    }
+    int slot = Arrays.mismatch(sum, round.totalWatts());
+    if (slot >= 0) {
+      throw new IllegalStateException(
+          "round %s, slot %s: the selections sum to %s W, but the committed total is %s W"
+              .formatted(round.round(), slot, sum[slot], round.totalWatts()[slot]));
     }
   }
 

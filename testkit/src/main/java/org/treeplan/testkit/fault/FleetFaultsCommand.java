@@ -1,37 +1,29 @@
 package org.treeplan.testkit.fault;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import org.treeplan.cli.generate.PlanFileWriter;
-import org.treeplan.cli.local.ClusterManifest;
 import org.treeplan.cli.local.ClusterSpec;
 import org.treeplan.cli.local.ExitCleanup;
 import org.treeplan.cli.local.LocalRun;
 import org.treeplan.cli.local.PlanDirectory;
-import org.treeplan.node.http.Json;
 import org.treeplan.node.ledgerapi.OpenRunBody;
 import org.treeplan.node.ledgerapi.RunView;
 import org.treeplan.protocol.run.TreeSettings;
 import org.treeplan.testkit.benchmark.StandardFaults;
 import org.treeplan.testkit.benchmark.Workload;
+import org.treeplan.testkit.fleet.FleetHistory;
 import org.treeplan.testkit.fleet.LocalFleetCluster;
-import org.treeplan.testkit.history.Deployment;
-import org.treeplan.testkit.history.Exemptions;
-import org.treeplan.testkit.history.HistoryChecker;
-import org.treeplan.testkit.history.Recorder;
+import org.treeplan.testkit.fleet.PlanOrigin;
 import org.treeplan.testkit.history.Verdict;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -44,14 +36,8 @@ import picocli.CommandLine.Parameters;
     showDefaultValues = true)
 public final class FleetFaultsCommand implements Callable<Integer> {
   private static final int REPLICA_COUNT = 3;
-  private static final int LEDGER_QUERIES_PER_SECOND = 60;
-
-  /** A query of a fleet makes each of its homes query the ledger. */
-  private static final double FLEET_QUERIES_PER_SECOND = 0.2;
-
   private static final int ROUND_TRIP_MILLIS = 40;
   private static final Duration JOIN_TIMEOUT = Duration.ofSeconds(20);
-  private static final Duration SWEEP_RETRY_TIMEOUT = Duration.ofSeconds(60);
 
   @Parameters(paramLabel = "DIR", description = "A directory of plan files in kW, one per home.")
   private Path planDirectory = Path.of("");
@@ -77,8 +63,6 @@ public final class FleetFaultsCommand implements Callable<Integer> {
   @Option(names = "--window-seconds", description = "The time from each run's start to its cutoff.")
   private int windowSeconds = 300;
 
-  private final Map<String, Set<String>> offlineIdsByRun = new HashMap<>();
-
   @Override
   public Integer call() throws IOException, InterruptedException, ExecutionException {
     PlanDirectory plans = PlanDirectory.validateFiles(planDirectory, PlanFileWriter.WATTS_PER_UNIT);
@@ -92,32 +76,22 @@ public final class FleetFaultsCommand implements Callable<Integer> {
             TreeSettings.DEFAULT_MIN_MOVERS,
             true,
             List.of());
-    Path historyFile = outputDirectory.resolve("history.jsonl");
     Random random = new Random(seed);
-    ClusterManifest manifest;
     try (ExitCleanup cleanup = new ExitCleanup()) {
       LocalFleetCluster cluster =
           LocalFleetCluster.start(outputDirectory, spec, gatewayCount, cleanup);
-      manifest = cluster.getManifest();
       FleetFaults faults = cleanup.addResource(new FleetFaults(cluster, ROUND_TRIP_MILLIS, random));
-      Path manifestFile =
-          Files.writeString(outputDirectory.resolve("fleet.json"), Json.format(manifest));
-      Recorder recorder =
+      FleetHistory history =
           cleanup.addResource(
-              new Recorder(Deployment.read(manifestFile), planDirectory, historyFile));
-      recorder.startClients(LEDGER_QUERIES_PER_SECOND, FLEET_QUERIES_PER_SECOND);
+              new FleetHistory(cluster, PlanOrigin.ofFiles(plans), outputDirectory));
       Workload workload = Workload.readFiles(plans);
       for (LocalDate date : spec.listDates()) {
-        executeRun(cluster, workload, date, faults, random);
+        executeRun(cluster, workload, date, faults, history, random);
       }
-      recorder.finishRecording(Integer.MAX_VALUE, SWEEP_RETRY_TIMEOUT);
+      Verdict verdict = history.checkHistory(Integer.MAX_VALUE);
+      System.out.println(verdict);
+      return verdict.isPassed() ? 0 : 1;
     }
-    Verdict verdict =
-        HistoryChecker.checkFile(
-            historyFile,
-            new Exemptions(Set.of(), (run, fleet) -> countOfflineHomes(manifest, run, fleet)));
-    System.out.println(verdict);
-    return verdict.isPassed() ? 0 : 1;
   }
 
   private void executeRun(
@@ -125,6 +99,7 @@ public final class FleetFaultsCommand implements Callable<Integer> {
       Workload workload,
       LocalDate date,
       FleetFaults faults,
+      FleetHistory history,
       Random random)
       throws IOException, InterruptedException {
     StandardFaults agentFaults =
@@ -151,7 +126,7 @@ public final class FleetFaultsCommand implements Callable<Integer> {
     }
     agentFaults.clearFaults();
     Set<String> offlineIds = agentFaults.getOfflineAgentIds();
-    offlineIdsByRun.put(status.id(), offlineIds);
+    history.addOfflineHomes(status.id(), offlineIds);
     var rounds = run.fetchRounds();
     var last = rounds.get(rounds.size() - 1);
     double boundWatts =
@@ -168,14 +143,5 @@ public final class FleetFaultsCommand implements Callable<Integer> {
         status.offsetCount(),
         100 * workload.computeGap(last.peakWatts(), boundWatts),
         last.lowerBoundWatts());
-  }
-
-  private int countOfflineHomes(ClusterManifest manifest, String runId, String fleetName) {
-    return (int)
-        manifest.listProcesses(ClusterManifest.Role.HOST).stream()
-            .filter(fleet -> fleet.name().equals(fleetName))
-            .flatMap(fleet -> Objects.requireNonNull(fleet.agentIds()).stream())
-            .filter(offlineIdsByRun.getOrDefault(runId, Set.of())::contains)
-            .count();
   }
 }

@@ -21,10 +21,12 @@ import org.treeplan.node.http.Json;
 import org.treeplan.protocol.run.TreeSettings;
 import org.treeplan.testkit.benchmark.Workload;
 import org.treeplan.testkit.fleet.FleetCluster;
+import org.treeplan.testkit.fleet.FleetOptions;
 import org.treeplan.testkit.fleet.LocalFleetCluster;
 import org.treeplan.testkit.fleet.MachineOptions;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -61,6 +63,8 @@ public final class FleetFieldCommand implements Callable<Integer> {
       description = "An option for the replicas and gateways; repeatable.")
   private List<String> jvmOptions = new ArrayList<>();
 
+  @Mixin private FleetOptions fleetOptions = new FleetOptions();
+
   @ArgGroup(exclusive = false, heading = "To spread the processes over several machines:%n")
   private @Nullable MachineOptions machines;
 
@@ -70,7 +74,7 @@ public final class FleetFieldCommand implements Callable<Integer> {
       if (machines == null || machines.isDriver(gatewayCount)) {
         measureRun(cleanup);
       } else {
-        machines.runProcesses(createDataDirectory(cleanup), gatewayCount, jvmOptions);
+        machines.runProcesses(createDataDirectory(cleanup), gatewayCount, jvmOptions, fleetOptions);
       }
     }
     return 0;
@@ -112,7 +116,8 @@ public final class FleetFieldCommand implements Callable<Integer> {
     long startNanos = System.nanoTime();
     FleetCluster cluster =
         machines == null
-            ? LocalFleetCluster.start(createDataDirectory(cleanup), spec, gatewayCount, cleanup)
+            ? LocalFleetCluster.start(
+                createDataDirectory(cleanup), spec, gatewayCount, fleetOptions, cleanup)
             : machines.connectCluster(spec, gatewayCount);
     line.put("setup_s", TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNanos));
     PlanSubmitter submitter =

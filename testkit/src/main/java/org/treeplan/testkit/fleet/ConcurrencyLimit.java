@@ -10,15 +10,14 @@ import org.treeplan.cli.local.ConcurrentCalls;
  */
 final class ConcurrencyLimit {
   private static final long SLOW_REQUEST_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final int MAX_LIMIT = 64;
 
   private final int minLimit;
-  private final int maxLimit;
   private final Semaphore permits;
   private int limit;
 
-  ConcurrencyLimit(int minLimit, int maxLimit) {
+  ConcurrencyLimit(int minLimit) {
     this.minLimit = minLimit;
-    this.maxLimit = maxLimit;
     limit = minLimit;
     permits = new Semaphore(minLimit);
   }
@@ -39,7 +38,7 @@ final class ConcurrencyLimit {
   private synchronized void releasePermit(long latencyNanos) {
     int nextLimit =
         latencyNanos < SLOW_REQUEST_NANOS
-            ? Math.min(maxLimit, limit + 1)
+            ? Math.min(MAX_LIMIT, limit + 1)
             : Math.max(minLimit, limit - 1);
     permits.release(1 + nextLimit - limit);
     limit = nextLimit;

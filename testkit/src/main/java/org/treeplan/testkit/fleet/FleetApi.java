@@ -1,34 +1,32 @@
 package org.treeplan.testkit.fleet;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
-import io.micrometer.core.instrument.Gauge;
-import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
-import java.nio.file.Files;
+import java.time.LocalDate;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import org.treeplan.cli.local.ConcurrentCalls;
 import org.treeplan.node.config.AgentConfig;
+import org.treeplan.node.config.HostConfig;
 import org.treeplan.node.fault.AgentFaultInjector;
 import org.treeplan.node.fault.LinkFaultInjector;
 import org.treeplan.node.hostapi.HostSelections;
 import org.treeplan.node.http.DirectRoute;
-import org.treeplan.node.http.HttpApi;
 import org.treeplan.node.http.Requests;
 import org.treeplan.node.process.HostRuntime;
-import org.treeplan.protocol.host.KnownRound;
-import org.treeplan.protocol.host.Selections;
 import org.treeplan.protocol.runtime.RefusedException;
 import org.treeplan.testkit.simulation.device.DeviceFault;
 
@@ -36,61 +34,105 @@ import org.treeplan.testkit.simulation.device.DeviceFault;
  * The control API of a fleet. It has the selection and fault routes of one host with all the
  * fleet's agents.
  */
-final class FleetApi implements HttpApi {
+final class FleetApi extends ControlApi {
+  /** Bounds the queue at the ledger, in which the homes' queries would otherwise time out. */
+  private static final int MAX_CONCURRENT_QUERIES = 1000;
+
   /** The homes that are stopped until the next request. */
   record Outage(Set<String> agentIds) {}
 
-  record AddedHome(String apiToken) {}
+  record Enrollment(List<Fleet.NewHome> homes, int maxConcurrency) {}
+
+  record Import(PlanOrigin origin, List<LocalDate> dates) {}
+
+  record Status(int pendingRequestCount, int runningCount, int connectedCount) {
+    @JsonIgnore
+    boolean isReady() {
+      return pendingRequestCount == 0 && connectedCount == runningCount;
+    }
+
+    Status add(Status other) {
+      return new Status(
+          pendingRequestCount + other.pendingRequestCount,
+          runningCount + other.runningCount,
+          connectedCount + other.connectedCount);
+    }
+  }
 
   private final Fleet fleet;
-  private final String token;
-  private final Executor startupExecutor = Executors.newCachedThreadPool();
-  private volatile CompletableFuture<?> outageChange = CompletableFuture.completedFuture(true);
+  private final Executor executor = Executors.newCachedThreadPool();
+  private final AtomicInteger pendingRequestCount = new AtomicInteger();
+  private volatile CompletableFuture<?> lastRequest = CompletableFuture.completedFuture(true);
 
-  FleetApi(Fleet fleet, String token) {
+  FleetApi(Fleet fleet, DeploymentDirectory deployment) throws IOException {
+    super(deployment);
     this.fleet = fleet;
-    this.token = token;
   }
 
   @Override
   public void registerRoutes(RoutesConfig routes) {
-    for (String path :
-        List.of(
-            "/v1/runs/*",
-            "/v1/faults/*",
-            "/v1/homes",
-            "/v1/transferred-bytes",
-            "/v1/poll-counts",
-            "/v1/instructions/*")) {
-      routes.before(
-          path,
-          context ->
-              Requests.authenticateBearer(
-                  context, bearer -> Optional.of(bearer).filter(token::equals)));
-    }
+    requireOperatorToken(routes, "/v1/runs/*", "/v1/faults/*", "/v1/fleet/*", "/v1/instructions/*");
     new HomeRoutes(fleet).registerRoutes(routes);
-    routes.get("/v1/poll-counts", context -> context.json(fleet.listPollCounts()));
+    routes.get(
+        "/v1/runs/{id}/selections",
+        context -> Requests.sendJson(context, fetchSelections(context)));
+    registerSetupRoutes(routes);
+    registerMeasurementRoutes(routes);
+    registerFaultRoutes(routes);
+  }
+
+  @Override
+  public List<DirectRoute> createDirectRoutes() {
+    return List.of(new HomeRoutes(fleet).createInstructionRoute());
+  }
+
+  private void registerSetupRoutes(RoutesConfig routes) {
     routes.post(
-        "/v1/homes",
-        context -> Requests.sendJson(context, addHome(Requests.readJson(context, HomeSpec.class))));
+        "/v1/fleet/homes",
+        context -> {
+          Enrollment request = Requests.readJson(context, Enrollment.class);
+          enqueueRequest(() -> fleet.addHomes(request.homes(), request.maxConcurrency()));
+        });
+    routes.post(
+        "/v1/fleet/plans",
+        context -> {
+          Import request = Requests.readJson(context, Import.class);
+          enqueueRequest(
+              () ->
+                  fleet.applyToHomes(home -> home.importPlans(request.origin(), request.dates())));
+        });
+    routes.get("/v1/fleet/status", context -> context.json(describeStatus()));
+    routes.get(
+        "/v1/fleet/api-tokens",
+        context ->
+            context.json(
+                fleet.listHosts().stream()
+                    .map(HostRuntime::getConfig)
+                    .collect(Collectors.toMap(HostConfig::name, HostConfig::apiToken))));
+  }
+
+  private void registerMeasurementRoutes(RoutesConfig routes) {
+    routes.put(
+        "/v1/fleet/activity",
+        context -> {
+          long originMillis = Requests.readJson(context, Long.class);
+          fleet.listHomes().forEach(home -> home.startMeasurement(originMillis));
+        });
+    routes.get(
+        "/v1/fleet/activity/{date}",
+        context -> context.json(listActivities(context.pathParam("date"))));
+    routes.get(
+        "/v1/fleet/poll-counts",
+        context ->
+            context.json(fleet.listHomes().stream().mapToInt(FleetHome::getAnswerCount).toArray()));
+  }
+
+  private void registerFaultRoutes(RoutesConfig routes) {
     routes.put(
         "/v1/faults/devices/{agent}",
         context ->
             damageDevice(
                 context.pathParam("agent"), Requests.readJson(context, DeviceFault.class)));
-    routes.get(
-        "/v1/runs/{id}/selections",
-        context -> Requests.sendJson(context, fetchSelections(context)));
-    routes.get(
-        "/v1/transferred-bytes",
-        context ->
-            context.json(
-                fleet.listRunningHomes().stream()
-                    .mapToLong(home -> home.getTransport().getTransferredBytes())
-                    .toArray()));
-    routes.get(
-        "/v1/stored-at/{date}",
-        context -> context.json(findStoredAtMillis(context.pathParam("date"))));
     routes.put(
         "/v1/faults/agents",
         context ->
@@ -100,111 +142,84 @@ final class FleetApi implements HttpApi {
         context -> {
           LinkFaultInjector.Request request =
               Requests.readJson(context, LinkFaultInjector.Request.class);
-          fleet.listRunningHomes().forEach(home -> home.getLinkFaults().replaceFaults(request));
+          fleet.listHosts().forEach(home -> home.getLinkFaults().replaceFaults(request));
         });
     routes.put(
-        "/v1/faults/outage", context -> startOutage(Requests.readJson(context, Outage.class)));
+        "/v1/faults/outage",
+        context -> {
+          Outage outage = Requests.readJson(context, Outage.class);
+          enqueueRequest(() -> fleet.setStoppedHomes(outage.agentIds()));
+        });
   }
 
-  @Override
-  public List<DirectRoute> createDirectRoutes() {
-    return List.of(new HomeRoutes(fleet).createInstructionRoute());
+  /** Runs {@code task} after the earlier ones, because it can outlast an HTTP request. */
+  private synchronized void enqueueRequest(Runnable task) {
+    pendingRequestCount.incrementAndGet();
+    lastRequest =
+        lastRequest.thenRunAsync(task, executor).thenRun(pendingRequestCount::decrementAndGet);
   }
 
-  @Override
-  public String getOpenApiResource() {
-    return "/org/treeplan/node/hostapi/openapi.yaml";
-  }
-
-  /**
-   * Fails until the last outage request is carried out and every running home has heard from the
-   * ledger through its own connection.
-   */
-  @Override
-  public CompletableFuture<?> checkHealth() {
-    if (!outageChange.isDone()) {
-      return refuseHealthCheck("homes are still starting or stopping");
+  /** Throws the failure of an enqueued request. */
+  private Status describeStatus() {
+    if (lastRequest.isCompletedExceptionally()) {
+      lastRequest.join();
     }
-    outageChange.join();
-    long waitingCount =
-        fleet.listRunningHomes().stream()
-            .filter(home -> home.getQueries().getLedgerTimeMillis().isEmpty())
-            .count();
-    return waitingCount == 0
-        ? CompletableFuture.completedFuture(Map.of("status", "ok"))
-        : refuseHealthCheck(waitingCount + " homes have not reached the ledger");
-  }
-
-  @Override
-  public void registerMetrics(MeterRegistry registry) {
-    Gauge.builder("treeplan.fleet.homes", () -> fleet.listRunningHomes().size()).register(registry);
-  }
-
-  /** Runs outside the HTTP threads, which are too few to wait for the ledger. */
-  private CompletableFuture<AddedHome> addHome(HomeSpec home) {
-    return CompletableFuture.supplyAsync(
-            () -> ConcurrentCalls.applyCall(fleet::addHome, home), startupExecutor)
-        .exceptionallyCompose(
-            failure ->
-                CompletableFuture.failedFuture(
-                    failure.getCause() instanceof IOException cause
-                        ? new RefusedException(
-                            RefusedException.Reason.UNAVAILABLE, cause.toString())
-                        : failure))
-        .thenApply(host -> new AddedHome(host.getConfig().apiToken()));
+    int requestCount = pendingRequestCount.get();
+    List<HostRuntime> hosts = fleet.listHosts();
+    return new Status(
+        requestCount,
+        hosts.size(),
+        (int) hosts.stream().filter(host -> host.getQueries().isConnected()).count());
   }
 
   private void damageDevice(String agentId, DeviceFault fault) throws IOException {
     if (fault.defect() == DeviceFault.Defect.WRONG_SECRET) {
-      fleet.replaceSecret(agentId);
+      fleet.getHome(agentId).replaceSecret();
     } else {
-      fleet.setOutputFault(agentId, fault.createDamage());
+      fleet.getHome(agentId).setOutputFault(fault.createDamage());
     }
-  }
-
-  /** Runs in the background, because starting thousands of homes can outlast a request. */
-  private synchronized void startOutage(Outage outage) {
-    outageChange = outageChange.thenRunAsync(() -> fleet.setStoppedHomes(outage.agentIds()));
-  }
-
-  private static CompletableFuture<?> refuseHealthCheck(String reason) {
-    return CompletableFuture.failedFuture(
-        new RefusedException(RefusedException.Reason.UNAVAILABLE, reason));
   }
 
   /** Without a {@code round} parameter, a random home names the latest round. */
   private CompletableFuture<HostSelections> fetchSelections(Context context) {
     String runId = context.pathParam("id");
     String round = context.queryParam("round");
-    if (round != null) {
-      return fetchSelections(runId, Requests.parseNonNegativeInt("round", round));
+    List<HostRuntime> homes = fleet.listHosts();
+    if (homes.size() < fleet.listHomes().size()) {
+      throw new RefusedException(
+          RefusedException.Reason.UNAVAILABLE, "some homes of this fleet are stopped");
     }
-    List<HostRuntime> homes = fleet.listRunningHomes();
+    if (round != null) {
+      return fetchSelections(homes, runId, Requests.parseNonNegativeInt("round", round));
+    }
     return homes
         .get(ThreadLocalRandom.current().nextInt(homes.size()))
         .getQueries()
         .getSelections(runId, OptionalInt.empty())
-        .thenComposeAsync(latest -> fetchSelections(runId, latest.round()), startupExecutor);
+        .thenComposeAsync(latest -> fetchSelections(homes, runId, latest.round()), executor);
   }
 
   /** Each home queries the ledger and resolves its token with its own secret and plans. */
-  private CompletableFuture<HostSelections> fetchSelections(String runId, int round) {
-    List<HostRuntime> homes = fleet.listRunningHomes();
-    Map<Integer, String> idsByNumber =
-        homes.stream()
-            .flatMap(home -> home.getConfig().agents().stream())
-            .collect(Collectors.toMap(AgentConfig::number, AgentConfig::id));
-    List<CompletableFuture<Selections>> queries =
-        homes.stream()
-            .map(home -> home.getQueries().getSelections(runId, OptionalInt.of(round)))
-            .toList();
+  private CompletableFuture<HostSelections> fetchSelections(
+      List<HostRuntime> homes, String runId, int round) {
+    var previousQueries = new ArrayDeque<CompletableFuture<?>>();
+    List<CompletableFuture<HostSelections>> queries = new ArrayList<>();
+    for (HostRuntime home : homes) {
+      CompletableFuture<?> turn =
+          previousQueries.size() < MAX_CONCURRENT_QUERIES
+              ? CompletableFuture.completedFuture(true)
+              : previousQueries.remove();
+      AgentConfig agent = home.getConfig().agents().get(0);
+      CompletableFuture<HostSelections> query =
+          turn.thenCompose(unused -> home.getQueries().getSelections(runId, OptionalInt.of(round)))
+              .thenApply(answer -> HostSelections.of(answer, Map.of(agent.number(), agent.id())));
+      previousQueries.add(query);
+      queries.add(query);
+    }
     return CompletableFuture.allOf(queries.toArray(CompletableFuture<?>[]::new))
-        .thenApply(
+        .thenApplyAsync(
             unused -> {
-              List<HostSelections> answers =
-                  queries.stream()
-                      .map(query -> HostSelections.of(query.join(), idsByNumber))
-                      .toList();
+              List<HostSelections> answers = queries.stream().map(CompletableFuture::join).toList();
               return new HostSelections(
                   runId,
                   round,
@@ -213,31 +228,31 @@ final class FleetApi implements HttpApi {
                   answers.stream()
                       .flatMap(answer -> answer.unresolvedAgentIds().stream())
                       .toList());
-            });
+            },
+            executor);
   }
 
-  /**
-   * Returns when the last running home wrote the final round of {@code date}, or fails if one has
-   * not.
-   */
-  private long findStoredAtMillis(String date) throws IOException {
-    long latestMillis = 0;
-    for (HostRuntime home : fleet.listRunningHomes()) {
-      if (home.getRounds().getRounds(date).rounds().stream().noneMatch(KnownRound::isFinal)) {
+  /** Fails unless every running home has stored the final round of {@code date}. */
+  private List<HomeActivity> listActivities(String date) throws IOException {
+    List<FleetHome> homes =
+        fleet.listHomes().stream().filter(home -> home.findHost().isPresent()).toList();
+    for (FleetHome home : homes) {
+      if (!home.hasStoredResult(date)) {
         throw new RefusedException(
             RefusedException.Reason.UNAVAILABLE,
-            home.getConfig().name() + " has not stored the final round of " + date);
+            home.getAgentId() + " has not stored the final round of " + date);
       }
-      latestMillis =
-          Math.max(
-              latestMillis, Files.getLastModifiedTime(home.getRounds().getFile(date)).toMillis());
     }
-    return latestMillis;
+    List<HomeActivity> activities = new ArrayList<>();
+    for (FleetHome home : homes) {
+      activities.add(home.describeActivity(date));
+    }
+    return activities;
   }
 
   private void replaceAgentFaults(AgentFaultInjector.Request request) {
     Set<String> offlineIds = Set.copyOf(Objects.requireNonNullElse(request.offline(), List.of()));
-    for (HostRuntime home : fleet.listRunningHomes()) {
+    for (HostRuntime home : fleet.listHosts()) {
       String id = home.getConfig().name();
       home.getAgentFaults()
           .replaceFaults(

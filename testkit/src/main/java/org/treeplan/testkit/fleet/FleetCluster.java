@@ -1,19 +1,16 @@
 package org.treeplan.testkit.fleet;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Random;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.treeplan.cli.client.ApiClient;
 import org.treeplan.cli.local.ClusterClient;
 import org.treeplan.cli.local.ClusterManifest;
@@ -29,19 +26,31 @@ import org.treeplan.testkit.simulation.device.DeviceFault;
  * The operator's processes and fleets of enrolled homes, controlled through their HTTP APIs. The
  * manifest lists each fleet process as a host.
  */
-public class FleetCluster extends ClusterClient {
-  private static final int ENROLLMENT_THREAD_COUNT = 384;
-  private static final int MIN_ENROLLMENT_COUNT = 16;
-  private static final int PROCESSES_PER_ENROLLMENT = 32;
+public abstract class FleetCluster extends ClusterClient {
+  /** Their enrollment tokens fit in one request. */
+  private static final int HOMES_PER_REQUEST = 500;
 
-  /** The client retries each attempt for 15 s. */
-  private static final int SETUP_ATTEMPT_COUNT = 40;
+  private static final int MAX_ENROLLMENT_COUNT = 768;
+  private static final int MAX_ENROLLMENTS_PER_FLEET = 64;
+  private static final long STATUS_INTERVAL_MILLIS = 200;
+  private static final Duration REPORT_INTERVAL = Duration.ofSeconds(30);
+  private static final Duration STALL_TIMEOUT = Duration.ofMinutes(10);
 
-  private final Map<String, ApiClient> homeClientsById = new ConcurrentHashMap<>();
+  private final Map<String, ApiClient> homeClientsById = new HashMap<>();
 
   FleetCluster(ClusterManifest manifest) throws IOException {
     super(manifest);
   }
+
+  /** Ends a process with SIGKILL. */
+  public abstract void killProcess(ProcessEntry process) throws IOException, InterruptedException;
+
+  /** Starts a killed process again, and waits until it serves requests. */
+  public abstract void restartProcess(ProcessEntry process)
+      throws IOException, InterruptedException;
+
+  /** Returns the usage of every process between two past times. */
+  public abstract List<UsageSampler.Usage> fetchUsage(Instant start, Instant end);
 
   /** Returns the homes of the fleet with {@code fleetIndex}. */
   static List<String> listAgentIds(ClusterSpec spec, int fleetCount, int fleetIndex) {
@@ -52,106 +61,99 @@ public class FleetCluster extends ClusterClient {
 
   /**
    * Waits for all processes, enrolls and starts the homes of {@code spec}, and waits for their
-   * connections.
+   * connections. Each home then has its plan file for the dates of {@code spec}.
    */
   final void addHomes(ClusterSpec spec) throws IOException, InterruptedException {
     // A home that finds its gateway still starting returns to it only after minutes.
     callHosts(getManifest().processes(), (process, client) -> waitUntilHealthy(process));
     List<HostSpec.Agent> agents = spec.plans().agents();
-    Map<String, String> tokensById = FleetEnrollment.inviteAgents(getLedgerClient(), agents);
-    List<ApiClient> fleetsByIndex =
-        getManifest().listProcesses(ClusterManifest.Role.HOST).stream()
-            .flatMap(
-                fleet ->
-                    Collections.nCopies(
-                        Objects.requireNonNull(fleet.agentIds()).size(), getClient(fleet))
-                        .stream())
-            .toList();
-    // A random order keeps all fleets busy.
-    List<Integer> indexes = new ArrayList<>(IntStream.range(0, agents.size()).boxed().toList());
-    Collections.shuffle(indexes, new Random(0));
-    // Hundreds of TLS handshakes at once starve the heartbeats of replicas whose code is not yet
-    // compiled.
-    ConcurrencyLimit limit =
-        new ConcurrencyLimit(
-            MIN_ENROLLMENT_COUNT + getManifest().processes().size() / PROCESSES_PER_ENROLLMENT,
-            ENROLLMENT_THREAD_COUNT);
-    ConcurrentCalls.mapItems(
-        indexes,
-        ENROLLMENT_THREAD_COUNT,
-        limit.wrapCall(
-            index -> {
-              String id = agents.get(index).id();
-              HomeSpec home =
-                  new HomeSpec(
-                      index,
-                      agents.get(index),
-                      tokensById.get(id),
-                      spec.dayCount() == 0 ? null : HomeSpec.Plans.readFile(spec, id));
-              ApiClient fleet = fleetsByIndex.get(index);
-              homeClientsById.put(
-                  id,
-                  fleet.withToken(
-                      repeatRequest(
-                              fleet,
-                              client ->
-                                  client.sendJson(
-                                      "POST", "/v1/homes", home, FleetApi.AddedHome.class))
-                          .apiToken()));
-              return id;
-            }));
-    callHosts((fleet, client) -> waitUntilHealthy(fleet));
-  }
-
-  /** Waits until any replica reaches a quorum. */
-  final void waitForLedger() throws IOException, InterruptedException {
-    repeatRequest(getLedgerClient(), client -> client.sendRequest("GET", "/health", null));
-  }
-
-  /** Repeats an idempotent request of the setup while its server is unavailable. */
-  private static <R> R repeatRequest(ApiClient client, ConcurrentCalls.Call<ApiClient, R> request)
-      throws IOException, InterruptedException {
-    for (int attempt = 1; ; attempt++) {
-      try {
-        return request.apply(client);
-      } catch (IOException e) {
-        if (attempt == SETUP_ATTEMPT_COUNT) {
-          throw e;
-        }
+    List<ProcessEntry> fleets = getManifest().listProcesses(ClusterManifest.Role.HOST);
+    int concurrency = Math.min(MAX_ENROLLMENTS_PER_FLEET, 1 + MAX_ENROLLMENT_COUNT / fleets.size());
+    // The fleets take turns, and enroll their homes while the next ones are invited.
+    for (int offset = 0; offset <= agents.size() / fleets.size(); offset += HOMES_PER_REQUEST) {
+      for (int index = 0; index < fleets.size(); index++) {
+        HostShare share = HostShare.of(agents.size(), fleets.size(), index);
+        int start = Math.min(share.end(), share.start() + offset);
+        var homes =
+            FleetEnrollment.inviteAgents(
+                getLedgerClient(), agents, start, Math.min(share.end(), start + HOMES_PER_REQUEST));
+        Retries.repeatRequest(
+            getClient(fleets.get(index)),
+            client ->
+                client.sendRequest(
+                    "POST", "/v1/fleet/homes", new FleetApi.Enrollment(homes, concurrency)));
       }
+    }
+    waitForFleets();
+    if (spec.dayCount() > 0) {
+      importPlans(PlanOrigin.ofFiles(spec.plans()), spec.listDates());
     }
   }
 
+  /** Makes every home store its plans for {@code dates}, which must have no open run. */
+  public final void importPlans(PlanOrigin origin, List<LocalDate> dates)
+      throws IOException, InterruptedException {
+    callHosts(
+        (fleet, client) ->
+            client.sendRequest("POST", "/v1/fleet/plans", new FleetApi.Import(origin, dates)));
+    waitForFleets();
+  }
+
+  /** Waits until the fleets have carried out all requests, and every running home is connected. */
+  public final void waitForFleets() throws IOException, InterruptedException {
+    FleetApi.Status reported = fetchStatus();
+    Instant reportTime = Instant.now();
+    Instant progressTime = reportTime;
+    for (var status = reported; !status.isReady(); status = fetchStatus()) {
+      requireAllAlive();
+      if (reportTime.plus(REPORT_INTERVAL).isBefore(Instant.now())) {
+        reportTime = Instant.now();
+        progressTime = status.equals(reported) ? progressTime : reportTime;
+        reported = status;
+        System.err.println("treeplan: waiting for the fleets: " + status);
+        if (progressTime.plus(STALL_TIMEOUT).isBefore(reportTime)) {
+          throw new IOException("the fleets have stalled at " + status);
+        }
+      }
+      Thread.sleep(STATUS_INTERVAL_MILLIS);
+    }
+  }
+
+  /** Returns the number of running homes that have no gateway. */
+  public final int countDisconnectedHomes() {
+    FleetApi.Status status = fetchStatus();
+    return status.runningCount() - status.connectedCount();
+  }
+
   /** Returns the replicas and the standalone gateways. */
-  public List<ProcessEntry> listGateways() {
+  public final List<ProcessEntry> listGateways() {
     return getManifest().processes().stream()
         .filter(process -> process.role() != ClusterManifest.Role.HOST)
         .toList();
   }
 
   /** Returns a client that submits plans with the token of {@code agentId}. */
-  public ApiClient getHomeClient(String agentId) {
+  public final synchronized ApiClient getHomeClient(String agentId) {
+    if (!homeClientsById.containsKey(agentId)) {
+      ApiClient fleet = getClient(getManifest().findHost(agentId));
+      ConcurrentCalls.applyCall(fleet::getJson, "/v1/fleet/api-tokens")
+          .forEachEntry((id, token) -> homeClientsById.put(id, fleet.withToken(token.asText())));
+    }
     return Objects.requireNonNull(homeClientsById.get(agentId));
   }
 
   /** Gives a home a wrong secret, or damages its messages from now on. */
-  public void damageDevice(String agentId, DeviceFault fault)
+  public final void damageDevice(String agentId, DeviceFault fault)
       throws IOException, InterruptedException {
-    getHomeClient(agentId)
-        .withToken(getManifest().operatorToken())
+    getClient(getManifest().findHost(agentId))
         .sendRequest("PUT", "/v1/faults/devices/" + ApiClient.encodeSegment(agentId), fault);
-  }
-
-  /** Ends a replica or a standalone gateway without any cleanup. */
-  public void killProcess(ProcessEntry process) throws IOException, InterruptedException {
-    getClient(process).sendRequest("PUT", "/v1/faults/crash", null);
   }
 
   /**
    * Stops the homes in {@code agentIds}, restarts all other stopped homes and waits for their
    * connections.
    */
-  public void setStoppedHomes(Set<String> agentIds) {
+  public final void setStoppedHomes(Set<String> agentIds) throws IOException, InterruptedException {
     callHosts(
         (fleet, client) ->
             client.sendRequest(
@@ -161,48 +163,60 @@ public class FleetCluster extends ClusterClient {
                     Objects.requireNonNull(fleet.agentIds()).stream()
                         .filter(agentIds::contains)
                         .collect(Collectors.toSet()))));
-    callHosts((fleet, client) -> waitUntilHealthy(fleet));
+    waitForFleets();
   }
 
   /**
-   * Returns the bytes that each running home has sent and received, without TLS and TCP overhead.
+   * Clears each home's {@link HomeActivity} and poll count. Times then count from {@code origin}.
    */
-  public long[] fetchTransferredBytes() {
-    return callHosts(
-            (fleet, client) -> client.sendJson("GET", "/v1/transferred-bytes", null, long[].class))
-        .stream()
-        .flatMapToLong(Arrays::stream)
-        .toArray();
+  public final void startMeasurement(Instant origin) {
+    callHosts(
+        (fleet, client) -> client.sendRequest("PUT", "/v1/fleet/activity", origin.toEpochMilli()));
   }
 
   /**
-   * Waits until every running home has the final round of {@code date} on disk, and returns when
-   * the last one wrote it.
+   * Waits until every running home has the final round of {@code date} on disk. Returns their
+   * activities, with one list per fleet.
    */
-  public Instant awaitStoredRounds(LocalDate date) {
-    return Instant.ofEpochMilli(
-        Collections.max(
-            callHosts(
-                (fleet, client) ->
-                    client.sendJson("GET", "/v1/stored-at/" + date, null, Long.class))));
+  public final List<List<HomeActivity>> awaitActivities(LocalDate date) {
+    return callHosts(
+        (fleet, client) ->
+            List.of(
+                Retries.repeatRequest(
+                    client,
+                    same ->
+                        same.sendJson(
+                            "GET", "/v1/fleet/activity/" + date, null, HomeActivity[].class))));
   }
 
-  /** Returns how many polls each home has answered, in the order of the roster. */
-  public int[] fetchPollCounts() {
+  /** Returns how many polls each home has answered, in the order of the fleets' agent ids. */
+  public final int[] fetchPollCounts() {
     return callHosts(
-            (fleet, client) -> client.sendJson("GET", "/v1/poll-counts", null, int[].class))
+            (fleet, client) -> client.sendJson("GET", "/v1/fleet/poll-counts", null, int[].class))
         .stream()
         .flatMapToInt(Arrays::stream)
         .toArray();
   }
 
   /** Returns the watts of each running home's instruction for {@code date}, by agent id. */
-  public Map<String, int[]> fetchInstructions(LocalDate date) {
+  public final Map<String, int[]> fetchInstructions(LocalDate date) {
     return callHosts((fleet, client) -> client.getJson("/v1/instructions/" + date)).stream()
         .flatMap(answer -> answer.get("instructions").valueStream())
         .collect(
             Collectors.toMap(
                 instruction -> instruction.get("agent_id").asText(),
                 instruction -> Json.MAPPER.convertValue(instruction.get("values"), int[].class)));
+  }
+
+  /** Returns the sum over all fleets. */
+  final FleetApi.Status fetchStatus() {
+    return callHosts(
+            (fleet, client) ->
+                Retries.repeatRequest(
+                    client,
+                    same -> same.sendJson("GET", "/v1/fleet/status", null, FleetApi.Status.class)))
+        .stream()
+        .reduce(FleetApi.Status::add)
+        .orElseThrow();
   }
 }

@@ -7,12 +7,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.cli.client.ApiClient;
 import org.treeplan.cli.enroll.HomeEnrollment;
 import org.treeplan.node.config.Endpoint;
 import org.treeplan.node.config.HostConfig;
-import org.treeplan.node.enrollment.EnrollmentBodies;
 import org.treeplan.node.enrollment.EnrollmentBodies.InviteRequest;
 import org.treeplan.node.enrollment.EnrollmentBodies.InviteResponse;
 import org.treeplan.node.enrollment.EnrollmentBodies.Invitee;
@@ -28,25 +28,28 @@ import org.treeplan.protocol.runtime.RefusedException;
 final class FleetEnrollment {
   private FleetEnrollment() {}
 
-  /** Returns an enrollment token for each of {@code agents} that is not enrolled, by agent id. */
-  static Map<String, String> inviteAgents(ApiClient operator, List<HostSpec.Agent> agents)
+  /** Invites the {@code agents} from index {@code start} up to {@code end}, unless enrolled. */
+  static List<Fleet.NewHome> inviteAgents(
+      ApiClient operator, List<HostSpec.Agent> agents, int start, int end)
       throws IOException, InterruptedException {
+    InviteRequest request =
+        new InviteRequest(
+            agents.subList(start, end).stream()
+                .map(agent -> new Invitee(agent.id(), agent.dailyWattHours()))
+                .toList());
     Map<String, String> tokensById = new HashMap<>();
-    for (int start = 0; start < agents.size(); start += EnrollmentBodies.MAX_INVITEE_COUNT) {
-      InviteRequest request =
-          new InviteRequest(
-              agents
-                  .subList(
-                      start, Math.min(agents.size(), start + EnrollmentBodies.MAX_INVITEE_COUNT))
-                  .stream()
-                  .map(agent -> new Invitee(agent.id(), agent.dailyWattHours()))
-                  .toList());
-      operator
-          .sendJson("POST", "/v1/invitations", request, InviteResponse.class)
+    if (start < end) {
+      Retries.repeatRequest(
+              operator,
+              client -> client.sendJson("POST", "/v1/invitations", request, InviteResponse.class))
           .invitations()
           .forEach(invitation -> tokensById.put(invitation.agentId(), invitation.token()));
     }
-    return tokensById;
+    return IntStream.range(start, end)
+        .mapToObj(
+            index ->
+                new Fleet.NewHome(index, agents.get(index), tokensById.get(agents.get(index).id())))
+        .toList();
   }
 
   /** Redeems {@code tokenText} and writes {@code configDirectory}, unless that is configured. */
@@ -62,14 +65,16 @@ final class FleetEnrollment {
           "agent '" + agent.id() + "' is already enrolled, but not in " + configDirectory);
     }
     EnrollmentToken token = EnrollmentToken.parse(tokenText);
-
-    new HomeEnrollment(
+    HomeEnrollment enrollment =
+        new HomeEnrollment(
             Endpoint.createLoopback(HostConfig.DEFAULT_PORT + 1),
             agent.powerLimitWatts(),
             TreeSettings.DEFAULT_MIN_MOVERS,
             true,
             new int[0],
-            Optional.empty())
-        .joinCluster(ledger.withToken(token.secret()), token.authority(), configDirectory);
+            Optional.empty());
+    Retries.repeatRequest(
+        ledger.withToken(token.secret()),
+        client -> enrollment.joinCluster(client, token.authority(), configDirectory));
   }
 }

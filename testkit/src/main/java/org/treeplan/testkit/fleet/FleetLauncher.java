@@ -25,15 +25,14 @@ import org.treeplan.node.storage.DurableFiles;
 
 /**
  * Starts this machine's processes of a {@link FleetCluster}, with their data and logs in {@code
- * directory}.
+ * directory}. Each home has a subdirectory of {@code homesDirectory}.
  */
-record FleetLauncher(Path directory, DeploymentDirectory deployment, ProcessGroup processes) {
-  /** Bounds the share of the homes that one garbage collection pauses. */
-  private static final int MAX_HOMES_PER_PROCESS = 8000;
+record FleetLauncher(
+    Path directory, Path homesDirectory, DeploymentDirectory deployment, ProcessGroup processes) {
+  /** Each process compiles the host's code again, but a garbage collection pauses all its homes. */
+  private static final int MAX_HOMES_PER_PROCESS = 16_000;
 
-  /** A home holds its connection and the lock of its data directory. */
-  private static final int DESCRIPTORS_PER_HOME = 2;
-
+  /** Beside one per home, for the files that are being written and for HTTP. */
   private static final int RESERVED_DESCRIPTOR_COUNT = 768;
 
   /** Returns the number of processes that {@code homeCount} homes need on this machine. */
@@ -41,12 +40,9 @@ record FleetLauncher(Path directory, DeploymentDirectory deployment, ProcessGrou
     long descriptorLimit =
         ((UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean())
             .getMaxFileDescriptorCount();
-    return 1
-        + (homeCount - 1)
-            / (int)
-                Math.min(
-                    MAX_HOMES_PER_PROCESS,
-                    (descriptorLimit - RESERVED_DESCRIPTOR_COUNT) / DESCRIPTORS_PER_HOME);
+    long maxHomeCount =
+        Math.min(MAX_HOMES_PER_PROCESS, descriptorLimit - RESERVED_DESCRIPTOR_COUNT);
+    return (int) (1 + (homeCount - 1) / maxHomeCount);
   }
 
   /**
@@ -125,7 +121,7 @@ record FleetLauncher(Path directory, DeploymentDirectory deployment, ProcessGrou
         command,
         "serve",
         "--deployment=" + deployment.root(),
-        "--data-dir=" + getHomesDirectory(),
+        "--data-dir=" + homesDirectory,
         "--address=" + address);
     return startProcess(name, Role.HOST, command, address, null, agentIds);
   }
@@ -134,7 +130,7 @@ record FleetLauncher(Path directory, DeploymentDirectory deployment, ProcessGrou
   ProcessEntry startHome(String agentId, Endpoint address, List<String> jvmOptions)
       throws IOException {
     Path configDirectory =
-        new ProcessDirectory(getHomesDirectory().resolve(agentId)).getConfigDirectory();
+        new ProcessDirectory(homesDirectory.resolve(agentId)).getConfigDirectory();
     List<String> command = JavaCommand.createCliCommand(prependLauncherOptions("home", jvmOptions));
     Collections.addAll(command, "host", "--config=" + configDirectory, "--http-listen=" + address);
     return startProcess(
@@ -154,10 +150,6 @@ record FleetLauncher(Path directory, DeploymentDirectory deployment, ProcessGrou
                 .filter(line -> !line.startsWith("#")),
             jvmOptions.stream())
         .toList();
-  }
-
-  private Path getHomesDirectory() {
-    return directory.resolve("homes");
   }
 
   private static List<String> createOperatorCommand(

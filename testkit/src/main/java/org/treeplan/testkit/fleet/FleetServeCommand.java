@@ -2,15 +2,8 @@ package org.treeplan.testkit.fleet;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.concurrent.Callable;
-import org.treeplan.cli.client.ApiClient;
 import org.treeplan.node.config.Endpoint;
-import org.treeplan.node.http.HttpServer;
-import org.treeplan.node.tls.CertificateAuthority;
-import org.treeplan.node.tls.Certificates;
-import org.treeplan.node.tls.Credentials;
-import org.treeplan.node.tls.Tls;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -43,16 +36,9 @@ final class FleetServeCommand implements Callable<Integer> {
     Fleet fleet =
         new Fleet(
             directory,
-            ApiClient.createForLedger(deployment.getOperatorDirectory()),
+            deployment.createReplicaClients(),
             Runtime.getRuntime().availableProcessors());
-    // Clients trust only the cluster's CA. No host has this peer number.
-    Credentials credentials =
-        CertificateAuthority.read(deployment.getReplicaConfigDirectory(0))
-            .issueCredentials(Integer.MAX_VALUE, List.of());
-    HttpServer.start(
-        Endpoint.parse(apiAddress).toBindAddress(),
-        Tls.createContext(credentials, Certificates.ANY_PEER),
-        new FleetApi(fleet, deployment.readOperatorConfig().token()));
+    new FleetApi(fleet, deployment).startServer(Endpoint.parse(apiAddress));
     Thread.currentThread().join();
     return 0;
   }

@@ -35,16 +35,17 @@ record HomeRoutes(Fleet fleet) {
         (token, parameters, executor) ->
             fleet
                 .getHome(Objects.requireNonNull(parameters.get("agent")))
+                .getHost()
                 .getApi()
                 .getInstruction(token, parameters, executor));
   }
 
   private HostApi getApi(Context context) {
-    return fleet.getHome(context.pathParam("agent")).getApi();
+    return fleet.getHome(context.pathParam("agent")).getHost().getApi();
   }
 
   private Instructions listInstructions(LocalDate date) {
-    List<HostRuntime> homes = fleet.listRunningHomes();
+    List<HostRuntime> homes = fleet.listHosts();
     return new Instructions(
         homes.stream().map(home -> home.getConfig().name()).toList(),
         homes.parallelStream().flatMap(home -> findInstruction(home, date).stream()).toList());

@@ -2,6 +2,7 @@ package org.treeplan.testkit.fleet;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -17,19 +18,25 @@ import org.treeplan.cli.local.ProcessGroup;
 /** A {@link FleetCluster} whose processes are children of this one, on loopback. */
 public final class LocalFleetCluster extends FleetCluster {
   private static final long BASE_HEAP_BYTES = 256 << 20;
-  private static final long HEAP_BYTES_PER_HOME = 200 << 10;
+  private static final long HEAP_BYTES_PER_HOME = 110 << 10;
 
   private final LocalCluster replicas;
   private final FleetLauncher launcher;
   private final PortBlock ports;
+  private final UsageSampler sampler;
 
   private LocalFleetCluster(
-      List<ProcessEntry> entries, LocalCluster replicas, FleetLauncher launcher, PortBlock ports)
+      List<ProcessEntry> entries,
+      LocalCluster replicas,
+      FleetLauncher launcher,
+      PortBlock ports,
+      UsageSampler sampler)
       throws IOException {
     super(launcher.deployment().createManifest(entries));
     this.replicas = replicas;
     this.launcher = launcher;
     this.ports = ports;
+    this.sampler = sampler;
   }
 
   /**
@@ -39,29 +46,38 @@ public final class LocalFleetCluster extends FleetCluster {
   public static LocalFleetCluster start(
       Path directory, ClusterSpec spec, int gatewayCount, ExitCleanup cleanup)
       throws IOException, InterruptedException {
+    return start(directory, spec, gatewayCount, new FleetOptions(), cleanup);
+  }
+
+  public static LocalFleetCluster start(
+      Path directory, ClusterSpec spec, int gatewayCount, FleetOptions options, ExitCleanup cleanup)
+      throws IOException, InterruptedException {
     LocalCluster replicas = LocalCluster.start(directory, spec.withoutHosts(), cleanup);
     Path root = directory.toAbsolutePath();
     PortBlock ports = cleanup.addResource(PortBlock.reserveAnyBlock());
     FleetLauncher launcher =
         new FleetLauncher(
             root,
+            options.createHomesDirectory(root, cleanup),
             new DeploymentDirectory(root.resolve("deployment")),
             cleanup.addResource(new ProcessGroup()));
     List<ProcessEntry> entries = new ArrayList<>(replicas.getManifest().processes());
+    int coreCount = Runtime.getRuntime().availableProcessors();
     for (int index = 0; index < gatewayCount; index++) {
       entries.add(
           launcher.startGateway(
               new GatewayEnrollment(
                   "gateway-" + index, ports.allocateAddress(), ports.allocateAddress()),
               Stream.concat(
-                      Stream.of("-Xmx512m", "-XX:ActiveProcessorCount=2"),
+                      Stream.of(
+                          "-Xmx512m",
+                          "-XX:ActiveProcessorCount="
+                              + Math.max(2, coreCount / (gatewayCount + spec.replicaCount()))),
                       spec.jvmOptions().stream())
                   .toList()));
     }
     int fleetCount = FleetLauncher.computeFleetCount(spec.plans().agents().size());
-    int processorCount =
-        Math.max(
-            2, Runtime.getRuntime().availableProcessors() / (fleetCount + spec.replicaCount()));
+    int processorCount = Math.max(2, coreCount * 2 / 3 / fleetCount);
     for (int index = 0; index < fleetCount; index++) {
       List<String> agentIds = listAgentIds(spec, fleetCount, index);
       long heapMebibytes = (BASE_HEAP_BYTES + HEAP_BYTES_PER_HOME * agentIds.size()) >> 20;
@@ -69,13 +85,15 @@ public final class LocalFleetCluster extends FleetCluster {
           launcher.startFleet(
               "fleet-" + index,
               ports.allocateAddress(),
-              List.of(
+              options.appendJvmOptions(
                   "-Xms" + heapMebibytes + "m",
                   "-Xmx" + heapMebibytes + "m",
                   "-XX:ActiveProcessorCount=" + processorCount),
               agentIds));
     }
-    LocalFleetCluster cluster = new LocalFleetCluster(entries, replicas, launcher, ports);
+    LocalFleetCluster cluster =
+        new LocalFleetCluster(
+            entries, replicas, launcher, ports, cleanup.addResource(new UsageSampler(entries)));
     cluster.addHomes(spec);
     return cluster;
   }
@@ -84,7 +102,11 @@ public final class LocalFleetCluster extends FleetCluster {
     return replicas;
   }
 
-  /** Sends SIGKILL and waits for the exit. */
+  @Override
+  public List<UsageSampler.Usage> fetchUsage(Instant start, Instant end) {
+    return sampler.computeUsage(start.toEpochMilli(), end.toEpochMilli());
+  }
+
   @Override
   public void killProcess(ProcessEntry process) {
     if (process.role() == ClusterManifest.Role.LEDGER) {
@@ -94,7 +116,7 @@ public final class LocalFleetCluster extends FleetCluster {
     }
   }
 
-  /** Starts a killed process again, and waits until it serves requests. */
+  @Override
   public void restartProcess(ProcessEntry process) throws IOException, InterruptedException {
     if (process.role() == ClusterManifest.Role.LEDGER) {
       replicas.restartProcess(process);

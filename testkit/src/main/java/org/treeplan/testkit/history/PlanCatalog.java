@@ -11,15 +11,16 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The ground truth from {@code agent_<id>.plans} files in kW. */
-final class PlanCatalog {
+public final class PlanCatalog {
   private static final int WATTS_PER_KILOWATT = 1000;
   private static final int LOCAL_COST_SCALE = 1_000_000;
 
-  record Plan(int[] watts, long localCost) {}
+  public record Plan(int[] watts, long localCost) {}
 
   private final Path directory;
   private final Map<String, Optional<NodeReducer>> gridsByRun = new ConcurrentHashMap<>();
@@ -28,7 +29,13 @@ final class PlanCatalog {
   private final Map<List<String>, List<List<Plan>>> versionsByDateAndAgent =
       new ConcurrentHashMap<>();
 
-  PlanCatalog(Path directory, Deployment deployment) {
+  public PlanCatalog(Path directory, Deployment deployment) {
+    this(directory, deployment, id -> readPlans(directory.resolve("agent_" + id + ".plans")));
+  }
+
+  /** Takes each agent's undated plans from {@code loadPlans} instead of a file. */
+  public PlanCatalog(
+      Path directory, Deployment deployment, Function<String, List<Plan>> loadPlans) {
     this.directory = directory;
     hostsByName =
         deployment.listHosts().stream()
@@ -38,13 +45,15 @@ final class PlanCatalog {
             .flatMap(host -> host.getAgentIds().stream())
             .toList()
             .parallelStream()
-            .collect(
-                Collectors.toMap(
-                    id -> id, id -> readPlans(directory.resolve("agent_" + id + ".plans"))));
+            .collect(Collectors.toMap(id -> id, loadPlans));
   }
 
   Optional<NodeReducer> findGrid(String runId) {
     return gridsByRun.computeIfAbsent(runId, id -> NodeReducer.findGrid(directory, id));
+  }
+
+  int getAgentCount() {
+    return plansByAgent.size();
   }
 
   Deployment.Server getHost(String name) {

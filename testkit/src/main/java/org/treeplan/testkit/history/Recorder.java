@@ -44,9 +44,12 @@ public final class Recorder implements Closeable {
 
   /** Creates {@code historyFile}, which must not exist. */
   public Recorder(Deployment deployment, Path planDirectory, Path historyFile) throws IOException {
+    this(deployment, new PlanCatalog(planDirectory, deployment), historyFile);
+  }
+
+  public Recorder(Deployment deployment, PlanCatalog plans, Path historyFile) throws IOException {
     this.deployment = deployment;
-    client =
-        new RecordingClient(deployment, new PlanCatalog(planDirectory, deployment), historyFile);
+    client = new RecordingClient(deployment, plans, historyFile);
   }
 
   /** The rates are upper bounds in queries per second, over all replicas and over all hosts. */

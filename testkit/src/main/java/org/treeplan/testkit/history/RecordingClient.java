@@ -36,6 +36,9 @@ import org.treeplan.testkit.history.Operation.RunState;
 final class RecordingClient implements Closeable {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
 
+  /** Extends the timeout of a response that lists agents. */
+  private static final long NANOS_PER_AGENT = 100_000;
+
   record RunListing(List<RunState> runs) {}
 
   record RoundListing(List<RoundTotal> rounds) {}
@@ -118,12 +121,15 @@ final class RecordingClient implements Closeable {
     if (!token.isEmpty()) {
       request.header("Authorization", "Bearer " + token);
     }
+    boolean listsAgents = call.kind() == Kind.SELECTIONS || call.kind() == Kind.STATUSES;
+    long timeoutNanos =
+        REQUEST_TIMEOUT.toNanos() + (listsAgents ? NANOS_PER_AGENT * plans.getAgentCount() : 0);
     Instant invokedAt = readClock();
     var pending = http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofByteArray());
     Operation operation;
     try {
       // HttpRequest.timeout does not cover a server that is paused in the middle of a body.
-      var response = pending.get(REQUEST_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+      var response = pending.get(timeoutNanos, TimeUnit.NANOSECONDS);
       operation =
           new Operation(
               call,

@@ -10,7 +10,6 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
@@ -78,13 +77,13 @@ class ClientIsolationIT {
             .filter(agent -> !cluster.getSpec().plans().agents().contains(agent))
             .toList();
     agentIds = homes.stream().map(HostSpec.Agent::id).toList();
-    Map<String, String> tokensById = FleetEnrollment.inviteAgents(cluster.getLedgerClient(), homes);
-    for (HostSpec.Agent home : homes) {
+    for (Fleet.NewHome home :
+        FleetEnrollment.inviteAgents(cluster.getLedgerClient(), homes, 0, homes.size())) {
       FleetEnrollment.joinCluster(
           cluster.getLedgerClient(),
-          home,
-          tokensById.get(home.id()),
-          directory.resolve(home.id()).resolve("config"));
+          home.agent(),
+          home.enrollmentToken(),
+          directory.resolve(home.agent().id()).resolve("config"));
     }
   }
 

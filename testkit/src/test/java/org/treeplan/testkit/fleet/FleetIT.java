@@ -38,7 +38,7 @@ class FleetIT {
               .map(HostSpec.Agent::id)
               .limit(HOME_COUNT / 2)
               .collect(Collectors.toSet()));
-      assertThat(cluster.fetchTransferredBytes()).hasSize(HOME_COUNT / 2);
+      assertThat(cluster.fetchStatus().runningCount()).isEqualTo(HOME_COUNT / 2);
       cluster.setStoppedHomes(Set.of());
 
       LocalRun run = TestRuns.openRun(cluster, spec);

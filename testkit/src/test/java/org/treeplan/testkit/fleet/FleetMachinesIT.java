@@ -3,8 +3,12 @@ package org.treeplan.testkit.fleet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.net.ConnectException;
+import java.net.Socket;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -19,6 +23,7 @@ import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.treeplan.cli.Main;
 import org.treeplan.cli.local.ClusterManifest;
+import org.treeplan.cli.local.ClusterManifest.ProcessEntry;
 import org.treeplan.cli.local.ClusterSpec;
 import org.treeplan.cli.local.PlanDirectory;
 import org.treeplan.cli.local.PortBlock;
@@ -66,7 +71,8 @@ class FleetMachinesIT {
                                 .runProcesses(
                                     Files.createDirectory(directory.resolve("machine-" + index)),
                                     1,
-                                    List.of("-Xmx256m", "-XX:TieredStopAtLevel=1"));
+                                    List.of("-Xmx256m", "-XX:TieredStopAtLevel=1"),
+                                    new FleetOptions());
                             return index;
                           }))
               .toList();
@@ -74,10 +80,18 @@ class FleetMachinesIT {
       assertThat(driver.isDriver(1)).isTrue();
       FleetCluster cluster = driver.connectCluster(spec, 1);
 
-      cluster.killProcess(cluster.getManifest().listProcesses(ClusterManifest.Role.GATEWAY).get(0));
-      assertThatThrownBy(exits.get(DRIVER_INDEX - 1)::get)
-          .hasMessageContaining("exited with status 1");
+      ProcessEntry gateway =
+          cluster.getManifest().listProcesses(ClusterManifest.Role.GATEWAY).get(0);
+      cluster.killProcess(gateway);
+
+      assertThatThrownBy(() -> new Socket(PREFIX + 3, URI.create(gateway.url()).getPort()).close())
+          .isInstanceOf(ConnectException.class);
       TestRuns.assertAllHomesCounted(TestRuns.openRun(cluster, spec), plans);
+      cluster.restartProcess(gateway);
+      assertThat(exits).noneMatch(Future::isDone);
+      assertThat(cluster.fetchUsage(Instant.EPOCH, Instant.now()))
+          .hasSameSizeAs(cluster.getManifest().processes())
+          .allMatch(usage -> usage.userSeconds() > 0 && usage.residentBytes() > 0);
     } finally {
       machines.shutdownNow();
       assertThat(machines.awaitTermination(1, TimeUnit.MINUTES)).isTrue();
