@@ -3,10 +3,9 @@ package org.treeplan.cli.command;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.treeplan.cli.generate.PlanFileWriter;
 import org.treeplan.cli.local.ExitCleanup;
+import org.treeplan.cli.local.PlanDirectory;
 import org.treeplan.cli.solve.ProgressLog;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.core.validation.Arguments;
@@ -37,11 +36,8 @@ public final class DemoCommand implements Callable<Integer> {
     Arguments.requireRange("--agents", agentCount, 1, Aggregate.MAX_AGENT_COUNT);
     try (ExitCleanup cleanup = new ExitCleanup()) {
       ProgressLog.printStep("Generating " + agentCount + " homes");
-      Path planDirectory = cleanup.createTemporaryDirectory();
-      PlanFileWriter.writeHomes(planDirectory, POPULATION_SEED, IntStream.range(0, agentCount));
-      return solveOptions.solveFiles(
-          planDirectory,
-          PlanFileWriter.WATTS_PER_UNIT,
+      return solveOptions.solvePlans(
+          PlanDirectory.declareGeneratedHomes(POPULATION_SEED, agentCount),
           /* isUnitless= */ false,
           outputDirectory,
           cleanup);

@@ -11,6 +11,7 @@ import org.treeplan.cli.epos.EposTables;
 import org.treeplan.cli.local.ClusterSpec;
 import org.treeplan.cli.local.ExitCleanup;
 import org.treeplan.cli.local.LocalCluster;
+import org.treeplan.cli.local.PlanDirectory;
 import org.treeplan.cli.solve.ResultFiles;
 import org.treeplan.cli.solve.ResultSummary;
 import org.treeplan.cli.solve.SolveResult;
@@ -57,7 +58,10 @@ public final class EposCommand implements Callable<Integer> {
       Path planDirectory = cleanup.createTemporaryDirectory();
       experiment.writePlanFiles(planDirectory);
       ClusterSpec spec =
-          SolveOptions.createSpec(planDirectory, experiment.getScale(), first, clusterOptions);
+          SolveOptions.createSpec(
+              PlanDirectory.validateFiles(planDirectory, experiment.getScale()),
+              first,
+              clusterOptions);
       Files.createDirectories(outputDirectory);
       LocalCluster cluster = LocalCluster.start(cleanup.createTemporaryDirectory(), spec, cleanup);
       EposTables tables = new EposTables();

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import org.treeplan.cli.local.PlanOrigin;
 import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.node.config.ClusterConfig;
 import org.treeplan.node.config.HostConfig;
@@ -26,6 +27,13 @@ public final class HostCommand implements Callable<Integer> {
   private @Nullable PlanFileOptions planFiles;
 
   @Option(
+      names = "--generate-plans",
+      paramLabel = "SEED",
+      hidden = true,
+      description = "Instead of --plans: those that 'treeplan generate --seed SEED' would write.")
+  private @Nullable Long populationSeed;
+
+  @Option(
       names = "--date",
       paramLabel = "YYYY-MM-DD",
       description =
@@ -43,7 +51,7 @@ public final class HostCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    if ((planFiles == null) != dates.isEmpty()) {
+    if ((planFiles == null && populationSeed == null) != dates.isEmpty()) {
       throw new IllegalArgumentException("--plans and --date must be given together");
     }
     return ProcessOptions.serveUntilStopped(
@@ -53,16 +61,21 @@ public final class HostCommand implements Callable<Integer> {
   }
 
   private HostRuntime.PlanImporter createImporter(ProcessSettings settings) throws IOException {
-    if (planFiles == null) {
+    PlanOrigin origin;
+    if (planFiles != null) {
+      origin = PlanOrigin.ofFiles(planFiles.getDirectory(), planFiles.getWattsPerUnit());
+    } else if (populationSeed != null) {
+      origin = PlanOrigin.ofSeed(populationSeed);
+    } else {
       return (agents, store) -> {};
     }
     if (slotCount != null) {
       int count = slotCount;
-      return new PlanFileImporter(planFiles, dates, date -> count);
+      return new PlanFileImporter(origin, dates, date -> count);
     }
     ClusterConfig cluster = HostConfig.read(settings.configDirectory()).cluster();
     return new PlanFileImporter(
-        planFiles,
+        origin,
         dates,
         date -> new DeliveryDay(date, cluster.timeZone(), cluster.slotSeconds()).getSlotCount());
   }

@@ -1,7 +1,6 @@
 package org.treeplan.cli.command;
 
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.HashMap;
 import java.util.List;
@@ -9,21 +8,22 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
+import org.treeplan.cli.local.PlanOrigin;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.node.config.AgentConfig;
-import org.treeplan.node.plans.PlanFiles;
 import org.treeplan.node.plans.PlanStore;
 import org.treeplan.node.plans.Submission;
 import org.treeplan.node.process.HostRuntime;
 import org.treeplan.node.series.InputErrors;
 
 /**
- * Stores each agent's plan file for each of {@code dates}, unless it has plans for that date.
+ * Stores each agent's plans from {@code origin} for each of {@code dates}, unless it has plans for
+ * that date.
  *
  * @param minSlotCount the number of values that a plan needs to take part in a run for a date
  */
 public record PlanFileImporter(
-    PlanFileOptions planFiles, List<LocalDate> dates, ToIntFunction<LocalDate> minSlotCount)
+    PlanOrigin origin, List<LocalDate> dates, ToIntFunction<LocalDate> minSlotCount)
     implements HostRuntime.PlanImporter {
   @Override
   public void importPlans(List<AgentConfig> agents, PlanStore store) throws IOException {
@@ -33,7 +33,7 @@ public record PlanFileImporter(
           agents.stream()
               .filter(agent -> store.getVersions(agent.number(), isoDate).isEmpty())
               .toList();
-      PlanFiles.checkNotation(planFiles.getDirectory(), missing.stream().map(this::getFile));
+      origin.checkNotation(missing.stream().map(AgentConfig::id).toList());
       Map<Integer, PlanSet> plansByAgent =
           new HashMap<>(
               missing.parallelStream()
@@ -53,24 +53,24 @@ public record PlanFileImporter(
     }
   }
 
-  private Path getFile(AgentConfig agent) {
-    return PlanFiles.getFile(planFiles.getDirectory(), agent.id());
-  }
-
   private PlanSet readPlans(AgentConfig agent, LocalDate date) {
-    PlanSet plans = PlanFiles.readPlans(getFile(agent), planFiles.getWattsPerUnit());
+    PlanSet plans = origin.loadPlans(agent.id());
     if (plans.getSlotCount() < minSlotCount.applyAsInt(date)) {
       throw InputErrors.createError(
           "%s: found %s values per plan, expected at least the %s slots of %s"
               .formatted(
-                  getFile(agent), plans.getSlotCount(), minSlotCount.applyAsInt(date), date));
+                  origin.describePlans(agent.id()),
+                  plans.getSlotCount(),
+                  minSlotCount.applyAsInt(date),
+                  date));
     }
     for (int plan = 0; plan < plans.getPlanCount(); plan++) {
       for (int watts : plans.getWatts(plan)) {
         if (Math.abs(watts) > agent.powerLimitWatts()) {
           throw InputErrors.createError(
               "%s, plan %s: %s W exceeds the agent's power_limit_watts of %s; check --unit or --scale"
-                  .formatted(getFile(agent), plan, watts, agent.powerLimitWatts()));
+                  .formatted(
+                      origin.describePlans(agent.id()), plan, watts, agent.powerLimitWatts()));
         }
       }
     }

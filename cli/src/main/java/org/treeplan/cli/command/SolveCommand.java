@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.treeplan.cli.local.ExitCleanup;
+import org.treeplan.cli.local.PlanDirectory;
+import org.treeplan.cli.solve.ProgressLog;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -25,10 +27,10 @@ public final class SolveCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    ProgressLog.printStep("Validating the plan files");
     try (ExitCleanup cleanup = new ExitCleanup()) {
-      return solveOptions.solveFiles(
-          planOptions.getDirectory(),
-          planOptions.getWattsPerUnit(),
+      return solveOptions.solvePlans(
+          PlanDirectory.validateFiles(planOptions.getDirectory(), planOptions.getWattsPerUnit()),
           planOptions.isUnitless(),
           outputDirectory,
           cleanup);

@@ -80,15 +80,11 @@ final class SolveOptions {
   private boolean archivesClasses;
 
   /**
-   * Solves the plan files on a new cluster, which {@code cleanup} stops, prints the result and
-   * returns the exit status.
+   * Solves the plans on a new cluster, which {@code cleanup} stops, prints the result and returns
+   * the exit status.
    */
-  int solveFiles(
-      Path planDirectory,
-      double wattsPerUnit,
-      boolean isUnitless,
-      @Nullable Path outputDirectory,
-      ExitCleanup cleanup)
+  int solvePlans(
+      PlanDirectory plans, boolean isUnitless, @Nullable Path outputDirectory, ExitCleanup cleanup)
       throws IOException, InterruptedException {
     Arguments.requireRange("--timeout", timeoutSeconds, 10, 86_400);
     if (dataDirectory != null && Files.exists(dataDirectory)) {
@@ -97,18 +93,16 @@ final class SolveOptions {
     }
     GridBody grid =
         gridDirectory == null ? null : GridFiles.readGrid(gridDirectory, runOptions.getDecimal());
+    double wattsPerUnit = plans.wattsPerUnit();
     OpenRunBody settings = new OpenRunBody();
-    runOptions.applyTo(
-        settings,
-        wattsPerUnit,
-        curve -> curve.alignToSlots(PlanDirectory.readSlotCount(planDirectory, wattsPerUnit)));
+    runOptions.applyTo(settings, wattsPerUnit, curve -> curve.alignToSlots(plans.slotCount()));
     settings.classic = classic;
     settings.reshuffle = reshuffle;
     SearchSettings search = settings.createSearchSettings();
     if (archivesClasses) {
       clusterOptions.getJvmOptions().add(ClassArchives.RECORD_OPTION);
     }
-    ClusterSpec spec = createSpec(planDirectory, wattsPerUnit, settings, clusterOptions);
+    ClusterSpec spec = createSpec(plans, settings, clusterOptions);
     if (grid != null) {
       validateGrid(grid, spec.plans());
     }
@@ -159,17 +153,12 @@ final class SolveOptions {
         plans.agents().stream().map(HostSpec.Agent::id).collect(Collectors.toSet())::contains);
   }
 
-  /** Validates the plan files and the settings, and returns the cluster that solves them. */
+  /** Validates the settings, and returns the cluster that solves {@code plans}. */
   static ClusterSpec createSpec(
-      Path planDirectory,
-      double wattsPerUnit,
-      OpenRunBody settings,
-      LocalClusterOptions clusterOptions) {
+      PlanDirectory plans, OpenRunBody settings, LocalClusterOptions clusterOptions) {
     TreeSettings tree = settings.createTreeSettings(0);
     SearchSettings search = settings.createSearchSettings();
     tree.requireSupport(search);
-    ProgressLog.printStep("Validating the plan files");
-    PlanDirectory plans = PlanDirectory.validateFiles(planDirectory, wattsPerUnit);
     search.objective().validate(plans.slotCount());
     return clusterOptions.shareProcesses(
         clusterOptions.createSpec(

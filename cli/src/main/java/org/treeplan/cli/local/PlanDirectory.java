@@ -5,6 +5,10 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.IntStream;
+import org.treeplan.cli.generate.HomeGenerator;
 import org.treeplan.core.calendar.StandardProfile;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.core.plan.PlanSet;
@@ -12,9 +16,41 @@ import org.treeplan.node.config.AgentConfig;
 import org.treeplan.node.enrollment.HostSpec;
 import org.treeplan.node.plans.PlanFiles;
 
-/** A validated directory of plan files, with only what each agent declares at enrollment. */
+/** Validated plans, with only their origin and what each agent declares at enrollment. */
 public record PlanDirectory(
-    Path path, double wattsPerUnit, int slotCount, long valueCount, List<HostSpec.Agent> agents) {
+    PlanOrigin origin, int slotCount, long valueCount, List<HostSpec.Agent> agents) {
+  public PlanDirectory(
+      Path path, double wattsPerUnit, int slotCount, long valueCount, List<HostSpec.Agent> agents) {
+    this(PlanOrigin.ofFiles(path, wattsPerUnit), slotCount, valueCount, agents);
+  }
+
+  /** Declares the homes that {@code generate} would write, without any file. */
+  public static PlanDirectory declareGeneratedHomes(long seed, int agentCount) {
+    PlanOrigin origin = PlanOrigin.ofSeed(seed);
+    LongAdder planCount = new LongAdder();
+    List<HostSpec.Agent> agents =
+        IntStream.range(0, agentCount)
+            .parallel()
+            .mapToObj(Integer::toString)
+            .map(
+                agentId -> {
+                  PlanSet plans = origin.loadPlans(agentId);
+                  planCount.add(plans.getPlanCount());
+                  return declareAgent(agentId, plans);
+                })
+            .toList();
+    return new PlanDirectory(
+        origin, HomeGenerator.SLOT_COUNT, planCount.sum() * HomeGenerator.SLOT_COUNT, agents);
+  }
+
+  /** Returns the directory of the files. Generated homes have none. */
+  public Path path() {
+    return Path.of(Objects.requireNonNull(origin.directory()));
+  }
+
+  public double wattsPerUnit() {
+    return origin.wattsPerUnit();
+  }
 
   private record FileSummary(Path file, int slotCount, long valueCount, HostSpec.Agent agent) {}
 
@@ -46,17 +82,10 @@ public record PlanDirectory(
         summaries.stream().map(FileSummary::agent).toList());
   }
 
-  /** Returns the slot count of the first file, which {@link #validateFiles} requires of all. */
-  public static int readSlotCount(Path path, double wattsPerUnit) {
-    Path file = listCheckedFiles(path).values().iterator().next();
-    return PlanFiles.readPlans(file, wattsPerUnit).getSlotCount();
-  }
-
   /** Returns the same agents with a daily energy of 0, so that a run starts from an empty total. */
   public PlanDirectory withZeroProfiles() {
     return new PlanDirectory(
-        path,
-        wattsPerUnit,
+        origin,
         slotCount,
         valueCount,
         agents.stream()
@@ -64,10 +93,10 @@ public record PlanDirectory(
             .toList());
   }
 
-  /** Reads the files again, and returns the sum of the default plans in watts. */
+  /** Loads the plans again, and returns the sum of the default plans in watts. */
   public long[] sumDefaultPlans() {
-    return PlanFiles.listFiles(path).values().parallelStream()
-        .map(file -> PlanFiles.readPlans(file, wattsPerUnit))
+    return agents.parallelStream()
+        .map(agent -> origin.loadPlans(agent.id()))
         .map(
             plans ->
                 Arrays.stream(plans.getWatts(plans.getDefaultIndex())).asLongStream().toArray())
@@ -90,7 +119,7 @@ public record PlanDirectory(
   }
 
   /** Returns what an agent with {@code plans} declares at enrollment. */
-  public static HostSpec.Agent declareAgent(String agentId, PlanSet plans) {
+  private static HostSpec.Agent declareAgent(String agentId, PlanSet plans) {
     int powerLimitWatts = AgentConfig.DEFAULT_POWER_LIMIT_WATTS;
     for (int plan = 0; plan < plans.getPlanCount(); plan++) {
       for (int watts : plans.getWatts(plan)) {

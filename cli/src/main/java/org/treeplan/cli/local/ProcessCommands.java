@@ -55,8 +55,7 @@ final class ProcessCommands {
     List<String> command =
         createCommand("host", directories, heapBytes * directories.size() / spec.hostCount());
 
-    Collections.addAll(command, "--plans", plans.path().toString());
-    Collections.addAll(command, "--scale", Double.toString(plans.wattsPerUnit()));
+    command.addAll(plans.origin().listHostArguments());
     Collections.addAll(command, "--slot-count", Integer.toString(plans.slotCount()));
     spec.listDates().forEach(date -> Collections.addAll(command, "--date", date.toString()));
     return command;

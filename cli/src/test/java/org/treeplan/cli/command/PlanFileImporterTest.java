@@ -13,11 +13,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.treeplan.cli.local.PlanOrigin;
 import org.treeplan.node.config.AgentConfig;
 import org.treeplan.node.plans.PlanFiles;
 import org.treeplan.node.plans.PlanStore;
 import org.treeplan.protocol.member.AgentIdentity;
-import picocli.CommandLine;
 
 class PlanFileImporterTest {
   private static final String DATE = "2027-01-12";
@@ -59,9 +59,8 @@ class PlanFileImporterTest {
 
   private void importFile(PlanStore store, String text) throws IOException {
     Files.writeString(PlanFiles.getFile(planDirectory, AGENT.id()), text);
-    PlanFileOptions options =
-        CommandLine.populateCommand(new PlanFileOptions(), "--plans=" + planDirectory, "--unit=kW");
-    new PlanFileImporter(options, List.of(LocalDate.parse(DATE)), date -> 96)
+    new PlanFileImporter(
+            PlanOrigin.ofFiles(planDirectory, 1000), List.of(LocalDate.parse(DATE)), date -> 96)
         .importPlans(List.of(AGENT), store);
   }
 }

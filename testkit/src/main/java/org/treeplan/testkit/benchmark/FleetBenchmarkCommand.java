@@ -10,19 +10,17 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.treeplan.cli.generate.HomeGenerator;
 import org.treeplan.cli.generate.PlanFileWriter;
 import org.treeplan.cli.local.ClusterSpec;
 import org.treeplan.cli.local.ExitCleanup;
 import org.treeplan.cli.local.PlanDirectory;
+import org.treeplan.cli.local.PlanOrigin;
 import org.treeplan.testkit.fleet.FleetCluster;
 import org.treeplan.testkit.fleet.FleetHistory;
 import org.treeplan.testkit.fleet.FleetOptions;
 import org.treeplan.testkit.fleet.LocalFleetCluster;
 import org.treeplan.testkit.fleet.MachineOptions;
-import org.treeplan.testkit.fleet.PlanOrigin;
 import org.treeplan.testkit.history.Verdict;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -132,10 +130,9 @@ public final class FleetBenchmarkCommand implements Callable<Integer> {
       throws IOException, InterruptedException, ExecutionException {
     PlanDirectory plans =
         planDirectory == null
-            ? declareGeneratedHomes()
+            ? PlanDirectory.declareGeneratedHomes(options.seed, agentCount)
             : PlanDirectory.validateFiles(planDirectory, PlanFileWriter.WATTS_PER_UNIT);
-    PlanOrigin origin =
-        planDirectory == null ? PlanOrigin.ofSeed(options.seed) : PlanOrigin.ofFiles(plans);
+    PlanOrigin origin = plans.origin();
     CompletableFuture<Workload> workload =
         CompletableFuture.supplyAsync(
             () -> {
@@ -174,21 +171,5 @@ public final class FleetBenchmarkCommand implements Callable<Integer> {
     Verdict verdict = history.get().checkHistory(SWEPT_ROUND_COUNT);
     System.out.println(verdict);
     return verdict.isPassed();
-  }
-
-  /** The result has no files. */
-  private PlanDirectory declareGeneratedHomes() {
-    return new PlanDirectory(
-        Path.of(""),
-        1,
-        HomeGenerator.SLOT_COUNT,
-        0,
-        IntStream.range(0, agentCount)
-            .parallel()
-            .mapToObj(
-                index ->
-                    PlanDirectory.declareAgent(
-                        Integer.toString(index), HomeGenerator.generateHome(options.seed, index)))
-            .toList());
   }
 }

@@ -11,11 +11,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
+import org.treeplan.cli.local.PlanOrigin;
 import org.treeplan.testkit.benchmark.FleetBenchmarkCommand.Scenario;
 import org.treeplan.testkit.fleet.FleetCluster;
 import org.treeplan.testkit.fleet.FleetHistory;
 import org.treeplan.testkit.fleet.LocalFleetCluster;
-import org.treeplan.testkit.fleet.PlanOrigin;
 
 /** Measures the scenarios of {@code fleet benchmark} on one cluster, each run on the next date. */
 final class FleetScenarios {

@@ -11,12 +11,12 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.treeplan.cli.generate.PlanFileWriter;
 import org.treeplan.cli.local.PlanDirectory;
+import org.treeplan.cli.local.PlanOrigin;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.node.enrollment.HostSpec;
 import org.treeplan.node.hostapi.HostSelections.AgentEntry;
 import org.treeplan.node.ledgerapi.RoundView;
 import org.treeplan.node.plans.PlanFiles;
-import org.treeplan.testkit.fleet.PlanOrigin;
 
 /** All agents' plans, held in memory as the ground truth for checking results. */
 public final class Workload {
@@ -34,7 +34,7 @@ public final class Workload {
   }
 
   public static Workload readFiles(PlanDirectory plans) {
-    return load(plans.agents(), PlanOrigin.ofFiles(plans));
+    return load(plans.agents(), plans.origin());
   }
 
   static Workload load(List<HostSpec.Agent> agents, PlanOrigin origin) {

@@ -23,7 +23,6 @@ import org.treeplan.testkit.benchmark.StandardFaults;
 import org.treeplan.testkit.benchmark.Workload;
 import org.treeplan.testkit.fleet.FleetHistory;
 import org.treeplan.testkit.fleet.LocalFleetCluster;
-import org.treeplan.testkit.fleet.PlanOrigin;
 import org.treeplan.testkit.history.Verdict;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -82,8 +81,7 @@ public final class FleetFaultsCommand implements Callable<Integer> {
           LocalFleetCluster.start(outputDirectory, spec, gatewayCount, cleanup);
       FleetFaults faults = cleanup.addResource(new FleetFaults(cluster, ROUND_TRIP_MILLIS, random));
       FleetHistory history =
-          cleanup.addResource(
-              new FleetHistory(cluster, PlanOrigin.ofFiles(plans), outputDirectory));
+          cleanup.addResource(new FleetHistory(cluster, plans.origin(), outputDirectory));
       Workload workload = Workload.readFiles(plans);
       for (LocalDate date : spec.listDates()) {
         executeRun(cluster, workload, date, faults, history, random);

@@ -18,6 +18,7 @@ import org.treeplan.cli.local.ClusterManifest.ProcessEntry;
 import org.treeplan.cli.local.ClusterSpec;
 import org.treeplan.cli.local.ConcurrentCalls;
 import org.treeplan.cli.local.HostShare;
+import org.treeplan.cli.local.PlanOrigin;
 import org.treeplan.node.enrollment.HostSpec;
 import org.treeplan.node.http.Json;
 import org.treeplan.testkit.simulation.device.DeviceFault;
@@ -86,7 +87,7 @@ public abstract class FleetCluster extends ClusterClient {
     }
     waitForFleets();
     if (spec.dayCount() > 0) {
-      importPlans(PlanOrigin.ofFiles(spec.plans()), spec.listDates());
+      importPlans(spec.plans().origin(), spec.listDates());
     }
   }
 

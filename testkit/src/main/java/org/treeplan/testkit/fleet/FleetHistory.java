@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.IntStream;
 import org.treeplan.cli.local.ClusterManifest;
+import org.treeplan.cli.local.PlanOrigin;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.node.http.Json;
 import org.treeplan.testkit.history.Deployment;

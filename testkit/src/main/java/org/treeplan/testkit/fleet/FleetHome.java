@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import org.treeplan.cli.local.PlanOrigin;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.node.config.HostConfig;
 import org.treeplan.node.enrollment.Provisioner.ProcessDirectory;
