@@ -170,14 +170,19 @@ final class Iteration {
 
   private void planPools(int height, List<CheckedSum> cohorts) {
     boolean isWhole = isWholeUpdate();
-    List<Pool> planned =
+    List<List<CheckedSum>> groups =
         groupByZone(cohorts, checked -> checked.sum().cohort()).entrySet().stream()
             .flatMap(
                 zone ->
                     isWhole
                         ? Stream.of(zone.getValue())
                         : formPools(zone.getKey(), zone.getValue()).stream())
-            .flatMap(pool -> planPool(pool, findNode(pool.get(0).sum().cohort())).stream())
+            .toList();
+    int[] nodes = assignNodes(groups);
+    List<Pool> planned =
+        IntStream.range(0, nodes.length)
+            .mapToObj(index -> planPool(groups.get(index), nodes[index]))
+            .flatMap(Optional::stream)
             .toList();
     ReleaseStep step = new ReleaseStep(context);
     step.forwardMasks(
@@ -204,11 +209,13 @@ final class Iteration {
             context.lookaheadModes().get(zone) != LookaheadMode.FREE);
   }
 
-  private int findNode(int cohort) {
+  private int[] assignNodes(List<List<CheckedSum>> pools) {
     if (isWholeUpdate()) {
-      return context.poll().hasRounds() ? 0 : JOIN_NODE;
+      return pools.stream().mapToInt(pool -> context.poll().hasRounds() ? 0 : JOIN_NODE).toArray();
     }
-    return awaitsSubtrees ? cohort : tree.getOpeningNode(cohort);
+    return awaitsSubtrees
+        ? pools.stream().mapToInt(pool -> pool.get(0).sum().cohort()).toArray()
+        : tree.assignPools(pools.size());
   }
 
   private Optional<Pool> planPool(List<CheckedSum> cohorts, int node) {

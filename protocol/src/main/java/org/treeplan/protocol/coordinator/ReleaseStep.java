@@ -21,15 +21,35 @@ import org.treeplan.protocol.privacy.SumSize;
 
 /** Gets the masks of some pools from their holders, sealed to the pools' collectors. */
 final class ReleaseStep {
-  private record Follower(Pool pool, CheckedSum checked) {}
+  /** A holder receives the masks of at most this many others in one round of forwarding. */
+  private static final int MAX_FAN_IN = 96;
+
+  /**
+   * Cohorts of {@code planned} whose masks have reached the holders of the first.
+   *
+   * @param parts per follower, what each of its sides has sealed to those holders
+   * @param pads what the followers have sealed to the collector instead
+   */
+  private record Branch(
+      Pool planned, List<CheckedSum> cohorts, List<List<Sealed>> parts, List<Sealed> pads) {
+    Branch(Pool planned, CheckedSum leader) {
+      this(planned, new ArrayList<>(List.of(leader)), new ArrayList<>(), new ArrayList<>());
+    }
+
+    CheckedSum getLeader() {
+      return cohorts.get(0);
+    }
+  }
+
+  private record Forwarding(Branch source, Branch target) {}
 
   /** What a holder concludes from the hidden counts of a pool. */
   private record Verdict(boolean opensDelta, int lookaheadMoverCount) {}
 
   private final IterationContext context;
 
-  /** By pool number and follower, what each side has sealed to the pool's leading holder. */
-  private final Map<Integer, List<List<Sealed>>> partsByPool = new HashMap<>();
+  /** By pool number, the branch that has all its cohorts. */
+  private final Map<Integer, Branch> branchesByPool = new HashMap<>();
 
   ReleaseStep(IterationContext context) {
     this.context = context;
@@ -37,30 +57,55 @@ final class ReleaseStep {
 
   /** Passes on each pool with the cohorts whose masks have reached its leading holders. */
   void forwardMasks(List<Pool> plannedPools, Consumer<List<Pool>> onFinished) {
-    List<Pool> pools = new ArrayList<>();
-    List<Follower> followers = new ArrayList<>();
-    for (Pool planned : plannedPools) {
-      Pool pool =
-          new Pool(
-              new ArrayList<>(planned.cohorts().subList(0, 1)),
-              planned.node(),
-              planned.collector(),
-              false,
-              new ArrayList<>(),
-              0);
-      pools.add(pool);
-      partsByPool.put(pool.getNumber(), new ArrayList<>());
-      planned.cohorts().stream()
-          .skip(1)
-          .forEach(checked -> followers.add(new Follower(pool, checked)));
+    mergeBranches(
+        plannedPools.stream()
+            .map(pool -> pool.cohorts().stream().map(checked -> new Branch(pool, checked)).toList())
+            .toList(),
+        onFinished);
+  }
+
+  /** Forwards masks round by round, until each pool has a single branch. */
+  private void mergeBranches(List<List<Branch>> pools, Consumer<List<Pool>> onFinished) {
+    List<List<Branch>> remaining = new ArrayList<>();
+    List<Forwarding> forwardings = new ArrayList<>();
+    for (List<Branch> branches : pools) {
+      int groupSize = computeGroupSize(branches.size());
+      List<Branch> targets = new ArrayList<>();
+      for (int index = 0; index < branches.size(); index++) {
+        if (index % groupSize == 0) {
+          targets.add(branches.get(index));
+        } else {
+          forwardings.add(new Forwarding(branches.get(index), targets.get(targets.size() - 1)));
+        }
+      }
+      remaining.add(targets);
+    }
+    if (forwardings.isEmpty()) {
+      onFinished.accept(pools.stream().map(branches -> createPool(branches.get(0))).toList());
+      return;
     }
     context.callHolderSets(
         CoordinatedRun.Step.RELEASE,
-        followers,
+        forwardings,
         this::assignForwarding,
         RoleResult.SealedOutput.class,
-        this::addFollower,
-        () -> onFinished.accept(pools));
+        ReleaseStep::addFollower,
+        () -> mergeBranches(remaining, onFinished));
+  }
+
+  /** Returns the smallest group size that merges {@code branchCount} in the fewest rounds. */
+  static int computeGroupSize(int branchCount) {
+    int roundCount = 1;
+    while (Math.pow(MAX_FAN_IN, roundCount) < branchCount) {
+      roundCount++;
+    }
+    return (int) Math.ceil(Math.pow(branchCount, 1.0 / roundCount));
+  }
+
+  private Pool createPool(Branch branch) {
+    Pool planned = branch.planned();
+    branchesByPool.put(planned.getNumber(), branch);
+    return new Pool(branch.cohorts(), planned.node(), planned.collector(), false, branch.pads(), 0);
   }
 
   void releaseMasks(List<Pool> pools, Consumer<List<Pool>> onFinished) {
@@ -78,14 +123,17 @@ final class ReleaseStep {
         () -> onFinished.accept(released));
   }
 
-  private void addFollower(Follower follower, List<RoleResult.SealedOutput> outputs) {
-    Pool pool = follower.pool();
-    pool.cohorts().add(follower.checked());
-    getParts(pool)
-        .add(labelOutputs(follower.checked(), outputs, RoleResult.SealedOutput::ciphertext));
-    labelOutputs(follower.checked(), outputs, RoleResult.SealedOutput::padCiphertext).stream()
+  private static void addFollower(Forwarding forwarding, List<RoleResult.SealedOutput> outputs) {
+    Branch source = forwarding.source();
+    Branch target = forwarding.target();
+    target.cohorts().addAll(source.cohorts());
+    target
+        .parts()
+        .add(labelOutputs(source.getLeader(), outputs, RoleResult.SealedOutput::ciphertext));
+    target.pads().addAll(source.pads());
+    labelOutputs(source.getLeader(), outputs, RoleResult.SealedOutput::padCiphertext).stream()
         .filter(pad -> pad.ciphertext().length > 0)
-        .forEach(pool.masks()::add);
+        .forEach(target.pads()::add);
   }
 
   private Pool addMasks(Pool pool, List<RoleResult.SealedOutput> outputs, Verdict verdict) {
@@ -126,37 +174,29 @@ final class ReleaseStep {
     return Optional.empty();
   }
 
-  private RoleCalls.Assignment assignForwarding(Follower follower, int side) {
-    CheckedSum leader = follower.pool().cohorts().get(0);
+  private RoleCalls.Assignment assignForwarding(Forwarding forwarding, int side) {
+    CheckedSum leader = forwarding.target().getLeader();
     return assignTask(
-        follower.pool(),
-        follower.checked(),
+        forwarding.source(),
         side,
         RoleTask.Release.FORWARD,
-        List.of(),
         leader.sum().cohort(),
         leader.holders().get(side));
   }
 
   private RoleCalls.Assignment assignRelease(Pool pool, int side) {
     return assignTask(
-        pool,
-        pool.cohorts().get(0),
+        Objects.requireNonNull(branchesByPool.get(pool.getNumber())),
         side,
         asksForDelta(pool) ? RoleTask.Release.DELTA : RoleTask.Release.STATISTICS,
-        getParts(pool).stream().map(sides -> sides.get(side)).toList(),
         pool.node(),
         pool.collector());
   }
 
   private RoleCalls.Assignment assignTask(
-      Pool pool,
-      CheckedSum checked,
-      int side,
-      RoleTask.Release release,
-      List<Sealed> parts,
-      int recipientCohort,
-      Party recipient) {
+      Branch branch, int side, RoleTask.Release release, int recipientCohort, Party recipient) {
+    Pool pool = branch.planned();
+    CheckedSum checked = branch.getLeader();
     return new RoleCalls.Assignment(
         checked.holders().get(side),
         new RoleTask.ReleaseMasks(
@@ -165,7 +205,7 @@ final class ReleaseStep {
             ReplyLayout.getCountWord(checked.sum().words()),
             checked.countMasks(),
             checked.sum().hiddenCounts()[side],
-            parts,
+            branch.parts().stream().map(sides -> sides.get(side)).toList(),
             recipientCohort,
             recipient,
             pool.node(),
@@ -181,10 +221,6 @@ final class ReleaseStep {
 
   private OpeningPolicy getPolicy(Pool pool) {
     return context.run().getOpeningPolicy(context.getZone(pool.getNumber()));
-  }
-
-  private List<List<Sealed>> getParts(Pool pool) {
-    return Objects.requireNonNull(partsByPool.get(pool.getNumber()));
   }
 
   private static List<Sealed> labelOutputs(

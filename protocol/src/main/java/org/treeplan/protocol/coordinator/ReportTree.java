@@ -148,8 +148,16 @@ final class ReportTree {
         });
   }
 
+  /** Outside a classic run, all nodes of one depth report together. */
   private Stream<Integer> streamNodes(int height) {
-    return nodes.keySet().stream().filter(cohort -> tree.getHeight(cohort) == height);
+    boolean isClassic = context.run().spec.request().search().isClassic();
+    return nodes.keySet().stream()
+        .filter(
+            cohort ->
+                height
+                    == (isClassic
+                        ? tree.getHeight(cohort)
+                        : tree.getHeight(0) - tree.getDepth(cohort)));
   }
 
   private RoleTask.Collect createTask(int cohort, Optional<Party> parent) {

@@ -280,14 +280,17 @@ public final class SearchModel {
               pollMembers(cohort, MemberSignal.create(signal, zone, subtreeDelta, cohort, seed)));
         }
       }
-      for (List<Integer> pool : formPools(batches)) {
+      List<List<Integer>> pools = formPools(batches);
+      int[] nodes = tree.assignPools(pools.size());
+      for (int index = 0; index < nodes.length; index++) {
+        List<Integer> pool = pools.get(index);
         Batch sum = sumBatches(pool.stream().map(batches::get).toList());
         SumSize size =
             pool.stream()
                 .map(cohort -> countSum(cohort, batches))
                 .reduce(SumSize.EMPTY, SumSize::add);
         if (settings.toOpeningPolicy().canOpenDelta(size) && !isDropped()) {
-          offered.get(awaits ? pool.get(0) : tree.getOpeningNode(pool.get(0))).add(sum);
+          offered.get(awaits ? pool.get(0) : nodes[index]).add(sum);
         }
       }
       for (int cohort = 1; cohort < offered.size(); cohort++) {

@@ -1,18 +1,24 @@
 package org.treeplan.protocol.topology;
 
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.stream.IntStream;
 
 /** A balanced tree of cohorts, numbered in preorder so that each subtree is a range. Immutable. */
 public final class CohortTree {
   private final int[] parents;
   private final int[] subtreeSizes;
   private final int[] heights;
+  private final int[] depths;
+  private final int fanout;
 
   public CohortTree(int cohortCount, int fanout) {
     parents = new int[cohortCount];
     subtreeSizes = new int[cohortCount];
     heights = new int[cohortCount];
-    buildSubtree(0, -1, cohortCount, fanout);
+    depths = new int[cohortCount];
+    this.fanout = fanout;
+    buildSubtree(0, -1, cohortCount);
   }
 
   public int getCohortCount() {
@@ -32,6 +38,11 @@ public final class CohortTree {
     return heights[cohort];
   }
 
+  /** Returns 0 for the root. */
+  public int getDepth(int cohort) {
+    return depths[cohort];
+  }
+
   public BitSet getChildren(int cohort) {
     BitSet children = new BitSet();
     for (int child = cohort + 1;
@@ -42,20 +53,35 @@ public final class CohortTree {
     return children;
   }
 
-  private void buildSubtree(int cohort, int parent, int size, int fanout) {
+  private void buildSubtree(int cohort, int parent, int size) {
     parents[cohort] = parent;
+    depths[cohort] = parent < 0 ? 0 : depths[parent] + 1;
     subtreeSizes[cohort] = size;
     int child = cohort + 1;
     for (int remaining = Math.min(fanout, size - 1); remaining > 0; remaining--) {
       int childSize = (cohort + size - child) / remaining;
-      buildSubtree(child, cohort, childSize, fanout);
+      buildSubtree(child, cohort, childSize);
       heights[cohort] = Math.max(heights[cohort], heights[child] + 1);
       child += childSize;
     }
   }
 
-  /** Returns the node that opens a cohort's sum. A leaf's parent does, unless that is the root. */
-  public int getOpeningNode(int cohort) {
-    return heights[cohort] == 0 && parents[cohort] > 0 ? parents[cohort] : cohort;
+  /**
+   * Returns the node that opens each of {@code poolCount} pools. Each level costs a round trip, so
+   * they are spread evenly over the highest one whose nodes get at most {@code fanout} pools each.
+   */
+  public int[] assignPools(int poolCount) {
+    int[] nodes = {0};
+    while ((long) nodes.length * fanout < poolCount) {
+      int[] children = Arrays.stream(nodes).flatMap(node -> getChildren(node).stream()).toArray();
+      if (children.length <= nodes.length) {
+        break;
+      }
+      nodes = children;
+    }
+    int[] level = nodes;
+    return IntStream.range(0, poolCount)
+        .map(pool -> level[(int) ((long) pool * level.length / poolCount)])
+        .toArray();
   }
 }

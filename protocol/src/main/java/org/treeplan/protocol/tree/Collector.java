@@ -112,16 +112,16 @@ public final class Collector {
     long[] words = pool.words().clone();
     boolean hasAllMasks = true;
     for (Sealed sealed : pool.masks()) {
-      Optional<SealedContent.ReleasedMasks> released =
+      Optional<long[]> released =
           openInput(
-              sealed,
-              Role.HOLDER,
-              SealedContent.ReleasedMasks.class,
-              content -> Holder.isIntact(content.masks(), words.length));
+                  sealed,
+                  Role.HOLDER,
+                  SealedContent.PoolMasks.class,
+                  content -> Holder.isIntact(content.getMasks(words.length), words.length))
+              .map(content -> content.getMasks(words.length).words());
       // Every input is opened, because a collector that fails on all of them is the faulty device.
       hasAllMasks &= released.isPresent();
-      released.ifPresent(
-          content -> Arrays.setAll(words, index -> words[index] - content.masks().words()[index]));
+      released.ifPresent(masks -> Arrays.setAll(words, index -> words[index] - masks[index]));
     }
     if (!hasAllMasks) {
       return;

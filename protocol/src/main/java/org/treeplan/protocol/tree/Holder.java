@@ -115,7 +115,7 @@ public final class Holder {
     }
     SealedContent.MaskSum masks = new SealedContent.MaskSum(words, residual);
     return task.release() == RoleTask.Release.FORWARD
-        ? forwardMasks(task, list, masks, size)
+        ? forwardMasks(task, list, masks, counted.get(), size)
         : sealPoolMasks(task, masks, size);
   }
 
@@ -156,17 +156,23 @@ public final class Holder {
       RoleTask.ReleaseMasks task,
       RoleTask.CheckList list,
       SealedContent.MaskSum masks,
+      SumSize listSize,
       SumSize size) {
     long[] words = masks.words();
     long padResidual = 0;
     byte[] padCiphertext = {};
     if (list.side() == 0
         && policy.isPrivate()
-        && (context.getRequest().includesLookahead() || !policy.canOpenDelta(size))) {
-      long[] pad = context.getRandom().longs(words.length).toArray();
+        && (context.getRequest().includesLookahead() || !policy.canOpenDelta(listSize))) {
+      byte[] seed = new byte[SealedContent.Pad.SEED_BYTES];
+      context.getRandom().nextBytes(seed);
+      long[] pad = SealedContent.Pad.expandSeed(seed, words.length);
       Arrays.setAll(words, index -> words[index] - pad[index]);
       padResidual = ReplyLayout.computeResidual(pad);
-      padCiphertext = sealToCollector(task, new SealedContent.MaskSum(pad, padResidual));
+      padCiphertext =
+          context
+              .getKey()
+              .seal(task.scope(), task.collector(), new SealedContent.Pad(seed, padResidual));
     }
     SealedContent content =
         new SealedContent.ForwardedMasks(
@@ -185,22 +191,22 @@ public final class Holder {
       ReplyLayout.clearDeltaSection(masks.words());
     }
     return new RoleResult.SealedOutput(
-        sealToCollector(task, new SealedContent.MaskSum(masks.words(), residual)),
+        context
+            .getKey()
+            .seal(
+                task.scope(),
+                task.collector(),
+                new SealedContent.ReleasedMasks(
+                    new SealedContent.MaskSum(masks.words(), residual))),
         new byte[0],
         opensDelta,
         asksForDelta ? size.lookaheadMoverCount() : 0);
   }
 
-  private byte[] sealToCollector(RoleTask.ReleaseMasks task, SealedContent.MaskSum masks) {
-    return context
-        .getKey()
-        .seal(task.scope(), task.collector(), new SealedContent.ReleasedMasks(masks));
-  }
-
   /** The answer to a request for the delta has a hidden count, which a small list would expose. */
   private boolean canRelease(RoleTask.ReleaseMasks task, SumSize size) {
     return switch (task.release()) {
-      case FORWARD -> task.parts().isEmpty();
+      case FORWARD -> true;
       case STATISTICS -> policy.canOpenStatistics(size);
       case DELTA -> policy.canOpenDelta(size.withoutHiddenCounts());
     };

@@ -17,6 +17,7 @@ import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.Party;
 import org.treeplan.protocol.message.Poll;
+import org.treeplan.protocol.message.ReplyLayout;
 import org.treeplan.protocol.message.RoleResult;
 import org.treeplan.protocol.message.RoleTask;
 import org.treeplan.protocol.message.Scope;
@@ -187,9 +188,10 @@ final class RunTranscript {
 
   /** Returns the term of a pad that a holder has split off its forwarded masks. */
   private int recordPad(HolderId id, List<ReplyTruth> listed, byte[] ciphertext) {
-    var content = (SealedContent.ReleasedMasks) SimulatedCryptography.decodeContent(ciphertext);
+    var content = (SealedContent.Pad) SimulatedCryptography.decodeContent(ciphertext);
+    long[] words = content.getMasks(ReplyLayout.getWidth(run.getRequest().getSlotCount())).words();
     int[] terms = {Terms.getPadTerm(listed.get(0).index())};
-    pads.put(id, new MaskSum(List.of(), terms, computeChecksum(content.masks().words())));
+    pads.put(id, new MaskSum(List.of(), terms, computeChecksum(words)));
     knowledge.addMasks(getRecipient(ciphertext), listed, terms);
     return terms[0];
   }
