@@ -1,5 +1,7 @@
 package org.treeplan.node.transport;
 
+import io.netty.handler.ssl.OpenSslCertificateCompressionConfig;
+import io.netty.handler.ssl.OpenSslContextOption;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -146,6 +148,9 @@ final class Connector {
     int localPeer = credentials.getPeer();
     return builder
         .protocols(Tls.PROTOCOL)
+        // Compressing a certificate of 500 bytes takes 0.1 ms and saves almost none.
+        .option(OpenSslContextOption.CERTIFICATE_COMPRESSION_ALGORITHMS, OpenSslCertificateCompressionConfig.newBuilder().build())
+        .option(OpenSslContextOption.USE_TASKS, false)
         .endpointIdentificationAlgorithm(null) // Connection checks the peer number instead.
         .trustManager(
             Tls.createTrustManager(

@@ -76,7 +76,7 @@ public final class GatewayTransport<M> implements Network<M>, Scheduler, AutoClo
   public InetSocketAddress listen(InetSocketAddress address) throws IOException {
     return operatorTransport.listen(
         address,
-        Math.max(1, hostLoops.size() * 3 / 4),
+        hostLoops.size() - hostLoops.size() / 4,
         peer -> Peers.isHost(peer) ? getHostLoop(peer).transport() : operatorTransport);
   }
 

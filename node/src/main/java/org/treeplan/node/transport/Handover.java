@@ -1,5 +1,7 @@
 package org.treeplan.node.transport;
 
+import io.netty.channel.DefaultChannelPromise;
+import io.netty.channel.ChannelPromise;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -70,18 +72,18 @@ final class Handover extends ChannelInboundHandlerAdapter {
       return;
     }
     Connector connector = connectorsByPeer.apply(identity.peer());
-    connector
-        .getEventLoop()
-        .register(channel)
-        .addListener(
-            result -> {
-              if (result.isSuccess()) {
-                connector.adoptChannel(channel, identity);
-                channel.pipeline().remove(this);
-                channel.config().setAutoRead(true);
-              } else {
-                channel.unsafe().closeForcibly();
-              }
-            });
+    // A listener that is added after the registration could run after the channel has closed.
+    ChannelPromise registration = new DefaultChannelPromise(channel, connector.getEventLoop());
+    registration.addListener(
+        result -> {
+          if (result.isSuccess()) {
+            connector.adoptChannel(channel, identity);
+            channel.pipeline().remove(this);
+            channel.config().setAutoRead(true);
+          } else {
+            channel.unsafe().closeForcibly();
+          }
+        });
+    connector.getEventLoop().register(registration);
   }
 }

@@ -1,5 +1,8 @@
 package org.treeplan.node.transport;
 
+import java.util.TreeMap;
+import java.util.NavigableMap;
+import java.util.Map;
 import io.netty.channel.Channel;
 import io.netty.util.concurrent.Future;
 import java.time.Duration;
@@ -11,7 +14,7 @@ import org.treeplan.node.runtime.ConnectionBudget;
 
 /**
  * Bounds the concurrent inbound TLS handshakes. Further connections wait unread, at the cost of a
- * file descriptor each: closing them would make their hosts back off while this process is idle.
+ * file descriptor each: closing them would make their hosts back off while this process is idle. The newest starts next, because the oldest is about to reach its timeout, which would waste its handshake.
  * Thread-safe.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Closing a channel cannot be retried.
@@ -24,21 +27,24 @@ final class HandshakeQueue {
   /** A waiting channel takes about 2 KB, so they take at most a sixteenth of the heap. */
   private static final long MAX_WAITING_COUNT = Runtime.getRuntime().maxMemory() / (32 << 10);
 
-  private final TransportContext context;
+  private final TransportMetrics metrics;
+ private final int maxHostCount;
   private final Function<Channel, Future<?>> startHandshake;
   private final ConnectionBudget budget =
       new ConnectionBudget(Runtime.getRuntime().maxMemory() / 4, MAX_HANDSHAKE_COUNT, GRACE_PERIOD);
 
-  /** Oldest first. */
-  private final Set<Channel> waitingChannels = new LinkedHashSet<>();
+  /** By order of arrival. */
+ private final NavigableMap<Long, Channel> waitingChannels = new TreeMap<>();
 
   private final Set<Channel> startedChannels = new HashSet<>();
+ private long arrivalCount;
 
   /**
    * {@code startHandshake} returns a future that completes when the handshake succeeds or fails.
    */
-  HandshakeQueue(TransportContext context, Function<Channel, Future<?>> startHandshake) {
-    this.context = context;
+  HandshakeQueue(TransportMetrics metrics, int maxHostCount, Function<Channel, Future<?>> startHandshake) {
+    this.metrics = metrics;
+this.maxHostCount = maxHostCount;
     this.startHandshake = startHandshake;
   }
 
@@ -46,15 +52,16 @@ final class HandshakeQueue {
   synchronized void addChannel(Channel channel) {
     if (!tryStartHandshake(channel)) {
 
-      waitingChannels.add(channel);
-      channel.closeFuture().addListener(closed -> removeChannel(channel));
+      long arrival = arrivalCount++;
+waitingChannels.put(arrival, channel);
+      channel.closeFuture().addListener(closed -> removeChannel(arrival));
     }
     long capacity =
         Math.min(
             MAX_WAITING_COUNT,
-            context.settings().maxHostCount() - context.metrics().connectedHosts.get());
+            maxHostCount - metrics.connectedHosts.get());
     while (waitingChannels.size() > Math.max(0, capacity)) {
-      refuseChannel(waitingChannels.iterator().next());
+      refuseChannel(waitingChannels.pollFirstEntry().getValue());
     }
   }
 
@@ -70,28 +77,26 @@ final class HandshakeQueue {
     if (lease.isReleased()) {
       return false;
     }
-    waitingChannels.remove(channel);
-    startedChannels.add(channel);
+    
+    startedChannels.add(channel); 
     startHandshake.apply(channel).addListener(completed -> finishHandshake(channel, lease));
 
     return true;
   }
 
-  private synchronized void removeChannel(Channel channel) {
-    waitingChannels.remove(channel);
+  private synchronized void removeChannel(long arrival) { waitingChannels.remove(arrival);
   }
 
   private synchronized void finishHandshake(Channel channel, ConnectionBudget.Lease lease) {
     startedChannels.remove(channel);
     lease.release();
-    if (!waitingChannels.isEmpty()) {
-      tryStartHandshake(waitingChannels.iterator().next());
-    }
+    Map.Entry<Long, Channel> newest =  waitingChannels.lastEntry();
+ if (newest != null && tryStartHandshake(newest.getValue())) { waitingChannels.remove(newest.getKey()); }
   }
 
   private void refuseChannel(Channel channel) {
-    context.metrics().refusedConnections.increment();
-    waitingChannels.remove(channel);
+    metrics.refusedConnections.increment();
+    
     channel.close();
   }
 }
