@@ -112,7 +112,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
     reauthorizeIfStale();
     long delayNanos = isClosed ? LinkFaults.DROP : context.faults().getDelayNanos(peer);
     if (delayNanos == 0) {
-      channel.writeAndFlush(frames);
+      channel.writeAndFlush(frames, channel.voidPromise());
     } else if (delayNanos == LinkFaults.DROP) {
       frames.release();
     } else {

@@ -1,7 +1,5 @@
 package org.treeplan.node.transport;
 
-import io.netty.handler.ssl.OpenSslCertificateCompressionConfig;
-import io.netty.handler.ssl.OpenSslContextOption;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -12,6 +10,8 @@ import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.ssl.OpenSslCertificateCompressionConfig;
+import io.netty.handler.ssl.OpenSslContextOption;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -149,7 +149,9 @@ final class Connector {
     return builder
         .protocols(Tls.PROTOCOL)
         // Compressing a certificate of 500 bytes takes 0.1 ms and saves almost none.
-        .option(OpenSslContextOption.CERTIFICATE_COMPRESSION_ALGORITHMS, OpenSslCertificateCompressionConfig.newBuilder().build())
+        .option(
+            OpenSslContextOption.CERTIFICATE_COMPRESSION_ALGORITHMS,
+            OpenSslCertificateCompressionConfig.newBuilder().build())
         .option(OpenSslContextOption.USE_TASKS, false)
         .endpointIdentificationAlgorithm(null) // Connection checks the peer number instead.
         .trustManager(

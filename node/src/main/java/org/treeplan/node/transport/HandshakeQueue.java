@@ -1,21 +1,21 @@
 package org.treeplan.node.transport;
 
-import java.util.TreeMap;
-import java.util.NavigableMap;
-import java.util.Map;
 import io.netty.channel.Channel;
 import io.netty.util.concurrent.Future;
 import java.time.Duration;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Function;
 import org.treeplan.node.runtime.ConnectionBudget;
 
 /**
  * Bounds the concurrent inbound TLS handshakes. Further connections wait unread, at the cost of a
- * file descriptor each: closing them would make their hosts back off while this process is idle. The newest starts next, because the oldest is about to reach its timeout, which would waste its handshake.
- * Thread-safe.
+ * file descriptor each: closing them would make their hosts back off while this process is idle.
+ * The newest starts next, because the oldest is about to reach its timeout, which would waste its
+ * handshake. Thread-safe.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Closing a channel cannot be retried.
 final class HandshakeQueue {
@@ -28,23 +28,24 @@ final class HandshakeQueue {
   private static final long MAX_WAITING_COUNT = Runtime.getRuntime().maxMemory() / (32 << 10);
 
   private final TransportMetrics metrics;
- private final int maxHostCount;
+  private final int maxHostCount;
   private final Function<Channel, Future<?>> startHandshake;
   private final ConnectionBudget budget =
       new ConnectionBudget(Runtime.getRuntime().maxMemory() / 4, MAX_HANDSHAKE_COUNT, GRACE_PERIOD);
 
   /** By order of arrival. */
- private final NavigableMap<Long, Channel> waitingChannels = new TreeMap<>();
+  private final NavigableMap<Long, Channel> waitingChannels = new TreeMap<>();
 
   private final Set<Channel> startedChannels = new HashSet<>();
- private long arrivalCount;
+  private long arrivalCount;
 
   /**
    * {@code startHandshake} returns a future that completes when the handshake succeeds or fails.
    */
-  HandshakeQueue(TransportMetrics metrics, int maxHostCount, Function<Channel, Future<?>> startHandshake) {
+  HandshakeQueue(
+      TransportMetrics metrics, int maxHostCount, Function<Channel, Future<?>> startHandshake) {
     this.metrics = metrics;
-this.maxHostCount = maxHostCount;
+    this.maxHostCount = maxHostCount;
     this.startHandshake = startHandshake;
   }
 
@@ -53,13 +54,10 @@ this.maxHostCount = maxHostCount;
     if (!tryStartHandshake(channel)) {
 
       long arrival = arrivalCount++;
-waitingChannels.put(arrival, channel);
+      waitingChannels.put(arrival, channel);
       channel.closeFuture().addListener(closed -> removeChannel(arrival));
     }
-    long capacity =
-        Math.min(
-            MAX_WAITING_COUNT,
-            maxHostCount - metrics.connectedHosts.get());
+    long capacity = Math.min(MAX_WAITING_COUNT, maxHostCount - metrics.connectedHosts.get());
     while (waitingChannels.size() > Math.max(0, capacity)) {
       refuseChannel(waitingChannels.pollFirstEntry().getValue());
     }
@@ -77,26 +75,29 @@ waitingChannels.put(arrival, channel);
     if (lease.isReleased()) {
       return false;
     }
-    
-    startedChannels.add(channel); 
+
+    startedChannels.add(channel);
     startHandshake.apply(channel).addListener(completed -> finishHandshake(channel, lease));
 
     return true;
   }
 
-  private synchronized void removeChannel(long arrival) { waitingChannels.remove(arrival);
+  private synchronized void removeChannel(long arrival) {
+    waitingChannels.remove(arrival);
   }
 
   private synchronized void finishHandshake(Channel channel, ConnectionBudget.Lease lease) {
     startedChannels.remove(channel);
     lease.release();
-    Map.Entry<Long, Channel> newest =  waitingChannels.lastEntry();
- if (newest != null && tryStartHandshake(newest.getValue())) { waitingChannels.remove(newest.getKey()); }
+    Map.Entry<Long, Channel> newest = waitingChannels.lastEntry();
+    if (newest != null && tryStartHandshake(newest.getValue())) {
+      waitingChannels.remove(newest.getKey());
+    }
   }
 
   private void refuseChannel(Channel channel) {
     metrics.refusedConnections.increment();
-    
+
     channel.close();
   }
 }

@@ -54,7 +54,9 @@ final class Listener implements AutoCloseable {
   }
 
   InetSocketAddress bind(InetSocketAddress address) throws IOException {
-    HandshakeQueue handshakes = new HandshakeQueue(context.metrics(), context.settings().maxHostCount(), this::startHandshake);
+    HandshakeQueue handshakes =
+        new HandshakeQueue(
+            context.metrics(), context.settings().maxHostCount(), this::startHandshake);
     ChannelFuture binding =
         new ServerBootstrap()
             .group(acceptLoop, handshakeLoops)

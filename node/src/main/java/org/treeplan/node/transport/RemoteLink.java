@@ -55,13 +55,19 @@ final class RemoteLink extends Link {
 
   @Override
   void sendMessage(byte[] body, int length) {
-    queue.addMessage(body, length);
     // A home gets one message per loop turn, and can work on it while thousands of others are
     // encoded.
-    writeBatches(active != null && active.getKind() == PeerKind.HOME ? 0 : 1);
-    if (queue.getBatchCount() > 0) {
-      scheduleFlush();
+    if (active != null
+        && active.getKind() == PeerKind.HOME
+        && queue.getBatchCount() == 0
+        && active.isWritable()) {
+      context.metrics().sentMessages.increment();
+      active.writeFrames(SendQueue.createFrame(body, length));
+      return;
     }
+    queue.addMessage(body, length);
+    writeBatches(1);
+    scheduleFlush();
   }
 
   @Override

@@ -67,6 +67,14 @@ final class SendQueue {
     budget.reserve(frameBytes);
   }
 
+  /** Returns the frame of one message that needs no queue; the caller releases it. */
+  static ByteBuf createFrame(byte[] body, int length) {
+    return ALLOCATOR
+        .ioBuffer(Frames.HEADER_BYTES + length)
+        .writeInt(length)
+        .writeBytes(body, 0, length);
+  }
+
   int getBatchCount() {
     return batches.size();
   }

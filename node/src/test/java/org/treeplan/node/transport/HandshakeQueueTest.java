@@ -41,7 +41,8 @@ class HandshakeQueueTest {
   }
 
   private List<Channel> addChannels(int count) {
-    List<Channel> channels = Stream.generate(HandshakeQueueTest::createChannel).limit(count).toList();
+    List<Channel> channels =
+        Stream.generate(HandshakeQueueTest::createChannel).limit(count).toList();
     channels.forEach(queue::addChannel);
     return channels;
   }

@@ -18,11 +18,11 @@ import org.treeplan.protocol.token.TokenTable;
  */
 public record CohortPoll(
     int cohort,
-    List<Party> holders,
+    @Multicast List<Party> holders,
     long[] feedback,
     int[] agents,
     TokenTable tokens,
-    ZoneSignal zoneSignal,
+    @Multicast ZoneSignal zoneSignal,
     Optional<CommittedTokens> committed,
     LookaheadMode lookaheadMode,
     Optional<SeenTokens> seen) {

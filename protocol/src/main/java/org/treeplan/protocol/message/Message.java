@@ -32,7 +32,7 @@ public sealed interface Message {
    * @param hostCount the hosts that may all send a request at the same time
    */
   record RunList(
-      List<RunSummary> runs,
+      @Multicast List<RunSummary> runs,
       int runCount,
       long ledgerTimeMillis,
       int revocationHash,
@@ -125,7 +125,7 @@ public sealed interface Message {
   }
 
   /** Gateway to host. */
-  record HostPoll(Poll poll, List<CohortPoll> cohorts) implements Message {}
+  record HostPoll(@Multicast Poll poll, List<CohortPoll> cohorts) implements Message {}
 
   /**
    * Member to its gateway: the answer to the poll of {@code iteration}.

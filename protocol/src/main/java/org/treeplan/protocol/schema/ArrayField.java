@@ -29,7 +29,13 @@ final class ArrayField extends FieldEncoding {
   @Override
   void writeField(WireWriter output, Object component) {
     int byteCount = Math.multiplyExact(Array.getLength(component), elementBytes);
-    if (byteCount > 0) {
+    // The poll of a home has several arrays of one element, for which buffer views cost too much.
+    if (byteCount == elementBytes && (component instanceof long[] || component instanceof int[])) {
+      output.writeVarint(tag);
+      output.writeVarint(byteCount);
+      output.writeFixed(
+          component instanceof long[] longs ? longs[0] : ((int[]) component)[0], byteCount);
+    } else if (byteCount > 0) {
       output.writeVarint(tag);
       ByteBuffer buffer = output.reserveDelimited(byteCount);
       switch (type) {

@@ -41,7 +41,8 @@ final class ScalarEncoding extends ValueEncoding {
   void writeValue(WireWriter output, Object value) {
     if (isByteString()) {
       byte[] bytes = toBytes(value);
-      output.reserveDelimited(bytes.length).put(bytes);
+      output.writeVarint(bytes.length);
+      output.writeBytes(bytes);
     } else {
       writeBits(output, toBits(value));
     }

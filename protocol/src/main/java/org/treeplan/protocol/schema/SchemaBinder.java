@@ -16,6 +16,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import org.treeplan.protocol.message.MaskedReply;
+import org.treeplan.protocol.message.Multicast;
 
 /**
  * Matches Java types with the definitions of a {@link Schema} by name. A mismatch throws {@link
@@ -109,7 +110,14 @@ final class SchemaBinder {
                 fields,
                 toSnakeCase(component.getName()),
                 component.getGenericType());
-        components.add(new RecordEncoding.Component(index, component, bindField(component, field)));
+        FieldEncoding encoding = bindField(component, field);
+        components.add(
+            new RecordEncoding.Component(
+                index,
+                component,
+                component.isAnnotationPresent(Multicast.class)
+                    ? new MulticastField(encoding)
+                    : encoding));
       }
       Constructor<?> constructor = type.getDeclaredConstructor(parameterTypes);
       constructor.setAccessible(true);

@@ -1,6 +1,8 @@
 package org.treeplan.protocol.schema;
 
 import com.google.protobuf.CodedOutputStream;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
@@ -8,6 +10,8 @@ import java.util.Arrays;
 /** A reusable, growable output buffer. Not thread-safe. */
 public final class WireWriter {
   private static final int MAX_VARINT_BYTES = 10;
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private byte[] array = new byte[256];
   private int length;
@@ -36,10 +40,15 @@ public final class WireWriter {
 
   /** Writes the low {@code byteCount} bytes of {@code value} in little-endian order. */
   void writeFixed(long value, int byteCount) {
-    ensureSpace(byteCount);
-    for (int index = 0; index < byteCount; index++) {
-      array[length++] = (byte) (value >>> (index * Byte.SIZE));
-    }
+    ensureSpace(Long.BYTES);
+    LONGS.set(array, length, value);
+    length += byteCount;
+  }
+
+  void writeBytes(byte[] bytes) {
+    ensureSpace(bytes.length);
+    System.arraycopy(bytes, 0, array, length, bytes.length);
+    length += bytes.length;
   }
 
   /** Writes the length {@code byteCount}, and returns the buffer for that many bytes of content. */

@@ -42,6 +42,17 @@ class CodecTest {
     assertThat(refusalCount).isBetween(50_000, 99_000);
   }
 
+  @Test
+  void encodesARecurringMulticastComponentLikeANewOne() {
+    Random random = new Random(4);
+    var first = RandomValues.createValid(Message.HostPoll.class, random);
+    var second = RandomValues.createValid(Message.HostPoll.class, random);
+    var mixed = new Message.HostPoll(first.poll(), second.cohorts());
+    for (Message message : List.of(first, first, mixed, second, mixed, mixed)) {
+      assertThat(CODEC.decode(CODEC.encode(message))).usingRecursiveComparison().isEqualTo(message);
+    }
+  }
+
   @Property(seed = "3", tries = 300)
   void refusesTruncatedAndExtendedMessages(@ForAll long seed) {
     Random random = new Random(seed);
