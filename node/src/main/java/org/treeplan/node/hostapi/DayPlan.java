@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.node.plans.Eligibility;
+import org.treeplan.node.plans.FollowedPlan;
 import org.treeplan.node.plans.Night;
 import org.treeplan.node.plans.Payloads;
 import org.treeplan.node.plans.PlanCurve;
@@ -63,12 +64,26 @@ record DayPlan(
     return curve.power().computeSlotMeans(getSlotSeconds());
   }
 
+  /** Returns whether the candidates differ after midnight. */
+  boolean hasSeveralNights() {
+    int[] indexes = eligibility.listEligible(Map.of());
+    return eligibility.selectSharingNight(indexes, curve).length < indexes.length;
+  }
+
   /** Returns the part of this instruction that the next date's {@code next} shares. */
   Night getNight(Optional<PlanVersion> next) {
     VersionTerms.Source source = getVersion().getTerms().source();
     return new Night(
         eligibility.dates().extractNight(curve),
         source.digest(),
+        Math.max(
+            0,
+            getVersion()
+                    .findStepStart(
+                        planIndex,
+                        getVersion().getTerms().continuation().fixedSecond(),
+                        getSlotSeconds())
+                - FollowedPlan.getDaySeconds(getDay())),
         source.continuesPower(),
         next.filter(later -> later.getTerms().source().submittedMillis() < source.submittedMillis())
             .isPresent(),

@@ -2,8 +2,11 @@ package org.treeplan.node.hostapi;
 
 import java.io.IOException;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.treeplan.core.calendar.DeliveryDay;
@@ -31,6 +34,10 @@ final class HomeBackups {
   private final PlanStore store;
   private final ServedFiles served;
   private final long startNanos = System.nanoTime();
+
+  /** The restored terms of each agent and date, until the previous date's backup is restored. */
+  private final Map<Map.Entry<Integer, LocalDate>, VersionTerms> restoredTerms =
+      new ConcurrentHashMap<>();
 
   HomeBackups(PlanEditor editor) {
     this.editor = editor;
@@ -83,12 +90,21 @@ final class HomeBackups {
                               Optional.of(kept.getTerms().requestMillis())
                                   .filter(millis -> millis > backup.terms().requestMillis())));
       boolean isOwnLater = laterMillis.isPresent();
+      Optional<PlanVersion> revision =
+          own.filter(
+              kept ->
+                  kept.getTerms().planRequestMillis() >= findFirstLaterMillis(agent, date, backup));
       int second = findFirstOwnSecond(day, laterMillis);
       PlanVersion version =
-          own.filter(kept -> isOwnLater || hasSameSubmission(kept, restored))
+          own.filter(kept -> revision.isPresent() || hasSameSubmission(kept, restored))
               .map(kept -> continueBackup(agent, day, kept, restored, isOwnLater, second))
+              .or(
+                  () ->
+                      own.filter(unused -> isOwnLater)
+                          .map(kept -> applyOptOut(restored, kept.getTerms())))
               .orElse(restored);
-      includeNight(agent, day, backup, own.filter(unused -> isOwnLater));
+      includeNight(agent, day, backup, revision);
+      restoredTerms.put(Map.entry(agent.number(), day.date()), backup.terms());
       store.updateVersions(
           agent.number(),
           date,
@@ -116,12 +132,30 @@ final class HomeBackups {
                 .withCurve(
                     curve,
                     version,
-                    isOwnLater && record.follows(own.orElseThrow()) ? record.planIndex() : -1)
+                    isOwnLater && !version.isRestored() && record.follows(own.orElseThrow())
+                        ? record.planIndex()
+                        : -1)
                 .withBackupMillis(backup.numberMillis()));
       }
       editor.changeVersions(agent, day, latest -> latest);
     }
     editor.updateCarryOver(agent, day);
+  }
+
+  /** Returns the lowest number of a request that has followed {@code backup}. */
+  private long findFirstLaterMillis(AgentConfig agent, String date, HomeBackup backup) {
+    return Math.min(
+        backup.terms().requestMillis() + 1,
+        store.findFirstRequestMillis(agent.number(), date).orElse(Long.MAX_VALUE));
+  }
+
+  /**
+   * An opt-out on an old disk is the latest request, but does not make that disk's plans current.
+   */
+  private static PlanVersion applyOptOut(PlanVersion restored, VersionTerms own) {
+    return restored.withTerms(
+        terms ->
+            terms.withRequest(Math.max(terms.requestMillis(), own.requestMillis()), own.optOut()));
   }
 
   /** Returns the second from which this disk has served its own plans. */
@@ -179,11 +213,26 @@ final class HomeBackups {
 
   /** A submission does not end a persistent opt-out, even one that its disk did not know. */
   private static boolean isUnrevokedOptOut(VersionTerms own, VersionTerms backedUp) {
-    return backedUp.optOut() == VersionTerms.OptOut.PERSISTENT
-        && own.requestMillis() == own.source().submittedMillis();
+    return backedUp.optOut() == VersionTerms.OptOut.PERSISTENT && own.endsWithPlanRequest();
   }
 
-  /** Plans for the next day that this disk got before it knew the backup include that night. */
+  /**
+   * Undoes what this disk's own night has added to the next day's backup. The step from there to
+   * the true night would not undo a change of the forecast.
+   */
+  private static PlanVersion resetCarryOver(PlanVersion next, Optional<VersionTerms> backedUp) {
+    return backedUp
+        .filter(
+            terms -> terms.source().submittedMillis() == next.getTerms().source().submittedMillis())
+        .flatMap(VersionTerms::carryOver)
+        .map(carryOver -> next.withTerms(terms -> terms.withCarryOver(carryOver)))
+        .orElse(next);
+  }
+
+  /**
+   * Plans for the next day that this disk got before it knew the backup include that night, unless
+   * they say otherwise.
+   */
   private void includeNight(
       AgentConfig agent, DeliveryDay day, HomeBackup backup, Optional<PlanVersion> revision)
       throws IOException {
@@ -200,6 +249,9 @@ final class HomeBackups {
             .filter(version -> version.getTerms().source().digest() != source.digest())
             .map(version -> version.getTerms().source().submittedMillis())
             .orElse(Long.MAX_VALUE);
+    Optional<VersionTerms> nextBackup =
+        Optional.ofNullable(
+            restoredTerms.remove(Map.entry(agent.number(), day.date().plusDays(1))));
     store.updateVersions(
         agent.number(),
         day.date().plusDays(1).toString(),
@@ -211,6 +263,7 @@ final class HomeBackups {
                       return millis > backup.numberMillis()
                               && millis < endMillis
                               && !next.isRestored()
+                              && !next.getTerms().source().includesServedNight()
                           ? next.withTerms(
                               terms ->
                                   terms.withCarryOver(
@@ -219,7 +272,7 @@ final class HomeBackups {
                                               .carryOver()
                                               .map(CarryOver::replacedNight)
                                               .orElse(PlanCurve.EMPTY))))
-                          : next;
+                          : resetCarryOver(next, nextBackup);
                     })
                 .toList());
   }

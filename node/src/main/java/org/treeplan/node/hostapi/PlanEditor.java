@@ -46,14 +46,25 @@ import org.treeplan.protocol.runtime.RefusedException.Reason;
 record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
   private static final Logger LOG = LoggerFactory.getLogger(PlanEditor.class);
 
+  /** Which night of the previous date plans include that arrive before its backup is read. */
+  enum IncludedNight {
+    /** Refused if a new disk serves one of several nights, and otherwise like {@link #BACKUP}. */
+    UNSTATED,
+    /** The one that this disk serves. */
+    SERVED,
+    /** The one that was instructed before the disk was lost. */
+    BACKUP
+  }
+
   /**
    * The query parameters of a submission.
    *
    * @param reservedAfterMillis ignored if the agent would have no plans for the current run
    */
-  record Options(boolean ignoresElapsed, Overlap overlap, long reservedAfterMillis) {
+  record Options(
+      boolean ignoresElapsed, Overlap overlap, IncludedNight night, long reservedAfterMillis) {
     Options withReservation(long afterMillis) {
-      return new Options(ignoresElapsed, overlap, afterMillis);
+      return new Options(ignoresElapsed, overlap, night, afterMillis);
     }
   }
 
@@ -67,6 +78,10 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
             || schedule.findPreviousPlan(agent, day).isPresent(),
         "this host has no plans for %s, and has not yet read its backup from the ledger; submit plans from midnight, or retry once it is connected",
         day.date());
+    Reason.CONFLICT.require(
+        options.night() != IncludedNight.UNSTATED || !hasUnknownNight(agent, day),
+        "this host has a new data directory and has not yet read its backup, so a run may have selected another night than it serves for %s; submit with night=served if the power includes the served night, or with night=backup if it includes the lost instruction's, or retry once the host is connected",
+        day.date().minusDays(1));
     return changeVersions(
             agent,
             day,
@@ -290,13 +305,15 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
             day.slotSeconds(),
             options.overlap(),
             false,
-            Optional.empty());
+            Optional.empty(),
+            options.night() == IncludedNight.SERVED);
     var draft =
         new PlanVersion(
             filled,
             new VersionTerms(
                 source,
                 VersionTerms.Continuation.NONE,
+                requestMillis,
                 requestMillis,
                 0,
                 optOut,
@@ -306,7 +323,7 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
             plan -> new CountedVersionFinder(schedule, agent, day).findCountedVersion(draft, plan));
     if (counted.isEmpty()
         && known.filter(same -> isRepetition(same, options, isReserved)).isPresent()) {
-      return known.orElseThrow().withTerms(terms -> terms.withRequest(requestMillis, optOut));
+      return known.orElseThrow().withTerms(terms -> terms.withPlanRequest(requestMillis, optOut));
     }
     PlanVersion carried =
         counted
@@ -321,6 +338,16 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
       throw new RefusedException(Reason.CONFLICT, refusal.get());
     }
     return result.version();
+  }
+
+  /** A disk that has never been connected cannot know which candidate the home has followed. */
+  private boolean hasUnknownNight(AgentConfig agent, DeliveryDay day) {
+    return !host.hasReadBackups()
+        && schedule.rounds().getClock().findPreviousProcessMillis().isEmpty()
+        && schedule
+            .findPreviousPlan(agent, day)
+            .filter(previous -> previous.round().isEmpty() && previous.hasSeveralNights())
+            .isPresent();
   }
 
   /** Runs that the current plans have replaced stay off. */

@@ -52,6 +52,9 @@ final class PlanRoutes {
             QueryParameters.parseChoice(context, "overlap", List.of("add", "replace"))
                 .map(name -> Overlap.valueOf(name.toUpperCase(Locale.ROOT)))
                 .orElse(Overlap.UNSTATED),
+            QueryParameters.parseChoice(context, "night", List.of("served", "backup"))
+                .map(name -> PlanEditor.IncludedNight.valueOf(name.toUpperCase(Locale.ROOT)))
+                .orElse(PlanEditor.IncludedNight.UNSTATED),
             0);
     Submission submission =
         parser.parseSubmission(

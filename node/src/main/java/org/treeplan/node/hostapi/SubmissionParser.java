@@ -14,10 +14,9 @@ import org.treeplan.protocol.host.HostQueries;
 
 /** Reads the plans of a request, as JSON or CSV. */
 final class SubmissionParser {
+  private static final List<String> PARAMETERS = List.of("next_run", "elapsed", "overlap", "night");
   private static final List<String> CSV_PARAMETERS =
-      Stream.concat(
-              CsvOptions.PARAMETER_NAMES.stream(), Stream.of("next_run", "elapsed", "overlap"))
-          .toList();
+      Stream.concat(CsvOptions.PARAMETER_NAMES.stream(), PARAMETERS.stream()).toList();
 
   private final HostQueries host;
 
@@ -30,7 +29,7 @@ final class SubmissionParser {
       Context context, byte[] body, FollowedPlan followed, int maxWatts) {
     Horizon horizon = host.getHorizon(followed.day());
     if (!String.valueOf(context.contentType()).toLowerCase(Locale.ROOT).startsWith("text/csv")) {
-      QueryParameters.requireKnownNames(context, List.of("next_run", "elapsed", "overlap"));
+      QueryParameters.requireKnownNames(context, PARAMETERS);
       return new JsonPlans(horizon, followed, maxWatts).parseSubmission(body);
     }
     QueryParameters.requireKnownNames(context, CSV_PARAMETERS);

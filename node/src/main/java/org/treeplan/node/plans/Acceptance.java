@@ -92,7 +92,8 @@ public record Acceptance(
                     source.slotSeconds(),
                     source.overlap(),
                     continuesPower,
-                    source.restoredIndex()),
+                    source.restoredIndex(),
+                    source.includesServedNight()),
                 new Continuation(
                     nowMillis,
                     Math.max(0, fixedSecond),

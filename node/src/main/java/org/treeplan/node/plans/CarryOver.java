@@ -78,7 +78,9 @@ public record CarryOver(
     StepSeries lastWatts = getCurve(night).subtractLoads();
     boolean isSameSubmission =
         night.filter(last -> last.submissionDigest() == next.submissionDigest()).isPresent();
-    boolean isExact = isSameSubmission || next.continuesPower();
+    // After a fast clock, the same submission replaces more of the earlier one's forecast.
+    int exactSecond =
+        isSameSubmission ? night.orElseThrow().fixedSecond() : lastWatts.getEndSecond();
     PlanCurve replaced = replacedOwn;
     if (next.isLater() && next.overlap() == Overlap.REPLACE) {
       replaced = replaced.fillGaps(next.coverage());
@@ -89,7 +91,7 @@ public record CarryOver(
         next.curve()
             .subtractLoads()
             .combine(lastWatts.fillGaps(defaultWatts), (watts, earlier) -> watts - earlier)
-            .crop(isExact ? 0 : lastWatts.getEndSecond(), Integer.MAX_VALUE);
+            .crop(next.continuesPower() ? 0 : exactSecond, Integer.MAX_VALUE);
     return new CarryOver(
         included,
         Optional.of(next),

@@ -109,7 +109,7 @@ public final class PlanVersion {
   public static PlanVersion ofInstruction(PlanCurve curve, int slotSeconds, int submittedIndex) {
     var source =
         new VersionTerms.Source(
-            0, 0, slotSeconds, Overlap.UNSTATED, false, Optional.of(submittedIndex));
+            0, 0, slotSeconds, Overlap.UNSTATED, false, Optional.of(submittedIndex), false);
     return new PlanVersion(
         new Submission(
             new PlanSet(new int[][] {curve.power().computeSlotMeans(slotSeconds)}, new long[1], 0),
@@ -148,9 +148,13 @@ public final class PlanVersion {
     return changed.equals(terms) ? this : new PlanVersion(submitted, changed);
   }
 
-  /** Returns whether {@code other} differs at most in the number of its request. */
+  /** Returns whether the later {@code other} only repeats the requests of this version. */
   boolean isEquivalentTo(PlanVersion other) {
     return hasPlans(other.plans)
-        && terms.withRequest(other.terms.requestMillis(), terms.optOut()).equals(other.terms);
+        && (terms.endsWithPlanRequest()
+            || terms.planRequestMillis() == other.terms.planRequestMillis())
+        && terms
+            .withPlanRequest(0, terms.optOut())
+            .equals(other.terms.withPlanRequest(0, other.terms.optOut()));
   }
 }

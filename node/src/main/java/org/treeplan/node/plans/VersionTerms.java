@@ -7,6 +7,7 @@ import java.util.Optional;
  * How the host derives a {@link PlanVersion} from its submission. Instants are epoch milliseconds.
  *
  * @param requestMillis numbers the home's latest request for the date; it rises with each
+ * @param planRequestMillis the number of the latest request that has sent these plans
  * @param reservedAfterMillis the version waits for a run that opens after it; 0 if it is current
  * @param carryOver empty for imported plans
  */
@@ -14,14 +15,16 @@ public record VersionTerms(
     Source source,
     Continuation continuation,
     long requestMillis,
+    long planRequestMillis,
     long reservedAfterMillis,
     OptOut optOut,
     Optional<CarryOver> carryOver) {
   /** The terms of imported plans. */
   public static final VersionTerms NONE =
       new VersionTerms(
-          new Source(0, 0, 0, Overlap.UNSTATED, false, Optional.empty()),
+          new Source(0, 0, 0, Overlap.UNSTATED, false, Optional.empty(), false),
           Continuation.NONE,
+          0,
           0,
           0,
           OptOut.NONE,
@@ -44,6 +47,8 @@ public record VersionTerms(
    *     midnight is a change of loads
    * @param restoredIndex present if the only plan is a recorded instruction whose submission is
    *     lost: its index there, or -1
+   * @param includesServedNight whether the power has the previous date's night as this disk served
+   *     it, even if a backup with another one is read later
    */
   public record Source(
       long submittedMillis,
@@ -51,9 +56,17 @@ public record VersionTerms(
       int slotSeconds,
       Overlap overlap,
       boolean continuesPower,
-      Optional<Integer> restoredIndex) {
+      Optional<Integer> restoredIndex,
+      boolean includesServedNight) {
     public Source withRestoredIndex(Optional<Integer> index) {
-      return new Source(submittedMillis, digest, slotSeconds, overlap, continuesPower, index);
+      return new Source(
+          submittedMillis,
+          digest,
+          slotSeconds,
+          overlap,
+          continuesPower,
+          index,
+          includesServedNight);
     }
   }
 
@@ -87,20 +100,45 @@ public record VersionTerms(
   public record Exclusion(int planIndex, String reason) {}
 
   public VersionTerms withRequest(long millis, OptOut other) {
-    return new VersionTerms(source, continuation, millis, reservedAfterMillis, other, carryOver);
+    return new VersionTerms(
+        source, continuation, millis, planRequestMillis, reservedAfterMillis, other, carryOver);
+  }
+
+  /** Like {@link #withRequest}, for a request that has sent the same plans again. */
+  public VersionTerms withPlanRequest(long millis, OptOut other) {
+    return new VersionTerms(
+        source, continuation, millis, millis, reservedAfterMillis, other, carryOver);
+  }
+
+  /** Returns whether the latest request has sent plans, and is no opt-out. */
+  public boolean endsWithPlanRequest() {
+    return requestMillis == planRequestMillis;
   }
 
   public VersionTerms withReservation(long afterMillis) {
-    return new VersionTerms(source, continuation, requestMillis, afterMillis, optOut, carryOver);
+    return new VersionTerms(
+        source, continuation, requestMillis, planRequestMillis, afterMillis, optOut, carryOver);
   }
 
   public VersionTerms withCarryOver(CarryOver other) {
     return new VersionTerms(
-        source, continuation, requestMillis, reservedAfterMillis, optOut, Optional.of(other));
+        source,
+        continuation,
+        requestMillis,
+        planRequestMillis,
+        reservedAfterMillis,
+        optOut,
+        Optional.of(other));
   }
 
   public VersionTerms withSource(Source otherSource, Continuation otherContinuation) {
     return new VersionTerms(
-        otherSource, otherContinuation, requestMillis, reservedAfterMillis, optOut, carryOver);
+        otherSource,
+        otherContinuation,
+        requestMillis,
+        planRequestMillis,
+        reservedAfterMillis,
+        optOut,
+        carryOver);
   }
 }

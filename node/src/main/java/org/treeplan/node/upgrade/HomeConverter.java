@@ -206,11 +206,18 @@ final class HomeConverter {
             day.slotSeconds(),
             overlap,
             false,
-            Optional.empty());
+            Optional.empty(),
+            false);
     return new PlanVersion(
         submission,
         new VersionTerms(
-            source, createContinuation(stored), requestMillis, 0, optOut, Optional.empty()));
+            source,
+            createContinuation(stored),
+            requestMillis,
+            requestMillis,
+            0,
+            optOut,
+            Optional.empty()));
   }
 
   /** A plan replaces only the night's devices that it names. */

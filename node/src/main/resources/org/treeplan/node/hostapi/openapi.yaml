@@ -56,6 +56,10 @@ paths:
           in: query
           description: Between midnight and the earlier date's horizon, add keeps both dates' runs of a device, and replace keeps only this submission's. Without it, different runs get 409.
           schema: {type: string, enum: [add, replace]}
+        - name: night
+          in: query
+          description: Until a host with a lost or old disk has read its backup, whether the power includes the previous date's night as the host serves it, or as the backup has it. Without it, the latter, or 409 if a new disk has candidates with different nights.
+          schema: {type: string, enum: [served, backup]}
         - name: unit
           in: query
           description: CSV only. The unit of columns whose header names none.

@@ -3,12 +3,14 @@ package org.treeplan.node.hostapi;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
@@ -22,8 +24,9 @@ import org.treeplan.node.config.Endpoint;
 
 /**
  * Seeded histories of three days, some with a clock change. They mix revisions in steps of 5 to 60
- * minutes, opt-outs, reserved plans, amendments, restores of the ledger, and lost and old disks.
- * After each event, every named load runs once with its energy, the power is a forecast plus the
+ * minutes, opt-outs, reserved plans, amendments, runs that the host learns late, restores of the
+ * ledger, lost and old disks, and requests to a host that is offline or has a wrong clock. After
+ * each event, every named load runs once with its energy, the power is a forecast plus the
  * setpoints, no elapsed value has changed, and a selection equals its counted plan. Minutes count
  * from the start of the first day.
  */
@@ -47,6 +50,10 @@ class HomeHistoryTest extends HomeRoutesFixture {
   private final List<String> history = new ArrayList<>();
   private final List<DeliveryDay> days = new ArrayList<>();
   private final int[] runCounts = new int[DAY_COUNT];
+
+  /** The days whose newest run has counted the home, and has not yet told it the result. */
+  private final BitSet unlearnedDays = new BitSet();
+
   private SplittableRandom random;
   private Schedule schedule;
   private Optional<Path> oldDisk = Optional.empty();
@@ -76,7 +83,7 @@ class HomeHistoryTest extends HomeRoutesFixture {
       } else {
         applyEvent();
       }
-      storeBackups();
+      storeKnownBackups();
       checkInvariants();
     }
 
@@ -90,17 +97,17 @@ class HomeHistoryTest extends HomeRoutesFixture {
             .toArray();
     int day = open[random.nextInt(open.length)];
     TestRounds runs = getLedger(days.get(day).date());
-    switch (random.nextInt(20)) {
+    switch (random.nextInt(25)) {
       case 0, 1, 2, 3 -> submitPlans(day, "");
       case 4 -> submitPlans(day, "?next_run=true");
-      case 5, 6 -> {
-        boolean isOptedOut = random.nextBoolean();
-        recordEvent("opt-out of day " + day + ": " + isOptedOut);
-        setOptOut(days.get(day), isOptedOut);
+      case 5, 6 -> assertThat(changeOptOut(day)).as("%s", history).isEqualTo(200);
+      case 7, 8, 9, 13 -> {
+        connectHost();
+        completeRun(day, runs);
       }
-      case 7, 8, 9 -> completeRun(day, runs);
       case 10 -> {
         if (runCounts[day] > 0) {
+          connectHost();
           recordEvent("restore before the last run of day " + day);
           runCounts[day]--;
           runs.loseLatestRun();
@@ -108,18 +115,74 @@ class HomeHistoryTest extends HomeRoutesFixture {
       }
       case 11 -> {
         recordEvent("restart, and a copy of the disk");
-        restartHost();
-        readBackups();
+        restartOffline(0);
+        connectHost();
         oldDisk = Optional.of(copyDisk());
       }
-      case 12 -> replaceDisk();
+      case 12, 14 -> replaceDisk(day);
+      case 15 -> restartOffline(0);
+      case 16 -> {
+        restartOffline(random.nextInt(-48 * 60, 8 * 60));
+        sendOfflineRequest(day);
+        connectHost();
+      }
       default -> setMinute(minute + 5 * random.nextInt(1, 30));
     }
   }
 
+  private int changeOptOut(int day) {
+    boolean isOptedOut = random.nextBoolean();
+    recordEvent("opt-out of day " + day + ": " + isOptedOut);
+    return fetchStatus(isOptedOut ? "PUT" : "DELETE", "opt-out/" + days.get(day).date(), "");
+  }
+
+  /** The planner knows the true instruction and time, so the host may refuse its plans. */
+  private void sendOfflineRequest(int day) {
+    int status = random.nextBoolean() ? changeOptOut(day) : sendPlans(day, "").statusCode();
+    assertThat(status).as("%s", history).isIn(200, 400, 409);
+  }
+
+  /** The process has stored the time of its last slot. */
+  private void restartOffline(int clockErrorMinutes) throws IOException {
+    connectHost();
+    recordEvent("offline restart with a clock error of " + clockErrorMinutes);
+    api.checkTime();
+    rounds.close();
+    host.hasQuorum = false;
+    host.hasLedgerTime = false;
+    localClockError = Duration.ofMinutes(clockErrorMinutes);
+    restartHost();
+  }
+
+  /** Tells the host the time, the results and the backups that it lacks. */
+  private void connectHost() {
+    unlearnedDays.stream()
+        .forEach(
+            day -> {
+              recordEvent("the host learns the run of day " + day);
+              getLedger(days.get(day).date()).finishRun();
+            });
+    unlearnedDays.clear();
+    if (!host.hasQuorum) {
+      recordEvent("connection");
+      host.hasLedgerTime = true;
+      localClockError = Duration.ZERO;
+      api.checkTime();
+      readBackups();
+    }
+  }
+
+  private void storeKnownBackups() {
+    if (host.hasQuorum && unlearnedDays.isEmpty()) {
+      storeBackups();
+    }
+  }
+
   /** Only a result has a backup. */
-  private void replaceDisk() throws IOException {
+  private void replaceDisk(int day) throws IOException {
     if (Arrays.stream(runCounts, 0, plannedDayCount).allMatch(count -> count > 0)) {
+      connectHost();
+      storeBackups();
       Optional<Path> disk = oldDisk.filter(unused -> random.nextBoolean());
       recordEvent(disk.isPresent() ? "old disk" : "lost disk");
       if (disk.isPresent()) {
@@ -127,7 +190,10 @@ class HomeHistoryTest extends HomeRoutesFixture {
       } else {
         loseDisk();
       }
-      readBackups();
+      if (random.nextBoolean()) {
+        sendOfflineRequest(day);
+      }
+      connectHost();
     }
   }
 
@@ -141,13 +207,24 @@ class HomeHistoryTest extends HomeRoutesFixture {
           "run of day %s with a lead of %s counts plan %s".formatted(day, leadMinutes, index));
       runCounts[day]++;
       runs.setTotalWatts(random.longs(runs.getRequest().getSlotCount(), 0, 1_000_000).toArray());
-      runs.countPlan(index).finishRun();
-      assertThat(findInstruction(day).source()).as("%s", history).isEqualTo("selection");
+      runs.countPlan(index);
+      if (random.nextInt(4) == 0) {
+        recordEvent("the host does not learn that run yet");
+        unlearnedDays.set(day);
+      } else {
+        runs.finishRun();
+        assertThat(findInstruction(day).source()).as("%s", history).isEqualTo("selection");
+      }
     }
   }
 
+  private void submitPlans(int day, String query) {
+    HttpResponse<String> response = sendPlans(day, query);
+    assertThat(response.statusCode()).as("%s after %s", response.body(), history).isEqualTo(200);
+  }
+
   /** The planner keeps each load that has begun, and includes the previous date's night. */
-  private void submitPlans(int day, String query) throws IOException {
+  private HttpResponse<String> sendPlans(int day, String query) {
     int start = getStart(day);
     int stepMinutes = drawStepMinutes(start);
     int firstMinute =
@@ -184,7 +261,8 @@ class HomeHistoryTest extends HomeRoutesFixture {
             .formatted(query, day, firstMinute, endMinute, stepMinutes, starts));
     String route = "/v1/agents/a/plans/" + days.get(day).date() + query;
     var response = server.sendRequest("PUT", route, "a-token", formatPlans(plans));
-    assertThat(response.statusCode()).as("%s after %s", response.body(), history).isEqualTo(200);
+    recordEvent("status " + response.statusCode());
+    return response;
   }
 
   /** Returns a step in which the plan can repeat the loads that it must keep. */
@@ -277,7 +355,7 @@ class HomeHistoryTest extends HomeRoutesFixture {
 
   private void checkSelection(int day) {
     InstructionReader.InstructionView instruction = findInstruction(day);
-    if (instruction.source().equals("selection")) {
+    if (instruction.source().equals("selection") && !unlearnedDays.get(day)) {
       TestRounds runs = getLedger(days.get(day).date());
       Freeze freeze = runs.getRequest().getFreeze();
       int[] values = instruction.plan().values();

@@ -186,9 +186,14 @@ abstract class HomeRoutesFixture {
 
   /** Submits {@link #planCharges}, each with the previous day's car in {@code fixedHour}. */
   JsonNode putPlans(DeliveryDay day, int fixedHour, int... chargingHours) throws IOException {
+    return putPlans(day, "", fixedHour, chargingHours);
+  }
+
+  JsonNode putPlans(DeliveryDay day, String query, int fixedHour, int... chargingHours)
+      throws IOException {
     PlanBuilder[] plans = planCharges(day, DEVICE, chargingHours);
     Arrays.stream(plans).forEach(plan -> plan.addPower(fixedHour, fixedHour + 1, CAR_WATTS));
-    return submitPlans(200, day, "", plans);
+    return submitPlans(200, day, query, plans);
   }
 
   /** Returns the receipt or the problem. */

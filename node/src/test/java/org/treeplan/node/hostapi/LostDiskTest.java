@@ -246,7 +246,7 @@ class LostDiskTest extends HomeRoutesFixture {
 
     for (boolean isNextDay : List.of(submitsNextDayFirst, !submitsNextDayFirst)) {
       if (isNextDay) {
-        putPlans(TOMORROW, 2, 19, 14);
+        putPlans(TOMORROW, isOffline && !submitsNextDayFirst ? "?night=backup" : "", 2, 19, 14);
       } else {
         putPlans(TODAY, -1, 20, 26);
       }
@@ -271,7 +271,7 @@ class LostDiskTest extends HomeRoutesFixture {
     }
 
     putPlans(TODAY, -1, 18, 26);
-    putPlans(TOMORROW, -1, 18, 21);
+    putPlans(TOMORROW, "?night=served", -1, 18, 21);
     readBackups();
 
     assertChargingHours(26, 45);

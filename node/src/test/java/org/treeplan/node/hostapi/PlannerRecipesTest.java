@@ -96,6 +96,43 @@ class PlannerRecipesTest extends HomeRoutesFixture {
     assertThat(recordedMinutes).isEqualTo(2 * CHARGE_MINUTES);
   }
 
+  /**
+   * The car may charge from 18:00 until 16:00, beyond the night that two dates share. Each call has
+   * three candidates, and a run may select any of them between the two requests of a call.
+   */
+  @ParameterizedTest
+  @CsvSource({"24,1", "30,2", "36,3", "36,4"})
+  void aRollingOptimizerWithCandidatesKeepsOneChargeInTheSchedule(int hourCount, int seed)
+      throws IOException {
+    var random = new SplittableRandom(seed);
+    int chargeHour = 39;
+    submitPlans(200, TODAY, "", planToday(0, 24));
+    for (int hour = 16; hour < 41; hour++) {
+      setHour(hour - 1 / 120.0);
+      int[] chargeHours =
+          chargeHour < hour
+              ? new int[] {chargeHour}
+              : random.ints(3, Math.max(18, hour), 40).toArray();
+      var plans = new PlanBuilder[chargeHours.length];
+      for (int index = 0; index < plans.length; index++) {
+        plans[index] =
+            new PlanBuilder(TODAY, hour, hour + hourCount)
+                .addLoad(DEVICE, chargeHours[index], chargeHours[index] + 1, CAR_WATTS);
+      }
+      LocalDate today = LocalDate.ofInstant(now, ZONE);
+      String query = "?elapsed=ignore&overlap=replace";
+      putResults(today, query, plans);
+      int[] eligible = getLedger(today).openRun().getCandidates().eligibleIndexes();
+      getLedger(today).countPlan(eligible[random.nextInt(eligible.length)]).finishRun();
+      int index = sendRequest("GET", "instruction/" + today, "").get("plan_index").asInt();
+      if (hour % 24 + hourCount >= 48) {
+        putResults(today.plusDays(1), query, plans[index]);
+      }
+      chargeHour = chargeHours[index];
+      assertChargingHours(chargeHour);
+    }
+  }
+
   /** At 14:00, dry runs plan from then until the noon after the delivery day. */
   @Test
   void theDailyEmhassRecipeRunsEachLoadOnce() throws IOException {

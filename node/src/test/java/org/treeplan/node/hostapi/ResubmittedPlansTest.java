@@ -8,7 +8,6 @@ import java.io.IOException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Plans and opt-outs that a home sends again after a lost disk. */
 class ResubmittedPlansTest extends HomeRoutesFixture {
@@ -62,15 +61,17 @@ class ResubmittedPlansTest extends HomeRoutesFixture {
 
   /** The next date's own power at 02:00 is that of another device. */
   @Test
-  @ExpectedToFail(
-      value = "the next date has no backup, so its plans are taken to include the selection",
-      withExceptions = AssertionError.class)
   void offlinePlansThatIncludeTheDefaultPlanGetTheNightLoad() throws IOException {
     putPlans(TODAY, -1, 20, 26);
     putPlans(TOMORROW, 2, 19, 14);
     commitPlan(1);
     setHour(10);
-    resubmitOffline(20);
+    storeBackups();
+    loseDisk();
+    putPlans(TODAY, -1, 20, 26);
+    assertThat(submitRefused(TOMORROW, "", planTomorrow()))
+        .contains("night=served", "night=backup");
+    putPlans(TOMORROW, "?night=served", 2, 19, 14);
 
     readBackups();
 
@@ -222,6 +223,17 @@ class ResubmittedPlansTest extends HomeRoutesFixture {
     assertChargingHours(28, 43);
   }
 
+  @Test
+  void anIntactDiskAcceptsTheNextDateOffline() throws IOException {
+    api.checkTime();
+    putPlans(TODAY, -1, 20, 26);
+    replaceDisk(copyDisk());
+
+    putPlans(TOMORROW, -1, 19, 14);
+
+    assertChargingHours(20, 43);
+  }
+
   private void finalizeBothDates(int defaultHour) throws IOException {
     putPlans(TODAY, -1, defaultHour, 26);
     commitPlan(1);
@@ -235,7 +247,7 @@ class ResubmittedPlansTest extends HomeRoutesFixture {
     storeBackups();
     loseDisk();
     putPlans(TODAY, -1, defaultHour, 26);
-    putPlans(TOMORROW, 2, 19, 14);
+    putPlans(TOMORROW, "?night=backup", 2, 19, 14);
   }
 
   private void restoreOnNewDisk() throws IOException {
