@@ -17,9 +17,6 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import java.util.function.UnaryOperator;
@@ -31,6 +28,7 @@ import org.treeplan.core.plan.PlanSet;
 import org.treeplan.migration.ArchivedTokenReader;
 import org.treeplan.node.plans.VersionTerms.OptOut;
 import org.treeplan.node.storage.DurableFiles;
+import org.treeplan.node.storage.SerialExecutor;
 import org.treeplan.protocol.member.ArchivedToken;
 import org.treeplan.protocol.member.PlanSource;
 import org.treeplan.protocol.member.Selection;
@@ -49,16 +47,9 @@ public final class PlanStore implements PlanSource {
 
   private static final Logger LOG = LoggerFactory.getLogger(PlanStore.class);
 
-  /** One thread, which ends when it is idle. */
-  private final Executor loader =
-      new ThreadPoolExecutor(
-          0,
-          1,
-          1,
-          TimeUnit.SECONDS,
-          new LinkedBlockingQueue<>(),
-          task -> new Thread(task, "plan-loader"));
+  private static final Executor LOADERS = SerialExecutor.createPool("plan-loader");
 
+  private final Executor loader = new SerialExecutor(LOADERS);
   private final Path directory;
   private final Map<String, DateStore> dates = new ConcurrentHashMap<>();
   private final Object[] agentLocks = Stream.generate(Object::new).limit(64).toArray();

@@ -16,15 +16,14 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.Executor;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.treeplan.node.storage.DurableFiles;
+import org.treeplan.node.storage.SerialExecutor;
 import org.treeplan.protocol.host.EnrolledKeys;
 import org.treeplan.protocol.host.KnownRound;
 import org.treeplan.protocol.host.KnownRounds;
@@ -45,24 +44,12 @@ public final class RoundFiles implements RoundStore, AutoCloseable {
 
   private static final String REVOCATION_FILE_NAME = "revoked";
   private static final String TIME_FILE_NAME = "ledger-time";
-  private static final int WRITER_COUNT = 64;
 
   /** Beyond this count, a missing file is not cached, so arbitrary dates take no memory. */
   static final int MAX_CACHED_DATE_COUNT = 1024;
 
   /** Shared by the hosts of one process. Each host uses one thread at a time. */
-  private static final ThreadPoolExecutor WRITERS =
-      new ThreadPoolExecutor(
-          WRITER_COUNT,
-          WRITER_COUNT,
-          1,
-          TimeUnit.SECONDS,
-          new LinkedBlockingQueue<>(),
-          task -> new Thread(task, "round-writer"));
-
-  static {
-    WRITERS.allowCoreThreadTimeOut(true);
-  }
+  private static final Executor WRITERS = SerialExecutor.createPool("round-writer");
 
   private final Path directory;
   private final byte[] publicKey;

@@ -28,7 +28,7 @@ public final class DurableFiles {
   /** Replaces {@code file} with {@code content}, as the streaming overload does. */
   public static void writeAtomically(Path file, byte[] content, FileAttribute<?>... attributes)
       throws IOException {
-    writeAtomically(file, output -> output.write(content), attributes);
+    replaceFile(file, output -> output.write(content), /* keepsOwnership= */ false, attributes);
   }
 
   /**
@@ -38,7 +38,15 @@ public final class DurableFiles {
    */
   public static void writeAtomically(
       Path file, ContentWriter writer, FileAttribute<?>... attributes) throws IOException {
-    replaceFile(file, writer, /* keepsOwnership= */ false, attributes);
+    replaceFile(
+        file,
+        output -> {
+          var buffered = new BufferedOutputStream(output, BUFFER_BYTES);
+          writer.writeTo(buffered);
+          buffered.flush();
+        },
+        /* keepsOwnership= */ false,
+        attributes);
   }
 
   /** Like {@link #writeAtomically}, but an existing file keeps its owner, group and permissions. */
@@ -54,9 +62,7 @@ public final class DurableFiles {
     Path temporaryFile = Files.createTempFile(directory, ".", ".tmp", attributes);
     try {
       try (FileChannel channel = FileChannel.open(temporaryFile, StandardOpenOption.WRITE)) {
-        var output = new BufferedOutputStream(Channels.newOutputStream(channel), BUFFER_BYTES);
-        writer.writeTo(output);
-        output.flush();
+        writer.writeTo(Channels.newOutputStream(channel));
         if (keepsOwnership) {
           FileOwners.copyOwnership(file, temporaryFile);
         }

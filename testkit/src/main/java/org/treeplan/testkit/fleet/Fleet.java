@@ -2,6 +2,7 @@ package org.treeplan.testkit.fleet;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -12,6 +13,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.cli.client.ApiClient;
 import org.treeplan.cli.local.ConcurrentCalls;
+import org.treeplan.cli.local.PlanOrigin;
 import org.treeplan.node.enrollment.HostSpec;
 import org.treeplan.node.enrollment.Provisioner.ProcessDirectory;
 import org.treeplan.node.process.HostRuntime;
@@ -36,7 +38,7 @@ final class Fleet {
   record NewHome(int index, HostSpec.Agent agent, @Nullable String enrollmentToken) {}
 
   /** A step that may block on a home's disk. */
-  interface HomeTask {
+  private interface HomeTask {
     void applyTo(FleetHome home) throws IOException;
   }
 
@@ -80,7 +82,14 @@ final class Fleet {
         });
   }
 
-  void applyToHomes(HomeTask task) {
+  /** Stores each home's plans for {@code dates}, which must have no open run. */
+  void importPlans(PlanOrigin origin, List<LocalDate> dates) {
+    applyToHomes(home -> home.importPlans(origin, dates));
+    // Like a host's maintenance. A full collection during the run would pause all these homes.
+    System.gc();
+  }
+
+  private void applyToHomes(HomeTask task) {
     ConcurrentCalls.mapItems(
         listHomes(),
         DISK_THREAD_COUNT,

@@ -98,9 +98,7 @@ final class FleetApi extends ControlApi {
         "/v1/fleet/plans",
         context -> {
           Import request = Requests.readJson(context, Import.class);
-          enqueueRequest(
-              () ->
-                  fleet.applyToHomes(home -> home.importPlans(request.origin(), request.dates())));
+          enqueueRequest(() -> fleet.importPlans(request.origin(), request.dates()));
         });
     routes.get("/v1/fleet/status", context -> context.json(describeStatus()));
     routes.get(
