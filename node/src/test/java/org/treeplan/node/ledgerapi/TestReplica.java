@@ -182,7 +182,9 @@ final class TestReplica implements ReplicatedLog, AutoCloseable {
                 ? new long[0]
                 : zoneTotals.stream().mapToLong(zone -> -LinearChecksum.compute(zone)).toArray());
     List<TokenUpdate> updates = tokens.computeUpdates(TokenTable.create(tokens.getSize()));
-    ledger.execute(new Command.RecordTokens(spec.key(), 0, 1, 0, updates, false)).join();
+    ledger
+        .execute(new Command.RecordTokens(spec.key(), 0, 1, 0, updates, false, Optional.empty()))
+        .join();
     ledger.execute(new Command.CommitJoins(spec.key(), 0, 1, joins)).join();
   }
 

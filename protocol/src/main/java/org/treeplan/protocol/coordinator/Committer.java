@@ -1,6 +1,7 @@
 package org.treeplan.protocol.coordinator;
 
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.function.Consumer;
@@ -9,6 +10,7 @@ import java.util.stream.IntStream;
 import org.treeplan.protocol.ledger.LedgerState;
 import org.treeplan.protocol.ledger.RunHead;
 import org.treeplan.protocol.message.Command;
+import org.treeplan.protocol.message.Deposit;
 import org.treeplan.protocol.message.RoundNotice;
 import org.treeplan.protocol.message.RoundProposal;
 import org.treeplan.protocol.run.RunState;
@@ -20,7 +22,7 @@ import org.treeplan.protocol.token.TokenTable;
  * Executes the ledger commands of one epoch, one at a time, while iterations go on.
  *
  * <pre>
- * record the tokens -> ask the root for their total -> commit the round
+ * deposit a round with an update -> record the tokens -> ask the root for their total -> commit
  * </pre>
  */
 final class Committer {
@@ -33,6 +35,7 @@ final class Committer {
   private final Scheduler scheduler;
   private final int epoch;
   private final AttendanceRecorder recorder;
+  private final Deputies deputies;
   private final RoundSource root;
   private final Consumer<RefusedException> onRefused;
 
@@ -51,12 +54,14 @@ final class Committer {
       Scheduler scheduler,
       int epoch,
       AttendanceRecorder recorder,
+      Deputies deputies,
       RoundSource root,
       Consumer<RefusedException> onRefused) {
     this.run = run;
     this.scheduler = scheduler;
     this.epoch = epoch;
     this.recorder = recorder;
+    this.deputies = deputies;
     this.root = root;
     this.onRefused = onRefused;
   }
@@ -74,12 +79,51 @@ final class Committer {
     if (notice.source() == RoundNotice.Source.LAST_ROUND) {
       onRecorded.run();
     } else {
-      addStep(() -> recordTokens(id, round.tokens(), onRecorded));
+      addStep(
+          () ->
+              depositRound(
+                  id,
+                  notice,
+                  round,
+                  deposit -> recordTokens(id, round.tokens(), deposit, onRecorded)));
     }
     addStep(
         () ->
             root.requestRound(
                 notice, proposal -> sendRound(id, round, proposal, attendanceRevision)));
+  }
+
+  /**
+   * Queues the round of an earlier epoch. Its claims were about that epoch's attendance, and are
+   * dropped. If this fails, the round is lost; the caller reads the outcome from the ledger.
+   */
+  void commitDeposit(Deposit deposit) {
+    Runnable abandon =
+        () -> {
+          run.lostDepositId = deposit.id();
+          finishStep();
+        };
+    addStep(
+        () ->
+            deputies.requestRound(
+                deposit,
+                round ->
+                    round
+                        .map(
+                            proposal ->
+                                createCommit(
+                                    deposit.id(),
+                                    proposal,
+                                    deposit.addedLimitWatts(),
+                                    deposit.updatedAgents()))
+                        .ifPresentOrElse(
+                            command ->
+                                run.callLedger(
+                                    scheduler,
+                                    ledger -> ledger.execute(command),
+                                    reply -> finishStep(),
+                                    refusal -> abandon.run()),
+                            abandon)));
   }
 
   void executeInOrder(Command command, Runnable onExecuted) {
@@ -106,11 +150,42 @@ final class Committer {
         });
   }
 
-  private void recordTokens(long id, TokenTable tokens, Runnable onRecorded) {
+  /** Only the loss of an update keeps homes out, and only under the disclosure rule. */
+  private void depositRound(
+      long id,
+      RoundNotice notice,
+      WorkingTokens.Version round,
+      Consumer<Optional<Deposit>> onDeposit) {
+    if (round.updatedAgents().isEmpty()
+        || !run.spec.request().tree().toOpeningPolicy().isPrivate()) {
+      onDeposit.accept(Optional.empty());
+      return;
+    }
+    long addedLimitWatts = computeAddedLimitWatts(round.tokens());
+    long[] checksums = run.getState().computeChecksums(run.spec.key(), round.tokens());
+    deputies.requestCopies(
+        id,
+        notice.number(),
+        checksums,
+        copies ->
+            onDeposit.accept(
+                Optional.of(
+                        new Deposit(id, copies, checksums, addedLimitWatts, round.updatedAgents()))
+                    .filter(unused -> !copies.isEmpty())));
+  }
+
+  private void recordTokens(
+      long id, TokenTable tokens, Optional<Deposit> deposit, Runnable onRecorded) {
     long key = run.spec.key();
     Command command =
         new Command.RecordTokens(
-            key, epoch, id, baseId, tokens.computeUpdates(baseTokens), run.seenTotals.hasLostRun());
+            key,
+            epoch,
+            id,
+            baseId,
+            tokens.computeUpdates(baseTokens),
+            run.seenTotals.hasLostRun(),
+            deposit);
     run.callLedger(
         scheduler,
         ledger ->
@@ -128,24 +203,12 @@ final class Committer {
 
   private void sendRound(
       long id, WorkingTokens.Version round, RoundProposal proposal, int attendanceRevision) {
-    Command.RoundContent content = createContent(proposal, round.tokens());
+    long addedLimitWatts = computeAddedLimitWatts(round.tokens());
     execute(
-        hasRounds
-            ? new Command.CommitRound(
-                run.spec.key(),
-                epoch,
-                id,
-                baseId,
-                content,
-                proposal.iterationCount(),
-                proposal.certificate(),
-                proposal.checkpoint(),
-                proposal.stopReport(),
-                round.updatedAgents())
-            : new Command.CommitJoins(run.spec.key(), epoch, id, content),
+        createCommit(id, proposal, addedLimitWatts, round.updatedAgents()),
         () -> {
           baseId = id;
-          baseLimitWatts += content.addedLimitWatts();
+          baseLimitWatts += addedLimitWatts;
           baseTokens = round.tokens();
           run.attendance.recordCommit(attendanceRevision);
           run.waitingMembers.recordCommit();
@@ -153,19 +216,38 @@ final class Committer {
         });
   }
 
-  private Command.RoundContent createContent(RoundProposal round, TokenTable tokens) {
-    long addedLimitWatts =
+  private Command createCommit(
+      long id, RoundProposal round, long addedLimitWatts, BitSet updatedAgents) {
+    var content =
+        new Command.RoundContent(
+            round.total(),
+            round.blinding(),
+            addedLimitWatts,
+            round.zoneTotals(),
+            round.zoneBlindings());
+    return hasRounds
+        ? new Command.CommitRound(
+            run.spec.key(),
+            epoch,
+            id,
+            baseId,
+            content,
+            round.iterationCount(),
+            round.certificate(),
+            round.checkpoint(),
+            round.stopReport(),
+            updatedAgents)
+        : new Command.CommitJoins(run.spec.key(), epoch, id, content);
+  }
+
+  private long computeAddedLimitWatts(TokenTable tokens) {
+    long joinedLimitWatts =
         IntStream.range(0, tokens.getSize())
             .filter(agent -> !baseTokens.isJoined(agent) && tokens.isJoined(agent))
             .mapToLong(run.attendance::getPowerLimitWatts)
             .sum();
-    return new Command.RoundContent(
-        round.total(),
-        round.blinding(),
-        // A home may have raised its limit since it joined.
-        Math.max(addedLimitWatts, run.attendance.estimateLimitWatts(tokens) - baseLimitWatts),
-        round.zoneTotals(),
-        round.zoneBlindings());
+    // A home may have raised its limit since it joined.
+    return Math.max(joinedLimitWatts, run.attendance.estimateLimitWatts(tokens) - baseLimitWatts);
   }
 
   private void addStep(Runnable step) {

@@ -5,7 +5,6 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
@@ -63,8 +62,8 @@ final class CoordinatedRun {
   /** The agents that have opened an update. Another role could show one the same change again. */
   final BitSet updateOpeners = new BitSet();
 
-  /** The sums of round 0, from its notice until it is committed or cannot be opened again. */
-  Optional<Iteration.Released> unfinishedJoins = Optional.empty();
+  /** The id of the latest deposit that could not be committed, and is not awaited again. */
+  long lostDepositId;
 
   /** Has the horizon of the current epoch. */
   RunSpec spec;

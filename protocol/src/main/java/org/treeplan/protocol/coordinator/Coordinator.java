@@ -77,7 +77,7 @@ final class Coordinator {
     epochNumber = grant.epoch();
     Layout layout = epoch == null ? takeOver(grant) : epoch.getLayout();
     epoch = new Epoch(run, elected, layout, health, recorder, election::start);
-    epoch.load(elected.head());
+    epoch.start(elected.head());
   }
 
   /**

@@ -55,7 +55,7 @@ final class DecisionCall {
   }
 
   /** The answer may wait for a decision, so it gets the relaxed term. */
-  void start(RoleTask.Reveal task, Consumer<RoleResult> onResult) {
+  void startRelaxed(RoleTask task, Consumer<RoleResult> onResult) {
     sendTask(task, run.lease.getDecisionTerm(false, 0), onResult);
   }
 

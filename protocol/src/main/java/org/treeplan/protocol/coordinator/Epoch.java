@@ -84,6 +84,7 @@ final class Epoch {
             scheduler,
             grant.grant().epoch(),
             recorder,
+            new Deputies(run, scheduler, calls, root, this::getLayout, this::end),
             this::requestRound,
             this::handleRefusal);
     updates = new UpdatePlanner(run);
@@ -94,14 +95,30 @@ final class Epoch {
     lastId = (long) grant.grant().epoch() << Integer.SIZE;
   }
 
-  /** Continues from the committed state {@code head}. */
-  void load(RunHead head) {
+  /** Continues from the committed state {@code head}, and first commits its deposit. */
+  void start(RunHead head) {
+    committer.setBase(head);
+    head.deposit()
+        .filter(deposit -> deposit.id() != run.lostDepositId)
+        .ifPresentOrElse(
+            deposit -> {
+              committer.commitDeposit(deposit);
+              reload();
+            },
+            () -> load(head));
+  }
+
+  private void reload() {
+    committer.readInOrder(state -> state.getHead(run.spec.key()), this::load);
+  }
+
+  private void load(RunHead head) {
     tokens = new WorkingTokens(run.zones, head.tokens());
     hasRounds = head.baseline().state() != RunState.JOINING;
     run.seenTotals.setHistory(head.seenHistory());
     run.lookaheadPolicy.setZones(head.lookaheadZones());
     committer.setBase(head);
-    run.unfinishedJoins = run.unfinishedJoins.filter(unused -> !hasRounds);
+
     iteration = null;
     run.timeline.recordWait("ledger");
     run.waitingMembers.recordReset(head.tokens());
@@ -184,7 +201,6 @@ final class Epoch {
       return;
     }
     if (iteration != null && approved.size() < iteration.countMandatoryPools()) {
-      run.unfinishedJoins = Optional.empty();
       end("it has rejected an update, which it must not open a second time");
       return;
     }
@@ -208,9 +224,6 @@ final class Epoch {
     lastIterationNanos = 0;
     if (notice.source() != RoundNotice.Source.LAST_ROUND) {
       run.waitingMembers.recordNotice(round.updatedAgents());
-    }
-    if (!hasRounds && !run.spec.request().search().isClassic()) {
-      run.unfinishedJoins = Optional.ofNullable(iteration).map(Iteration::getReleased);
     }
     committer.commitRound(
         ++lastId, notice, round, () -> scheduler.execute(() -> takeAction(decision)));
@@ -249,7 +262,7 @@ final class Epoch {
         Order order = decision.order().orElseThrow();
         scheduler.schedule(order.delayNanos(), () -> executeOrder(order));
       }
-      case RELOAD -> committer.readInOrder(state -> state.getHead(run.spec.key()), this::load);
+      case RELOAD -> reload();
       // The roll call needs the last round in the local state, which has it only after a read.
       case FINALIZE ->
           committer.readInOrder(state -> state.getRunId(run.spec.key()), unused -> closeRun());
@@ -273,7 +286,7 @@ final class Epoch {
 
   private void requestRound(RoundNotice notice, Consumer<RoundProposal> onRound) {
     new DecisionCall(run, scheduler, calls, root, this::end)
-        .start(
+        .startRelaxed(
             new RoleTask.Reveal(notice.number()),
             result -> {
               if (!(result instanceof RoleResult.RevealedRound revealed)) {
@@ -296,29 +309,11 @@ final class Epoch {
   private void executeOrder(Order order) {
     lastSignal = order.signal();
     Runnable start = () -> startIteration(order, this::finishIteration);
-    if (run.unfinishedJoins.isPresent() && order.kind() == IterationKind.UPDATE) {
-      repeatJoins(order, run.unfinishedJoins.get());
-    } else if (hasRounds || run.unfinishedJoins.isPresent()) {
+    if (hasRounds) {
       start.run();
     } else {
       preparation.prepareIteration(order.kind(), start);
     }
-  }
-
-  /** New replies would be no novel plans, so they could not count every home. */
-  private void repeatJoins(Order order, Iteration.Released joins) {
-    createIteration(
-            order,
-            joins.poll(),
-            joins.layout(),
-            agent -> false,
-            durationNanos -> {
-              if (Objects.requireNonNull(iteration).findRootTask().isEmpty()) {
-                run.unfinishedJoins = Optional.empty();
-              }
-              finishIteration(durationNanos);
-            })
-        .repeatReports(joins.pools());
   }
 
   /** Passes the iteration's duration to {@code onFinished}. */
@@ -345,17 +340,12 @@ final class Epoch {
         order.kind() == IterationKind.UPDATE
             ? updates.planUpdate(poll.iteration(), hasRounds)
             : agent -> true;
-    createIteration(order, poll, layout, isPolled, onFinished).start();
-  }
-
-  private Iteration createIteration(
-      Order order, Poll poll, Layout cohorts, IntPredicate isPolled, LongConsumer onFinished) {
     IterationContext context =
         new IterationContext(
             run,
             scheduler,
             calls,
-            cohorts,
+            layout,
             tokens.getTable(),
             poll,
             order.zoneSignals(),
@@ -371,7 +361,7 @@ final class Epoch {
             new ReportTree(context, order.signal(), root),
             updates,
             () -> onFinished.accept(scheduler.getNanoTime() - context.startNanos()));
-    return iteration;
+    iteration.start();
   }
 
   private MemberCounts countMembers(IterationKind kind, int lateReplyCount) {
@@ -413,6 +403,9 @@ final class Epoch {
   }
 
   private void end(String cause) {
+    if (scheduler.isCancelled()) {
+      return;
+    }
     LOG.info(
         "Run {} replaces the root of epoch {}: {}", run.spec.id(), grant.grant().epoch(), cause);
     scheduler.cancel();

@@ -11,7 +11,6 @@ import org.jspecify.annotations.Nullable;
 import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.message.LookaheadMode;
 import org.treeplan.protocol.message.Message;
-import org.treeplan.protocol.message.Poll;
 import org.treeplan.protocol.message.RoleTask;
 import org.treeplan.protocol.topology.CohortTree;
 
@@ -26,15 +25,6 @@ import org.treeplan.protocol.topology.CohortTree;
  * In a classic run, each level of the tree takes these steps after the level below it.
  */
 final class Iteration {
-  /** The pools of an iteration, whose masks are sealed to their collectors. */
-  record Released(Poll poll, Layout layout, List<Pool> pools) {}
-
-  /**
-   * The child of the root that opens round 0. If a root fails after its total has been recorded,
-   * this collector reports the same sums to the next (journal/1401-lost-round-zero.md).
-   */
-  private static final int JOIN_NODE = 1;
-
   private final IterationContext context;
   private final CoordinatedRun run;
   private final CohortTree tree;
@@ -62,15 +52,6 @@ final class Iteration {
 
   void start() {
     startWave(0);
-  }
-
-  /** Has the collectors of {@code pools} report them again, in place of {@link #start}. */
-  void repeatReports(List<Pool> pools) {
-    addPools(0, pools);
-  }
-
-  Released getReleased() {
-    return new Released(context.poll(), context.layout(), List.copyOf(releasedPools.values()));
   }
 
   void receiveReply(int gateway, Message.RelayReply reply) {
@@ -211,7 +192,7 @@ final class Iteration {
 
   private int[] assignNodes(List<List<CheckedSum>> pools) {
     if (isWholeUpdate()) {
-      return pools.stream().mapToInt(pool -> context.poll().hasRounds() ? 0 : JOIN_NODE).toArray();
+      return new int[pools.size()];
     }
     return awaitsSubtrees
         ? pools.stream().mapToInt(pool -> pool.get(0).sum().cohort()).toArray()

@@ -14,14 +14,15 @@ import org.treeplan.protocol.authority.DropCounter;
 import org.treeplan.protocol.authority.DropReason;
 import org.treeplan.protocol.authority.RunAuthority;
 import org.treeplan.protocol.message.Call;
-import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.message.Party;
 import org.treeplan.protocol.message.RoleResult;
 import org.treeplan.protocol.message.RoleTask;
 import org.treeplan.protocol.message.Scope;
+import org.treeplan.protocol.message.SealedContent;
 import org.treeplan.protocol.root.Root;
 import org.treeplan.protocol.topology.Role;
 import org.treeplan.protocol.tree.Collector;
+import org.treeplan.protocol.tree.Deputy;
 import org.treeplan.protocol.tree.Holder;
 
 /**
@@ -73,6 +74,12 @@ final class AgentRoles {
     } else if (request.task() instanceof RoleTask.Reveal task) {
       respond.accept(
           createResponse.apply(root == null ? new RoleResult.Declined() : root.revealRound(task)));
+    } else if (request.task() instanceof RoleTask.SealRound task) {
+      respond.accept(createResponse.apply(sealRound(task)));
+    } else if (request.task() instanceof RoleTask.VerifyDeposit task) {
+      respond.accept(createResponse.apply(Deputy.verifyRound(context, task, faultyAgents::add)));
+    } else if (request.task() instanceof RoleTask.RevealDeposit task) {
+      respond.accept(createResponse.apply(Deputy.revealRound(context, task)));
     } else if (request.task() instanceof RoleTask.Decide task) {
       decideOnce(request.id(), task, faultyAgents::add, createResponse).ifPresent(respond);
     } else {
@@ -111,15 +118,10 @@ final class AgentRoles {
     } else if (task instanceof RoleTask.ReleaseMasks release) {
       return enterScope(release.scope(), Role.HOLDER);
     } else if (task instanceof RoleTask.Collect collect) {
-      Scope scope = collect.scope();
-      // The sums of round 0 are reported again to the root of a later epoch.
-      return collect.kind() == IterationKind.UPDATE
-          ? drops.check(
-              context
-                  .getAuthority()
-                  .permitsRole(Role.COLLECTOR, scope.layout(), scope.cohort(), context.getIndex()),
-              DropReason.OUT_OF_ROLE)
-          : enterScope(scope, Role.COLLECTOR);
+      return enterScope(collect.scope(), Role.COLLECTOR);
+    } else if (task instanceof RoleTask.VerifyDeposit || task instanceof RoleTask.RevealDeposit) {
+      // The root has checked the role of the agent to which it has sealed the round.
+      return true;
     }
     return drops.check(
         context.getAuthority().permitsRole(Role.ROOT, 0, 0, context.getIndex()),
@@ -159,6 +161,21 @@ final class AgentRoles {
     } else {
       onResult.accept(Collector.report(context, (RoleTask.Collect) task, onFaulty));
     }
+  }
+
+  private RoleResult sealRound(RoleTask.SealRound task) {
+    Scope scope = task.scope();
+    boolean isPermitted =
+        context
+            .getAuthority()
+            .permitsRole(Role.COLLECTOR, scope.layout(), scope.cohort(), task.deputy().agent());
+    return Optional.ofNullable(root)
+        .filter(unused -> context.getDrops().check(isPermitted, DropReason.OUT_OF_ROLE))
+        .flatMap(current -> current.findRound(task.number()))
+        .map(SealedContent.DepositedRound::new)
+        .map(content -> context.getKey().seal(scope, task.deputy(), content))
+        .<RoleResult>map(RoleResult.SealedRound::new)
+        .orElseGet(RoleResult.Declined::new);
   }
 
   private Holder getHolder(Scope scope) {

@@ -36,6 +36,7 @@ import org.treeplan.protocol.run.RunStatus;
 import org.treeplan.protocol.run.TreeSettings;
 import org.treeplan.protocol.runtime.RefusedException;
 import org.treeplan.protocol.runtime.ReplicatedLog;
+import org.treeplan.protocol.token.TokenTable;
 import org.treeplan.protocol.topology.Roster;
 import org.treeplan.protocol.topology.RosterIndex;
 
@@ -291,6 +292,14 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
   /** Returns the head of an unfinished run, or throws {@link RefusedException}. */
   public synchronized RunHead getHead(long run) {
     return runs.getByKey(run).getHead(getSeenHistory(run));
+  }
+
+  /**
+   * Returns for each zone what the checksum of the root's total plus its blinding value must be, in
+   * a next round with {@code tokens}.
+   */
+  public synchronized long[] computeChecksums(long run, TokenTable tokens) {
+    return runs.getByKey(run).computeChecksums(tokens);
   }
 
   public synchronized long getGateClosureMillis(long run) {

@@ -1,6 +1,8 @@
 package org.treeplan.protocol.ledger;
 
 import java.util.BitSet;
+import java.util.Optional;
+import org.treeplan.protocol.message.Deposit;
 import org.treeplan.protocol.message.RoleTask;
 import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.token.TokenTable;
@@ -12,6 +14,7 @@ import org.treeplan.protocol.token.TokenTable;
  * @param tokens must not be modified
  * @param lookaheadZones see {@link RunSpec#lookaheadZones}
  * @param limitWatts the sum of the joined agents' power limits, as the ledger knows it
+ * @param deposit of a next round whose tokens an earlier epoch has recorded
  */
 public record RunHead(
     RoleTask.Baseline baseline,
@@ -20,7 +23,8 @@ public record RunHead(
     long homeSeedShare,
     BitSet lookaheadZones,
     long limitWatts,
-    SeenHistory seenHistory) {
+    SeenHistory seenHistory,
+    Optional<Deposit> deposit) {
   public boolean includesLookahead() {
     return !lookaheadZones.isEmpty();
   }

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -234,7 +235,7 @@ final class RunRecord {
     if (!next.equals(claim)) {
       requireEpoch(command.previousEpoch());
       claim = next;
-      recorded = Optional.empty();
+      recorded = recorded.filter(tokens -> tokens.deposit().isPresent());
       homeSeedShare = homeSeedShare == 0 ? command.nonce() : homeSeedShare;
     }
   }
@@ -299,6 +300,7 @@ final class RunRecord {
         "lookaheadZones %s does not match the run's zones",
         lookaheadZones);
     spec = spec.withLookaheadZones(lookaheadZones);
+    recorded = Optional.empty();
   }
 
   /** Returns whether {@code command} announces a new total, and is no repetition. */
@@ -555,7 +557,18 @@ final class RunRecord {
         homeSeedShare,
         spec.lookaheadZones(),
         limitWatts,
-        seenHistory);
+        seenHistory,
+        recorded.flatMap(Command.RecordTokens::deposit));
+  }
+
+  /** See {@link LedgerState#computeChecksums}. */
+  long[] computeChecksums(TokenTable next) {
+    long[] zeros = new long[Aggregate.getWidth(getRequest().getSlotCount())];
+    List<long[]> totals = Collections.nCopies(spec.getGrid().getZoneCount(), zeros);
+    return RoundValidator.computeBlindings(
+        spec,
+        state == RunState.JOINING ? totals : profiles.subtractProfiles(spec, next, totals),
+        next);
   }
 
   boolean hasSelections() {

@@ -120,9 +120,16 @@ public sealed interface Command extends Request {
    * @param baseId the id of the latest round, or 0 without one
    * @param updates the tokens that differ from those of the latest round
    * @param hasLostRun whether homes know of a run of the date that a restore has cut
+   * @param deposit lets a later epoch commit the round
    */
   record RecordTokens(
-      long run, int epoch, long id, long baseId, List<TokenUpdate> updates, boolean hasLostRun)
+      long run,
+      int epoch,
+      long id,
+      long baseId,
+      List<TokenUpdate> updates,
+      boolean hasLostRun,
+      Optional<Deposit> deposit)
       implements Fenced {}
 
   /**

@@ -65,7 +65,13 @@ public sealed interface RoleResult {
       SearchStatus status)
       implements RoleResult {}
 
-  /** The answer to {@link RoleTask.Reveal}. */
+  /** The answer to {@link RoleTask.SealRound}. */
+  record SealedRound(byte[] ciphertext) implements RoleResult {}
+
+  /** The answer to {@link RoleTask.VerifyDeposit} if the round matches. */
+  record DepositVerified() implements RoleResult {}
+
+  /** The answer to {@link RoleTask.Reveal} and {@link RoleTask.RevealDeposit}. */
   record RevealedRound(RoundProposal round) implements RoleResult {}
 
   /** The root's part of the {@link TreeHealth}. */

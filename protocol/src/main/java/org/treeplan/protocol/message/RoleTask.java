@@ -116,6 +116,28 @@ public sealed interface RoleTask {
   /** To the root: asks for the round of a {@link RoundNotice}, whose tokens are durable. */
   record Reveal(int number) implements RoleTask {}
 
+  /**
+   * To the root: asks it to seal the round of a {@link RoundNotice} for a {@link Deposit}.
+   *
+   * @param scope has the id of the round, and the cohort that {@code deputy} may collect for
+   */
+  record SealRound(int number, Scope scope, Party deputy) implements RoleTask {}
+
+  /**
+   * To a deputy: asks whether a sealed round matches its tokens.
+   *
+   * @param checksums see {@link RoundProposal#matchesChecksums}
+   */
+  record VerifyDeposit(long id, Sealed round, long[] checksums) implements RoleTask {
+    @Override
+    public Stream<Sealed> streamSealed() {
+      return Stream.of(round);
+    }
+  }
+
+  /** To a deputy: asks for the round of a {@link Deposit}, whose tokens are durable. */
+  record RevealDeposit(long id, Sealed round) implements RoleTask {}
+
   /** The latest committed round, the inherited result, or the total of the standard profiles. */
   record Baseline(RunState state, RoundProposal round) {}
 }

@@ -1,10 +1,12 @@
 package org.treeplan.protocol.message;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import org.treeplan.core.optimize.Certificate;
 import org.treeplan.core.search.StopReport;
 import org.treeplan.protocol.run.ZoneTotals;
+import org.treeplan.protocol.token.LinearChecksum;
 
 /**
  * The root's part of a round. The coordinator adds the tokens.
@@ -24,6 +26,33 @@ public record RoundProposal(
     ZoneTotals zoneTotals,
     long[] zoneBlindings,
     Optional<StopReport> stopReport) {
+
+  /** Returns whether each zone's checksum of its total, plus its blinding value, is as expected. */
+  public boolean matchesChecksums(long[] expected) {
+    long[] blindings = zoneBlindings.length == 0 ? new long[] {blinding} : zoneBlindings;
+    if (blindings.length != expected.length
+        || zoneTotals.words().length != zoneBlindings.length * total.length) {
+      return false;
+    }
+    List<long[]> totals = listZoneTotals();
+    long[] actual = new long[expected.length];
+    Arrays.setAll(actual, zone -> LinearChecksum.compute(totals.get(zone)) + blindings[zone]);
+    return Arrays.equals(actual, expected)
+        && LinearChecksum.compute(total) + blinding == Arrays.stream(actual).sum();
+  }
+
+  /** Returns this round without its bound and its stop report. */
+  public RoundProposal withoutClaims() {
+    return new RoundProposal(
+        total,
+        blinding,
+        iterationCount,
+        Optional.empty(),
+        checkpoint,
+        zoneTotals,
+        zoneBlindings,
+        Optional.empty());
+  }
 
   /** Returns a copy of each zone's total. */
   public List<long[]> listZoneTotals() {

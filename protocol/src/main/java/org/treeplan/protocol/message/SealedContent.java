@@ -76,6 +76,9 @@ public sealed interface SealedContent {
   record Report(List<Proposal> proposals, long[] statistics, int memberCount)
       implements SealedContent {}
 
+  /** Root to its deputy. */
+  record DepositedRound(RoundProposal round) implements SealedContent {}
+
   /** The opened delta section of whole pools. It is accepted or dropped with their tokens. */
   record Proposal(long[] words, int[] pools) {}
 }

@@ -14,6 +14,7 @@ import org.treeplan.protocol.message.Order;
 import org.treeplan.protocol.message.RoleResult;
 import org.treeplan.protocol.message.RoleTask;
 import org.treeplan.protocol.message.RoundNotice;
+import org.treeplan.protocol.message.RoundProposal;
 import org.treeplan.protocol.message.SealedContent;
 import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.run.RunState;
@@ -111,9 +112,13 @@ public final class Root {
     return search.getLoop().approveProposals(offered);
   }
 
+  /** Returns the round of a notice. */
+  public Optional<RoundProposal> findRound(int number) {
+    return withheld.revealRound(number);
+  }
+
   public RoleResult revealRound(RoleTask.Reveal task) {
-    return withheld
-        .revealRound(task.number())
+    return findRound(task.number())
         .<RoleResult>map(RoleResult.RevealedRound::new)
         .orElseGet(RoleResult.Declined::new);
   }

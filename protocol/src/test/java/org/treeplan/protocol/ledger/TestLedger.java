@@ -173,7 +173,13 @@ public final class TestLedger {
         home, new Token(id, 7, 0).withBlindedChecksum(tokens.get(home).getBlindedChecksum()));
     execute(
         new Command.RecordTokens(
-            key, 0, id, head.roundId(), tokens.computeUpdates(head.tokens()), false));
+            key,
+            0,
+            id,
+            head.roundId(),
+            tokens.computeUpdates(head.tokens()),
+            false,
+            Optional.empty()));
     return id;
   }
 

@@ -52,7 +52,13 @@ final class TestRounds {
   static Command.RecordTokens createRecord(
       long run, int epoch, long id, long baseId, TokenTable tokens) {
     return new Command.RecordTokens(
-        run, epoch, id, baseId, tokens.computeUpdates(TokenTable.create(tokens.getSize())), false);
+        run,
+        epoch,
+        id,
+        baseId,
+        tokens.computeUpdates(TokenTable.create(tokens.getSize())),
+        false,
+        Optional.empty());
   }
 
   static Command.CommitRound createCommit(

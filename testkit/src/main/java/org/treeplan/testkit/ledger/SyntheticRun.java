@@ -59,7 +59,8 @@ final class SyntheticRun {
         roundId,
         roundId - 1,
         List.of(new TokenUpdate(nonce, agents, ciphertexts, tags)),
-        false);
+        false,
+        Optional.empty());
   }
 
   Command createJoins() {

@@ -19,7 +19,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.treeplan.cli.client.RunClient;
 import org.treeplan.node.ledgerapi.OpenRunBody.Finalization;
 import org.treeplan.node.ledgerapi.ReplicaView;
-import org.treeplan.protocol.run.TreeSettings;
 
 /**
  * Goes from 1 to 3 to 5 to 3 replicas and then moves each, with the operator's commands, during
@@ -55,7 +54,7 @@ class MembershipIT {
     changeReplicas(7, 4);
 
     cluster.restartGatewaysAndHosts();
-    assertThat(waitForJoinedCount(openRun())).isEqualTo(ChangingCluster.AGENT_COUNT);
+    waitForFinalRun(openRun());
     assertThat(cluster.runCommand("replica", "list").lines().map(line -> line.charAt(0)))
         .containsExactly('5', '6', '7');
     cluster.checkHistory();
@@ -105,9 +104,7 @@ class MembershipIT {
                 .map(ReplicaView::number)
                 .toList()
                 .equals(List.copyOf(members)));
-    // A leader that dies between the record and the commit of round 0 leaves min_movers homes out.
-    assertThat(ChangingCluster.AGENT_COUNT - waitForJoinedCount(run.get()))
-        .isIn(0, TreeSettings.DEFAULT_MIN_MOVERS);
+    waitForFinalRun(run.get());
   }
 
   /** Returns the log message that begins a step of the change; an empty one matches at once. */
@@ -139,9 +136,9 @@ class MembershipIT {
     return cluster.openRun(runCount++, Finalization.CONVERGED, Duration.ofMinutes(3));
   }
 
-  private int waitForJoinedCount(String id) throws Exception {
+  private void waitForFinalRun(String id) throws Exception {
     var runs = new RunClient(cluster.getLedger());
     cluster.waitUntil("run " + id + " is final", () -> runs.getRun(id).isFinal());
-    return runs.getRun(id).joinedCount();
+    assertThat(runs.getRun(id).joinedCount()).isEqualTo(ChangingCluster.AGENT_COUNT);
   }
 }

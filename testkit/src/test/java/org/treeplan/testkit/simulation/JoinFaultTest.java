@@ -18,12 +18,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.attendance.AgentStatus;
-import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.message.Message;
-import org.treeplan.protocol.message.Reply;
 import org.treeplan.protocol.message.RoleTask;
-import org.treeplan.protocol.run.RunStatus;
 import org.treeplan.testkit.simulation.check.RunTruth;
 import org.treeplan.testkit.simulation.scenario.StepObserver;
 
@@ -118,43 +115,6 @@ class JoinFaultTest {
         assertThat(homes.get(agent).getLocalCost(Math.max(0, round.planIndexes()[agent]))).isZero();
       }
     }
-  }
-
-  /** The operator may have the recorded total, so its plans are no longer novel. */
-  @ParameterizedTest
-  @CsvSource({"false, 0", "true, 32"})
-  void finishesARecordedRoundZeroUnlessTheLeaderFails(boolean isLeader, int expectedWaitingCount) {
-    WorkloadRun run = new WorkloadRun(homes.subList(0, 400), 8, agent -> 1);
-    run.simulation.addObserver(
-        new Observer() {
-          private int root;
-          private boolean hasFailed;
-
-          @Override
-          public void onCommit(Command command, Reply reply, byte[] entry) {
-            if (command instanceof Command.ClaimEpoch claim) {
-              root = claim.agent();
-            } else if (command instanceof Command.RecordTokens && !hasFailed) {
-              hasFailed = true;
-              run.simulation.getEvents().schedule(0, this::injectFault);
-            }
-          }
-
-          private void injectFault() {
-            if (isLeader) {
-              run.simulation.getLog().findLeader().orElseThrow().killFor(5 * SECOND);
-            } else {
-              run.simulation.getAgentFaults().crashAgent(root, 20 * SECOND);
-            }
-          }
-        });
-
-    RunTruth truth = run.executeRun(0);
-
-    RunStatus status = run.simulation.getLog().getCommittedState().getRun(truth.getId());
-    assertThat(status.epoch()).isGreaterThan(1);
-    assertThat(status.waitingCount()).isEqualTo(expectedWaitingCount);
-    assertThat(truth.getLatestRound().standardProfileCount()).isEqualTo(expectedWaitingCount);
   }
 
   private static void assertBaseline(WorkloadRun run, RunTruth truth) {

@@ -385,7 +385,7 @@ class RevisedSelectionTest {
   }
 
   @Test
-  void aTotalThatIsLostWithItsRootUsesUpTheNoveltyOfItsPlans() {
+  void aTotalThatIsLostWithItsRootAndItsDeputiesUsesUpTheNoveltyOfItsPlans() {
     SimulatedDate date = createPricedDate();
     date.executeRun(PRICES);
     date.raisePlans(IntStream.range(0, 48), 20);
@@ -397,8 +397,12 @@ class RevisedSelectionTest {
           public void onCommit(Command command, Reply reply, byte[] entry) {
             if (command instanceof Command.ClaimEpoch claim) {
               root = claim.agent();
-            } else if (command instanceof Command.RecordTokens) {
-              IntStream.of(root, 0)
+            } else if (command instanceof Command.RecordTokens record
+                && record.deposit().isPresent()) {
+              IntStream.concat(
+                      IntStream.of(root, 0),
+                      record.deposit().get().copies().stream()
+                          .mapToInt(copy -> copy.deputy().agent()))
                   .forEach(
                       agent ->
                           date.simulation
@@ -412,8 +416,8 @@ class RevisedSelectionTest {
     date.executeRun(PRICES);
 
     assertThat(date.streamWaitingAgents()).hasSize(48);
-    // The two homes that have failed are offline instead.
-    assertThat(date.getStatus().waitingCount()).isBetween(46, 48);
+    // The five homes that have failed are offline instead.
+    assertThat(date.getStatus().waitingCount()).isBetween(43, 48);
   }
 
   @Test

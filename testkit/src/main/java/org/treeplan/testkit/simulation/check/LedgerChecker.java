@@ -12,6 +12,7 @@ import org.treeplan.protocol.message.Call;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.Reply;
+import org.treeplan.protocol.message.Scope;
 import org.treeplan.protocol.run.Round;
 import org.treeplan.testkit.simulation.Observer;
 import org.treeplan.testkit.simulation.SimulatedLog;
@@ -30,6 +31,7 @@ public final class LedgerChecker implements Observer {
   private final RoundChecker rounds;
 
   private final Set<RoundId> committedRounds = new HashSet<>();
+  private final Set<RoundId> depositedRounds = new HashSet<>();
   private final Map<Long, Integer> epochsByRun = new HashMap<>();
 
   public LedgerChecker(Simulation simulation, RoundChecker rounds) {
@@ -67,15 +69,24 @@ public final class LedgerChecker implements Observer {
     }
     if (command instanceof Command.ClaimEpoch claim) {
       epochsByRun.merge(claim.run(), claim.previousEpoch() + 1, Math::max);
+    } else if (command instanceof Command.RecordTokens record && record.deposit().isPresent()) {
+      requireCurrentEpoch(record.run(), Scope.getEpoch(record.id()));
+      depositedRounds.add(new RoundId(record.run(), record.id()));
     } else if (command instanceof Command.CommitRound commit) {
-      int epoch = epochsByRun.getOrDefault(commit.run(), 0);
-      long proposerEpoch = commit.id() >> Integer.SIZE;
-      require(
-          proposerEpoch == epoch,
-          Invariant.FENCED,
-          () -> "a round of epoch " + proposerEpoch + " is accepted in epoch " + epoch);
-      committedRounds.add(new RoundId(commit.run(), commit.id()));
+      RoundId round = new RoundId(commit.run(), commit.id());
+      requireCurrentEpoch(
+          commit.run(),
+          depositedRounds.contains(round) ? commit.epoch() : Scope.getEpoch(commit.id()));
+      committedRounds.add(round);
     }
+  }
+
+  private void requireCurrentEpoch(long run, int proposerEpoch) {
+    int epoch = epochsByRun.getOrDefault(run, 0);
+    require(
+        proposerEpoch == epoch,
+        Invariant.FENCED,
+        () -> "a round of epoch " + proposerEpoch + " is accepted in epoch " + epoch);
   }
 
   /**

@@ -83,7 +83,10 @@ final class DeviceOutputs implements Observer {
                       .getRounds()
                       .isEmpty()
                   == (output == DeviceFault.Output.ROOT_JOINS);
-      case ROOT_ANY_FIELD -> isRound || findResult(message, RoleResult.Decision.class).isPresent();
+      case ROOT_ANY_FIELD ->
+          isRound
+              || findResult(message, RoleResult.SealedRound.class).isPresent()
+              || findResult(message, RoleResult.Decision.class).isPresent();
     };
   }
 

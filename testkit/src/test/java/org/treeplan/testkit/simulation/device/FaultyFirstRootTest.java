@@ -21,7 +21,7 @@ import org.treeplan.testkit.simulation.scenario.Scenario;
 
 /**
  * The root damages the total of round 0, which the operator has then seen. The default plans are no
- * longer novel, so only the same sums can count every home.
+ * longer novel, so only a deputy's copy of that total can count every home.
  */
 class FaultyFirstRootTest {
   private static final int MIN_MOVERS = 8;

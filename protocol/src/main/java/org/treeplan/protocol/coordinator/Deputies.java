@@ -1,0 +1,191 @@
+package org.treeplan.protocol.coordinator;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.treeplan.core.plan.Aggregate;
+import org.treeplan.protocol.authority.DropReason;
+import org.treeplan.protocol.message.Call;
+import org.treeplan.protocol.message.Deposit;
+import org.treeplan.protocol.message.Party;
+import org.treeplan.protocol.message.RoleResult;
+import org.treeplan.protocol.message.RoleTask;
+import org.treeplan.protocol.message.RoundProposal;
+import org.treeplan.protocol.message.Scope;
+import org.treeplan.protocol.message.Sealed;
+import org.treeplan.protocol.runtime.CancellableScheduler;
+import org.treeplan.protocol.runtime.Scheduler;
+import org.treeplan.protocol.timing.StepWait;
+import org.treeplan.protocol.timing.Timeouts;
+
+/**
+ * One epoch's requests for {@link Deposit}s. The plans of an update are not novel once their tokens
+ * are recorded, so a total that was lost then would keep {@code min_movers} homes per zone waiting.
+ *
+ * <pre>
+ * the root seals the round -> deputies verify it -> (record) -> the root or a deputy reveals it
+ * </pre>
+ */
+final class Deputies {
+  /** Deputies are among the collector candidates of this cohort, which every tree has. */
+  private static final int DEPUTY_COHORT = 1;
+
+  /** As many deputies as it takes to confirm an accusation of the root. */
+  private static final int DEPUTY_COUNT = 3;
+
+  private final CoordinatedRun run;
+  private final Scheduler scheduler;
+  private final RoleCalls calls;
+  private final Party root;
+  private final Supplier<Layout> layout;
+  private final Consumer<String> endEpoch;
+
+  Deputies(
+      CoordinatedRun run,
+      Scheduler scheduler,
+      RoleCalls calls,
+      Party root,
+      Supplier<Layout> layout,
+      Consumer<String> endEpoch) {
+    this.run = run;
+    this.scheduler = scheduler;
+    this.calls = calls;
+    this.root = root;
+    this.layout = layout;
+    this.endEpoch = endEpoch;
+  }
+
+  /**
+   * Passes on the copies of the root's round {@code number} that deputies have verified. Ends the
+   * epoch instead if the root fails.
+   */
+  void requestCopies(long id, int number, long[] checksums, Consumer<List<Deposit.Copy>> onCopies) {
+    List<Party> deputies = chooseDeputies();
+    if (deputies.isEmpty()) {
+      onCopies.accept(List.of());
+    }
+    List<Deposit.Copy> copies = new ArrayList<>();
+    Scope scope = new Scope(id, layout.get().getNumber(), DEPUTY_COHORT);
+    for (Party deputy : deputies) {
+      new DecisionCall(run, scheduler, calls, root, endEpoch)
+          .startRelaxed(
+              new RoleTask.SealRound(number, scope, deputy),
+              result -> {
+                if (!(result instanceof RoleResult.SealedRound sealed)) {
+                  endEpoch.accept("it has restarted, or reports damaged input");
+                  return;
+                }
+                copies.add(
+                    new Deposit.Copy(
+                        deputy, new Sealed(root.agent(), DEPUTY_COHORT, sealed.ciphertext())));
+                if (copies.size() == deputies.size()) {
+                  verifyCopies(id, copies, checksums, onCopies);
+                }
+              });
+    }
+  }
+
+  /** Passes on the round of {@code deposit}, or empty if no deputy can reveal it in time. */
+  void requestRound(Deposit deposit, Consumer<Optional<RoundProposal>> onRound) {
+    CancellableScheduler timers = new CancellableScheduler(scheduler);
+    Consumer<Optional<RoundProposal>> finish =
+        round -> {
+          if (!timers.isCancelled()) {
+            timers.cancel();
+            onRound.accept(round);
+          }
+        };
+    timers.schedule(
+        Math.min(
+            Timeouts.MAX_LATENCY_NANOS,
+            TimeUnit.MILLISECONDS.toNanos(Math.max(1, run.getMillisUntilClose())) / 4),
+        () -> finish.accept(Optional.empty()));
+    List<Deposit.Copy> pending = new ArrayList<>(deposit.copies());
+    for (Deposit.Copy copy : deposit.copies()) {
+      sendRepeatedly(
+          calls.createRequest(
+              copy.deputy(),
+              new RoleTask.RevealDeposit(deposit.id(), copy.round()),
+              result -> {
+                pending.remove(copy);
+                Optional<RoundProposal> round = findIntactRound(deposit, copy.deputy(), result);
+                if (round.isPresent() || pending.isEmpty()) {
+                  finish.accept(round);
+                }
+              }),
+          timers);
+    }
+  }
+
+  /** Excludes a {@code deputy} that reveals another round than it has verified. */
+  private Optional<RoundProposal> findIntactRound(
+      Deposit deposit, Party deputy, RoleResult result) {
+    if (!(result instanceof RoleResult.RevealedRound revealed)) {
+      return Optional.empty();
+    }
+    if (revealed.round().total().length == Aggregate.getWidth(run.spec.request().getSlotCount())
+        && revealed.round().matchesChecksums(deposit.checksums())) {
+      return Optional.of(revealed.round().withoutClaims())
+          .filter(round -> DecisionChecker.isValid(run.spec, round));
+    }
+    run.environment.drops().recordDrop(DropReason.CHECKSUM);
+    run.attendance.excludeFaulty(
+        deputy.agent(), "the round that it reveals as a deputy is damaged");
+    return Optional.empty();
+  }
+
+  /** After a change of the leader, the deputy may still be looking for a gateway. */
+  private void sendRepeatedly(Call.RoleRequest request, Scheduler timers) {
+    run.sendRequest(request);
+    timers.schedule(Timeouts.RESEND_NANOS, () -> sendRepeatedly(request, timers));
+  }
+
+  /** Returns agents on different hosts, none of which is the root's. */
+  private List<Party> chooseDeputies() {
+    List<Party> deputies = new ArrayList<>();
+    Set<Integer> hosts = new HashSet<>(Set.of(run.getHost(root.agent())));
+    for (int count = 0; count < DEPUTY_COUNT; count++) {
+      layout
+          .get()
+          .chooseCollector(DEPUTY_COHORT, agent -> !hosts.contains(run.getHost(agent)))
+          .ifPresent(
+              deputy -> {
+                deputies.add(deputy);
+                hosts.add(run.getHost(deputy.agent()));
+              });
+    }
+    return deputies;
+  }
+
+  private void verifyCopies(
+      long id, List<Deposit.Copy> copies, long[] checksums, Consumer<List<Deposit.Copy>> onCopies) {
+    calls.callAll(
+        CoordinatedRun.Step.COLLECT,
+        copies.stream()
+            .map(
+                copy ->
+                    new RoleCalls.Assignment(
+                        copy.deputy(), new RoleTask.VerifyDeposit(id, copy.round(), checksums)))
+            .toList(),
+        RoleResult.DepositVerified.class,
+        new StepWait(StepWait.Completeness.ANY, 0, 0),
+        results -> {
+          List<Deposit.Copy> verified =
+              IntStream.range(0, copies.size())
+                  .filter(index -> results.get(index).isPresent())
+                  .mapToObj(copies::get)
+                  .toList();
+          if (run.attendance.isFaulty(root.agent())) {
+            endEpoch.accept("its round does not match the tokens");
+          } else {
+            onCopies.accept(verified);
+          }
+        });
+  }
+}
