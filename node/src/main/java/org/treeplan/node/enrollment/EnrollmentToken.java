@@ -1,5 +1,7 @@
 package org.treeplan.node.enrollment;
 
+import java.util.function.UnaryOperator;
+
 import java.io.ByteArrayInputStream;
 import java.nio.charset.StandardCharsets;
 import java.security.cert.CertificateException;
@@ -21,15 +23,16 @@ public record EnrollmentToken(String secret, List<Endpoint> replicas, X509Certif
 
   /** Returns {@code treeplan1.<secret>.<replicas>.<CA>}; the last two are URL-safe Base64. */
   public String encode() {
+    return createEncoder(replicas, authority).apply(secret);
+  }
+
+  /** Returns {@link #encode} as a function of the secret. */
+  public static UnaryOperator<String> createEncoder(List<Endpoint> replicas, X509Certificate authority) {
     Base64.Encoder base64 = Base64.getUrlEncoder().withoutPadding();
     String addresses = replicas.stream().map(Endpoint::toString).collect(Collectors.joining(","));
     try {
-      return String.join(
-          ".",
-          VERSION_PREFIX,
-          secret,
-          base64.encodeToString(addresses.getBytes(StandardCharsets.UTF_8)),
-          base64.encodeToString(authority.getEncoded()));
+      String suffix = base64.encodeToString(addresses.getBytes(StandardCharsets.UTF_8)) + "." + base64.encodeToString(authority.getEncoded());
+      return secret -> VERSION_PREFIX + "." + secret + "." + suffix;
     } catch (CertificateException e) {
       throw new IllegalStateException("the CA certificate cannot be encoded", e);
     }

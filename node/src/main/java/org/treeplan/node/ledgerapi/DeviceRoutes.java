@@ -1,5 +1,8 @@
 package org.treeplan.node.ledgerapi;
 
+import java.util.function.Function;
+import org.treeplan.protocol.ledger.LedgerState;
+
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import java.time.InstantSource;
@@ -36,7 +39,11 @@ import org.treeplan.protocol.runtime.RefusedException.Reason;
  */
 final class DeviceRoutes {
   private final RegistryAccess access;
-  private final RedemptionQueue redemptions;
+  private final LedgerState state;
+
+/** A batch completes once the local state includes it. */
+private final RedemptionQueue redemptions;
+
   private final Supplier<ClusterConfig> cluster;
   private final CertificateAuthority authority;
   private final InstantSource clock;
@@ -47,7 +54,8 @@ final class DeviceRoutes {
       CertificateAuthority authority,
       InstantSource clock) {
     access = new RegistryAccess(ledger);
-    redemptions = new RedemptionQueue(ledger::execute);
+    state = ledger.getLocalState();
+ redemptions = new RedemptionQueue(command -> ledger.execute(command).thenCompose(reply -> ledger.read(latest -> reply)));
     this.cluster = cluster;
     this.authority = authority;
     this.clock = clock;
@@ -68,14 +76,21 @@ final class DeviceRoutes {
             Fingerprints.hashBytes(request.tlsPublicKey()),
             request.agentPublicKey(),
             request.fallbackWatts());
-    return access
-        .readRegistry(registry -> needsRedemption(registry, command))
-        .thenCompose(
-            isNeeded ->
-                isNeeded ? redemptions.submitRedemption(command) : CompletableFuture.allOf())
-        .thenCompose(redeemed -> access.readRegistry(registry -> findRedeemer(registry, command)))
+    return checkRedemption(command)
+        .thenCompose(isNeeded -> isNeeded ? redemptions.submitRedemption(command) : CompletableFuture.allOf())
         .thenApplyAsync(
-            redeemer -> createResponse(redeemer, request), Requests.getExecutor(context));
+            redeemed -> createResponse(state.readRegistry(registry -> findRedeemer(registry, command)), request),
+            Requests.getExecutor(context));
+  }
+
+  /** The log decides on a redemption, so only the other outcomes need the latest state. */
+  private CompletableFuture<Boolean> checkRedemption(RegistryCommand.Redeem command) {
+    Function<Registry, Boolean> check = registry -> needsRedemption(registry, command);
+    try {
+      return state.readRegistry(check) ? CompletableFuture.completedFuture(true) : access.readRegistry(check);
+    } catch (RefusedException e) {
+      return access.readRegistry(check);
+    }
   }
 
   /** Returns false for a repeated request, and refuses an invalid one. */
@@ -152,7 +167,6 @@ final class DeviceRoutes {
 
   /** Certifies no name that the home supplied, so that it cannot pose as a replica. */
   private String issueCertificate(int host, byte[] tlsPublicKey) {
-    return Pem.encode(
-        authority.issueCertificate(host, Certificates.decodePublicKey(tlsPublicKey), List.of()));
+    return authority.issuePemCertificate(host, Certificates.decodePublicKey(tlsPublicKey), List.of());
   }
 }

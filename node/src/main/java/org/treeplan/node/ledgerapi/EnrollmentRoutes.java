@@ -1,5 +1,7 @@
 package org.treeplan.node.ledgerapi;
 
+import java.util.function.UnaryOperator;
+
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import java.time.Duration;
@@ -170,8 +172,7 @@ final class EnrollmentRoutes {
         .thenCompose(
             done -> access.readRegistry(registry -> listInvitations(registry, hashesById.values())))
         .thenApplyAsync(
-            invitations ->
-                invitations.stream().map(invitation -> createToken(invitation, seed)).toList(),
+            invitations -> createTokens(invitations, seed),
             Requests.getExecutor(context));
   }
 
@@ -182,14 +183,11 @@ final class EnrollmentRoutes {
         .toList();
   }
 
-  private IssuedToken createToken(Invitation invitation, byte[] seed) {
-    EnrollmentToken token =
-        new EnrollmentToken(
-            Secrets.deriveToken(seed, invitation.agentId()),
-            cluster.get().listApiAddresses(),
-            authority.getCertificate());
-    return new IssuedToken(
-        invitation.agentId(), token.encode(), Instant.ofEpochMilli(invitation.expiresAtMillis()));
+  private List<IssuedToken> createTokens(List<Invitation> invitations, byte[] seed) {
+    UnaryOperator<String> encoder = EnrollmentToken.createEncoder(cluster.get().listApiAddresses(), authority.getCertificate());
+    return invitations.stream()
+        .map(invitation -> new IssuedToken(invitation.agentId(), encoder.apply(Secrets.deriveToken(seed, invitation.agentId())), Instant.ofEpochMilli(invitation.expiresAtMillis())))
+        .toList();
   }
 
   private CompletableFuture<?> revokeAgent(Context context) {

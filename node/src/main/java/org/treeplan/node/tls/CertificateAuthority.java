@@ -26,7 +26,7 @@ import org.bouncycastle.cert.X509v3CertificateBuilder;
 import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
 import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
-import org.bouncycastle.operator.OperatorCreationException;
+import org.bouncycastle.operator.OperatorCreationException;import org.bouncycastle.operator.ContentSigner;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.bouncycastle.util.IPAddress;
 import org.treeplan.node.crypto.AuthorityKey;
@@ -80,7 +80,7 @@ public final class CertificateAuthority {
               .addExtension(
                   Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign | KeyUsage.cRLSign));
       return new CertificateAuthority(
-          signCertificate(builder, keys.getPrivate()), keys.getPrivate());
+          Pem.decodeCertificate(signCertificate(builder, keys.getPrivate())), keys.getPrivate());
     } catch (IOException | GeneralSecurityException | OperatorCreationException e) {
       throw new IllegalStateException("cannot create the CA certificate", e);
     }
@@ -115,6 +115,11 @@ public final class CertificateAuthority {
    *     Generic HTTPS clients check only these, so a host must not be given a replica's name
    */
   public X509Certificate issueCertificate(int peer, PublicKey publicKey, List<String> names) {
+    return Pem.decodeCertificate(issuePemCertificate(peer, publicKey, names));
+  }
+
+  /** Like {@link #issueCertificate}, as PEM text. */
+  public String issuePemCertificate(int peer, PublicKey publicKey, List<String> names) {
     GeneralName[] alternativeNames =
         Stream.concat(LOOPBACK_NAMES.stream(), names.stream())
             .distinct()
@@ -155,14 +160,10 @@ public final class CertificateAuthority {
             new JcaX509ExtensionUtils().createSubjectKeyIdentifier(publicKey));
   }
 
-  private static X509Certificate signCertificate(X509v3CertificateBuilder builder, PrivateKey key)
-      throws GeneralSecurityException, OperatorCreationException {
-    return new JcaX509CertificateConverter()
-        .getCertificate(
-            builder.build(
-                new JcaContentSignerBuilder("SHA256withECDSA")
-                    .setProvider(NativeProvider.getSignatureProvider())
-                    .build(key)));
+  private static String signCertificate(X509v3CertificateBuilder builder, PrivateKey key)
+      throws IOException, OperatorCreationException {
+    ContentSigner signer = new JcaContentSignerBuilder("SHA256withECDSA").setProvider(NativeProvider.getSignatureProvider()).build(key);
+    return Pem.encode("CERTIFICATE", builder.build(signer).getEncoded());
   }
 
   /** Returns 32 bytes that only a holder of the CA key can compute from {@code input}. */

@@ -40,7 +40,7 @@ public final class Pem {
     return encode("PRIVATE KEY", privateKey.getEncoded());
   }
 
-  private static String encode(String type, byte[] content) {
+  static String encode(String type, byte[] content) {
     StringWriter text = new StringWriter();
     try (PemWriter writer = new PemWriter(text)) {
       writer.writeObject(new PemObject(type, content));

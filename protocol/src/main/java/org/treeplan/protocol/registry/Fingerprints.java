@@ -1,5 +1,8 @@
 package org.treeplan.protocol.registry;
 
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+
 import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
 import org.bouncycastle.crypto.digests.SHA256Digest;
@@ -9,11 +12,11 @@ public final class Fingerprints {
   private Fingerprints() {}
 
   public static String hashBytes(byte[] bytes) {
-    SHA256Digest digest = new SHA256Digest();
-    digest.update(bytes, 0, bytes.length);
-    byte[] hash = new byte[digest.getDigestSize()];
-    digest.doFinal(hash, 0);
-    return HexFormat.of().formatHex(hash);
+    try {
+      return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(bytes));
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("SHA-256 is unavailable", e);
+    }
   }
 
   public static String hashToken(String token) {

@@ -78,8 +78,8 @@ public final class LedgerLoadCommand implements Callable<Integer> {
   @Option(
       names = "--steps",
       split = ",",
-      description = "Of runs, pages, snapshot, restart, failover and grid (default: all).")
-  private Set<String> steps = Set.of("runs", "pages", "snapshot", "restart", "failover", "grid");
+      description = "Of enroll, runs, pages, snapshot, restart, failover and grid (default: all).")
+  private Set<String> steps = Set.of("enroll", "runs", "pages", "snapshot", "restart", "failover", "grid");
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -102,8 +102,9 @@ public final class LedgerLoadCommand implements Callable<Integer> {
               cleanup.addResource(
                   new RemoteLog(
                       RaftConfig.read(replica.resolve("config"), replica.resolve("data")))));
-      if (isNew) {
-        var enrollment = new SyntheticEnrollment(cluster, homeCount);
+      if (isNew && !steps.contains("enroll")) {
+ load.timer.measureStep("append the enrollments", load::appendEnrollments);
+ } else if (isNew) { var enrollment = new SyntheticEnrollment(cluster, homeCount);
         load.timer.measureStep("invite", enrollment::inviteHomes);
         load.timer.measureStep("enroll", enrollment::enrollHomes);
       }
@@ -174,6 +175,11 @@ public final class LedgerLoadCommand implements Callable<Integer> {
         timer.measureStep("grid clear", () -> api.sendRequest("DELETE", "/v1/grid", null));
         System.out.println("zones: " + spec.getGrid().getZoneCount());
       }
+    }
+
+    void appendEnrollments() throws IOException, InterruptedException {
+      int leader = findLeader();
+      SyntheticEnrollment.createCommands(homeCount, System.currentTimeMillis()).forEach(command -> log.submit(leader, EntryKind.COMMAND, LedgerFormat.encodeCommand(command)).join());
     }
 
     private RunSpec openRun() throws IOException, InterruptedException {

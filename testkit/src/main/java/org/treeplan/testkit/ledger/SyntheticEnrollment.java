@@ -1,5 +1,14 @@
 package org.treeplan.testkit.ledger;
 
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.treeplan.protocol.message.Command;
+import org.treeplan.protocol.registry.Fingerprints;
+import org.treeplan.protocol.registry.Invitation;
+import org.treeplan.protocol.registry.RegistryCommand;
+
 import java.io.BufferedInputStream;
 import java.io.EOFException;
 import java.io.IOException;
@@ -46,6 +55,22 @@ final class SyntheticEnrollment {
   SyntheticEnrollment(ClusterClient cluster, int homeCount) {
     this.cluster = cluster;
     secrets = new String[homeCount];
+  }
+
+  /** Returns the log entries of {@code homeCount} enrollments, for a test that skips the HTTP API. */
+  static Stream<Command> createCommands(int homeCount, long nowMillis) {
+    int batchSize = EnrollmentBodies.MAX_INVITEE_COUNT;
+    return IntStream.iterate(0, first -> first < homeCount, first -> first + batchSize)
+        .mapToObj(first -> IntStream.range(first, Math.min(homeCount, first + batchSize))
+             .mapToObj(home -> new Invitation(Fingerprints.hashToken("token " + home), SyntheticRun.getAgentId(home), 8000L + home % 4000, nowMillis + Duration.ofDays(30).toMillis(), false)).toList())
+        .flatMap(invitations -> Stream.of(
+            new Command.Administer(new RegistryCommand.Invite(invitations)),
+            new Command.RedeemInvitations(invitations.stream().map(SyntheticEnrollment::createRedemption).toList())));
+  }
+
+  private static RegistryCommand.Redeem createRedemption(Invitation invitation) {
+    String key = Fingerprints.hashToken(invitation.agentId());
+    return new RegistryCommand.Redeem(invitation.tokenHash(), Optional.empty(), key, HexFormat.of().parseHex(key), new int[0]);
   }
 
   void inviteHomes() throws IOException, InterruptedException {
