@@ -26,6 +26,7 @@ import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.runtime.RefusedException;
 import org.treeplan.protocol.runtime.Scheduler;
+import org.treeplan.protocol.timing.Timeouts;
 
 /**
  * Keeps the {@link RoundStore} current. It fetches a run's tokens when the search settles and when
@@ -39,6 +40,7 @@ final class RoundSynchronizer {
   /** Spreads the queries that are not urgent over 2 s per 40,000 agents. */
   private static final long SPREAD_NANOS_PER_AGENT = 50_000;
 
+  private static final int HOMES_PER_BACKUP_TURN = 2000;
   private static final long DISK_RETRY_NANOS = 1_000_000_000;
 
   private static final class RunState {
@@ -239,7 +241,7 @@ final class RoundSynchronizer {
 
     var unused =
         fetchTokens(new Query.RoundSelector(run.id(), false, Optional.empty()))
-            .thenCompose(round -> storeFetchedRound(round, state))
+            .thenCompose(round -> storeFetchedRound(round, state, run.agentCount()))
             .whenComplete(
                 (reply, failure) -> {
                   if (failure != null) {
@@ -274,7 +276,8 @@ final class RoundSynchronizer {
     }
   }
 
-  private CompletableFuture<?> storeFetchedRound(Reply.Tokens reply, RunState state) {
+  private CompletableFuture<?> storeFetchedRound(
+      Reply.Tokens reply, RunState state, int agentCount) {
     KnownRound round = KnownRound.create(reply, ledgerTimeMillis.getAsLong());
     state.fetchedRound = reply.round();
     if (reply.round() >= state.storedRound && !state.isComplete) {
@@ -288,7 +291,26 @@ final class RoundSynchronizer {
     state.polled = null;
     state.resultDate = reply.request().date();
     storeFinalRounds();
-    return backups.restoreBackups(reply).thenCompose(restored -> storeBackups(reply, round, state));
+    return backups
+        .restoreBackups(reply)
+        .thenCompose(restored -> awaitBackupTurn(reply, state, agentCount))
+        .thenCompose(isDue -> storeBackups(reply, round, state));
+  }
+
+  /** All homes learn of a run's close at once. A host of several agents paces its own backups. */
+  private CompletableFuture<?> awaitBackupTurn(Reply.Tokens reply, RunState state, int agentCount) {
+    int[] agents = reply.agents();
+    boolean isFirst = agents.length == 1 && !state.isComplete && reply.backedUpRows().isEmpty();
+    int turn = isFirst ? agents[0] % Math.max(1, agentCount) / HOMES_PER_BACKUP_TURN : 0;
+    var isDue = new CompletableFuture<Boolean>();
+    if (turn == 0) {
+      isDue.complete(true);
+    } else {
+      scheduler.schedule(
+          Timeouts.BACKUP_NANOS_PER_HOME * HOMES_PER_BACKUP_TURN * turn,
+          () -> isDue.complete(true));
+    }
+    return isDue;
   }
 
   /** An earlier process may have taken a request that it could not back up. */

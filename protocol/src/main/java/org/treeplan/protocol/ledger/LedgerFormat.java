@@ -24,7 +24,7 @@ import org.treeplan.protocol.schema.MalformedDataException;
  * <pre>
  * entry:    | version (1 byte) | Command |
  * snapshot: | version (1 byte) | length, Head | run count | run | run | ...
- * run:      | length, run without backups | block count | length, backups | ...
+ * run:      | length, run without backups | shard count | {@link BackupShard} | ...
  * </pre>
  */
 public final class LedgerFormat {
@@ -99,7 +99,7 @@ public final class LedgerFormat {
   }
 
   /** Reads a length and a block. */
-  static <T> T readBlock(DataInputStream input, Codec<T> codec) throws IOException {
+  private static <T> T readBlock(DataInputStream input, Codec<T> codec) throws IOException {
     int length = input.readInt();
     byte[] block = input.readNBytes(length);
     // A message that is truncated between two fields would decode without an error.

@@ -5,7 +5,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.run.RunSpec;
@@ -26,6 +25,9 @@ final class RunFinalizer {
   /** When this replica first saw each run closed. */
   private final LruCache<Long, Long> closedAtMillis =
       new LruCache<>(RunCatalog.MAX_UNFINISHED_RUNS);
+
+  /** The search for a missing backup continues at this roster index. */
+  private int lastAwaitedIndex;
 
   RunFinalizer(Ledger ledger, IntPredicate isHostConnected) {
     this.ledger = ledger;
@@ -62,11 +64,16 @@ final class RunFinalizer {
 
   private boolean awaitsBackups(RunRecord run) {
     RosterIndex roster = state.createRosterIndex(run.getSpec().roster());
-    return IntStream.range(0, roster.getSize())
-        .anyMatch(
-            index ->
-                run.getTokens().isJoined(index)
-                    && !run.getBackupTable().hasBackup(roster.getAgentNumber(index))
-                    && isHostConnected.test(roster.getHost(index)));
+    int size = roster.getSize();
+    for (int offset = 0; offset < size; offset++) {
+      int index = (lastAwaitedIndex + offset) % size;
+      if (run.getTokens().isJoined(index)
+          && !run.getBackupTable().hasBackup(roster.getAgentNumber(index))
+          && isHostConnected.test(roster.getHost(index))) {
+        lastAwaitedIndex = index;
+        return true;
+      }
+    }
+    return false;
   }
 }

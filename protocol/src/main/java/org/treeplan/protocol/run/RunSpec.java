@@ -2,7 +2,9 @@ package org.treeplan.protocol.run;
 
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.treeplan.core.grid.Grid;
+import org.treeplan.protocol.timing.Timeouts;
 import org.treeplan.protocol.topology.Roster;
 import org.treeplan.protocol.topology.RosterIndex;
 import org.treeplan.protocol.topology.ZoneIndex;
@@ -97,7 +99,12 @@ public record RunSpec(
 
   /** Returns how long the final entry waits for the hosts' backups of the last round, at most. */
   public long getBackupTimeoutMillis() {
-    return Math.min(getMarginMillis() / 4, MAX_BACKUP_TIMEOUT_MILLIS);
+    long windowMillis = request.cutoffMillis() - windowStartMillis;
+    long turnsMillis =
+        TimeUnit.NANOSECONDS.toMillis(Timeouts.BACKUP_NANOS_PER_HOME * roster.getAgentCount());
+    return Math.max(
+        Math.min(getMarginMillis() / 4, MAX_BACKUP_TIMEOUT_MILLIS),
+        Math.min(windowMillis / 10, turnsMillis * 3 / 2));
   }
 
   /** Returns when the ledger stops accepting rounds after round 0. */

@@ -32,6 +32,9 @@ public final class Timeouts {
   /** Roles and keys are set up this long before a run's start. */
   public static final long WARM_UP_MILLIS = 30_000;
 
+  /** Homes store their backups in the order of their numbers, so that the ledger refuses none. */
+  public static final long BACKUP_NANOS_PER_HOME = 20_000;
+
   private static final long QUEUEING_NANOS_PER_HOST = 100_000;
 
   private Timeouts() {}
