@@ -86,6 +86,16 @@ public record AttendanceTable(
     if (update.baseRevision() != revision) {
       return this;
     }
+    if (update.changes().isEmpty() && conditions.length == agentCount) {
+      return new AttendanceTable(
+          revision + 1,
+          conditions,
+          lastSeenSeconds,
+          versionNumbers,
+          versions,
+          Optional.of(update.health()),
+          counts);
+    }
     AttendanceTable next =
         new AttendanceTable(
             revision + 1,

@@ -15,9 +15,7 @@ import org.treeplan.protocol.topology.RosterIndex;
 public final class RunAttendance {
   private final RosterIndex roster;
   private final AttendanceTable table;
-  private final BitSet joinedAgents = new BitSet();
-
-  private final BitSet waitingAgents = new BitSet();
+  private final BitSet joinedAgents;
   private final long finalizedAtMillis;
   private final int[] conditionCounts = new int[2 * AgentCondition.values().length];
   private final int[] statusCounts = new int[AgentStatus.values().length];
@@ -28,14 +26,13 @@ public final class RunAttendance {
     this.roster = new RosterIndex(roster, Integer.MAX_VALUE);
     this.table = table;
     this.finalizedAtMillis = finalizedAtMillis;
+    joinedAgents = tokens.selectJoined();
     for (int agent = 0; agent < getSize(); agent++) {
-      joinedAgents.set(agent, tokens.isJoined(agent));
-      waitingAgents.set(
-          agent,
-          getStatus(agent) == AgentStatus.WAITING
-              && getCondition(agent) != AgentCondition.TOO_FEW_ENROLLED);
-      statusCounts[getStatus(agent).ordinal()]++;
-      conditionCounts[getCountIndex(getCondition(agent), isJoined(agent))]++;
+      conditionCounts[getCountIndex(getCondition(agent), tokens.isJoined(agent))]++;
+    }
+    for (AgentCondition condition : AgentCondition.values()) {
+      statusCounts[getStatus(condition, false).ordinal()] += countAgents(condition, false);
+      statusCounts[getStatus(condition, true).ordinal()] += countAgents(condition, true);
     }
     if (table.counts().isPresent()) {
       AttendanceCounts stored = table.counts().get();
@@ -78,11 +75,15 @@ public final class RunAttendance {
 
   /** A committed token outranks the coordinator's report, which can be older. */
   public AgentStatus getStatus(int agent) {
-    return switch (getCondition(agent)) {
-      case UNREPORTED -> isJoined(agent) ? AgentStatus.SELECTED : AgentStatus.OFFLINE;
+    return getStatus(getCondition(agent), isJoined(agent));
+  }
+
+  private static AgentStatus getStatus(AgentCondition condition, boolean isJoined) {
+    return switch (condition) {
+      case UNREPORTED -> isJoined ? AgentStatus.SELECTED : AgentStatus.OFFLINE;
       case UNREACHABLE -> AgentStatus.OFFLINE;
-      case HAS_PLANS -> isJoined(agent) ? AgentStatus.SELECTED : AgentStatus.WAITING;
-      case NO_PLANS -> isJoined(agent) ? AgentStatus.SELECTED : AgentStatus.NO_PLANS;
+      case HAS_PLANS -> isJoined ? AgentStatus.SELECTED : AgentStatus.WAITING;
+      case NO_PLANS -> isJoined ? AgentStatus.SELECTED : AgentStatus.NO_PLANS;
       case LOST_PLANS -> AgentStatus.NO_PLANS;
       case TOO_FEW_ENROLLED, HAS_REVISION, UNREACHABLE_WITH_REVISION -> AgentStatus.WAITING;
       case FAULTY -> AgentStatus.FAULTY;
@@ -125,7 +126,12 @@ public final class RunAttendance {
   /** Counts, by zone of {@code grid}, the agents whose latest plans lack their counted plan. */
   public int[] countWaitingAgents(RunGrid grid) {
     int[] zoneCounts = new int[grid.grid().getZoneCount()];
-    waitingAgents.stream().forEach(agent -> zoneCounts[grid.getZone(agent)]++);
+    for (int agent = 0; agent < getSize() && countAgents(AgentStatus.WAITING) > 0; agent++) {
+      if (getStatus(agent) == AgentStatus.WAITING
+          && getCondition(agent) != AgentCondition.TOO_FEW_ENROLLED) {
+        zoneCounts[grid.getZone(agent)]++;
+      }
+    }
     return table.counts().map(stored -> stored.zoneWaitingCounts().clone()).orElse(zoneCounts);
   }
 

@@ -52,6 +52,11 @@ public final class SoftwareInventory {
   /** Returns the group of {@code host} in a result of {@link #listHostGroups}. */
   public static Optional<SoftwareReport.HostGroup> findGroup(
       List<SoftwareReport.HostGroup> groups, int host) {
-    return groups.stream().filter(group -> group.hosts().get(host)).findAny();
+    for (SoftwareReport.HostGroup group : groups) {
+      if (group.hosts().get(host)) {
+        return Optional.of(group);
+      }
+    }
+    return Optional.empty();
   }
 }

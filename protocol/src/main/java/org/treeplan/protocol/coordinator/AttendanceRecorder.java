@@ -14,9 +14,9 @@ import java.util.stream.IntStream;
 import org.treeplan.protocol.attendance.AgentCondition;
 import org.treeplan.protocol.attendance.AttendanceTable;
 import org.treeplan.protocol.attendance.AttendanceUpdate;
-import org.treeplan.protocol.attendance.RunAttendance;
 import org.treeplan.protocol.attendance.SoftwareInventory;
 import org.treeplan.protocol.message.Command;
+import org.treeplan.protocol.message.CommittedTokens;
 import org.treeplan.protocol.message.MemberStatus;
 import org.treeplan.protocol.registry.Registry;
 import org.treeplan.protocol.run.TreeHealth;
@@ -31,6 +31,14 @@ import org.treeplan.protocol.token.TokenTable;
  */
 final class AttendanceRecorder {
   private static final long INTERVAL_NANOS = 1_000_000_000;
+
+  /**
+   * A larger roster is compared in turns, so that the event loop never waits long for a comparison.
+   */
+  private static final int SLICE_SIZE = 1 << 16;
+
+  private static final long MIN_SLICE_INTERVAL_NANOS = 150_000_000;
+
   private static final Codec<TreeHealth> HEALTH = Codec.of(TreeHealth.class);
 
   private record Observation(AgentCondition condition, String version) {}
@@ -45,6 +53,7 @@ final class AttendanceRecorder {
   private OptionalLong startedNanos = OptionalLong.empty();
 
   private long silenceTimeoutNanos;
+  private int nextSlice;
   private CompletableFuture<?> lastCommit = CompletableFuture.completedFuture(null);
 
   AttendanceRecorder(CoordinatedRun run, Supplier<TreeHealth> health) {
@@ -55,26 +64,40 @@ final class AttendanceRecorder {
   /** One update is due at the close, after which the coordinator is stopped. */
   void start() {
     long untilCloseNanos = TimeUnit.MILLISECONDS.toNanos(run.getMillisUntilClose());
-    run.scheduler.schedule(
-        untilCloseNanos > 0 ? Math.min(INTERVAL_NANOS, untilCloseNanos) : INTERVAL_NANOS,
-        this::commitChanges);
+    long intervalNanos = Math.max(MIN_SLICE_INTERVAL_NANOS, INTERVAL_NANOS / getSliceCount());
+    boolean isLast = untilCloseNanos > 0 && untilCloseNanos <= intervalNanos;
+    run.scheduler.schedule(isLast ? untilCloseNanos : intervalNanos, () -> commitChanges(isLast));
+  }
+
+  private int getSliceCount() {
+    return 1 + (run.rosterPolicy.roster().getSize() - 1) / SLICE_SIZE;
   }
 
   /** Returns the command that brings the ledger up to date, unless it is. */
   Optional<Command> createCommand() {
+    return createCommand(0, run.rosterPolicy.roster().getSize());
+  }
+
+  private Optional<Command> createSliceCommand() {
+    int start = nextSlice * SLICE_SIZE;
+    nextSlice = (nextSlice + 1) % getSliceCount();
+    return createCommand(start, Math.min(start + SLICE_SIZE, run.rosterPolicy.roster().getSize()));
+  }
+
+  private Optional<Command> createCommand(int start, int end) {
     // The log can abandon the run between two reads, and before this coordinator is stopped.
     synchronized (run.getState()) {
       return run.getState().getCommittedTokens(run.spec.key()).tokens().getSize() == 0
           ? Optional.empty()
-          : createUpdate();
+          : createUpdate(start, end);
     }
   }
 
-  private Optional<Command> createUpdate() {
+  private Optional<Command> createUpdate(int start, int end) {
     AttendanceTable stored = run.getState().getAttendanceTable(run.spec.key());
-    List<AttendanceUpdate.Change> changes = listChanges(stored);
+    List<AttendanceUpdate.Change> changes = listChanges(stored, start, end);
     TreeHealth reported = health.get();
-    TreeHealth latest = reported.rootAgent() < 0 ? stored.getHealth() : reported;
+    TreeHealth latest = reported.rootAgent() < 0 || start > 0 ? stored.getHealth() : reported;
     return changes.isEmpty()
             && Arrays.equals(HEALTH.encode(latest), HEALTH.encode(stored.getHealth()))
         ? Optional.empty()
@@ -83,23 +106,24 @@ final class AttendanceRecorder {
                 run.spec.key(), new AttendanceUpdate(stored.revision(), changes, latest)));
   }
 
-  private void commitChanges() {
+  private void commitChanges(boolean includesAll) {
     start();
     if (lastCommit.isDone()) {
-      createCommand().ifPresent(command -> lastCommit = run.environment.ledger().execute(command));
+      (includesAll ? createCommand() : createSliceCommand())
+          .ifPresent(command -> lastCommit = run.environment.ledger().execute(command));
     }
   }
 
-  private List<AttendanceUpdate.Change> listChanges(AttendanceTable stored) {
+  private List<AttendanceUpdate.Change> listChanges(AttendanceTable stored, int start, int end) {
     List<SoftwareReport.HostGroup> groups =
         run.environment
             .ledger()
             .getSoftware()
             .listHostGroups(run.environment.wallClockMillis().getAsLong());
-    RunAttendance committed = run.getState().getAttendance(run.spec.id());
-    TokenTable committedTokens = run.getState().getCommittedTokens(run.spec.key()).tokens();
+
+    CommittedTokens committed = run.getState().getCommittedTokens(run.spec.key());
     long nowNanos = run.scheduler.getNanoTime();
-    if (startedNanos.isEmpty() && run.getState().getRun(run.spec.id()).latestRound().isPresent()) {
+    if (startedNanos.isEmpty() && committed.round() >= 0) {
       startedNanos = OptionalLong.of(nowNanos);
     }
     // Hosts probe less often the more of them there are.
@@ -108,14 +132,14 @@ final class AttendanceRecorder {
             + Timeouts.computeQueueingNanos(run.getState().readRegistry(Registry::getHostCount));
     Map<Observation, IntStream.Builder> changedAgents = new LinkedHashMap<>();
     SoftwareReport.HostGroup group = null;
-    for (int agent = 0; agent < run.rosterPolicy.roster().getSize(); agent++) {
+    for (int agent = start; agent < end; agent++) {
       AgentCondition previous = stored.getCondition(agent);
-      if (agent == 0 || run.getHost(agent) != run.getHost(agent - 1)) {
+      if (agent == start || run.getHost(agent) != run.getHost(agent - 1)) {
         group = SoftwareInventory.findGroup(groups, run.getHost(agent)).orElse(null);
       }
       AgentCondition condition =
           group == null || group.isCompatible()
-              ? observeCondition(agent, committed, committedTokens, nowNanos)
+              ? observeCondition(agent, previous, committed.tokens(), nowNanos)
               : AgentCondition.WRONG_WIRE_VERSION;
       String version = group == null ? "" : group.version();
       boolean hasNewVersion =
@@ -147,15 +171,15 @@ final class AttendanceRecorder {
 
   /** An agent that has not yet answered this coordinator keeps what the previous one recorded. */
   private AgentCondition observeCondition(
-      int agent, RunAttendance committed, TokenTable committedTokens, long nowNanos) {
-    AgentCondition previous = committed.getCondition(agent);
+      int agent, AgentCondition previous, TokenTable committedTokens, long nowNanos) {
     MemberStatus status = run.attendance.getStatus(agent);
     AgentCondition answered =
         switch (status) {
           case UNKNOWN -> previous;
           case NO_PLANS -> AgentCondition.NO_PLANS;
           case WAITING, OPTED_OUT, ACTIVE ->
-              committed.isJoined(agent) && run.waitingMembers.isWaitingIn(committedTokens, agent)
+              committedTokens.isJoined(agent)
+                      && run.waitingMembers.isWaitingIn(committedTokens, agent)
                   ? AgentCondition.HAS_REVISION
                   : AgentCondition.HAS_PLANS;
           case UNRESOLVED -> AgentCondition.LOST_PLANS;
