@@ -1,7 +1,5 @@
 package org.treeplan.node.enrollment;
 
-import java.util.function.UnaryOperator;
-
 import java.io.ByteArrayInputStream;
 import java.nio.charset.StandardCharsets;
 import java.security.cert.CertificateException;
@@ -9,6 +7,7 @@ import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.util.Base64;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.treeplan.node.config.Endpoint;
@@ -27,11 +26,15 @@ public record EnrollmentToken(String secret, List<Endpoint> replicas, X509Certif
   }
 
   /** Returns {@link #encode} as a function of the secret. */
-  public static UnaryOperator<String> createEncoder(List<Endpoint> replicas, X509Certificate authority) {
+  public static UnaryOperator<String> createEncoder(
+      List<Endpoint> replicas, X509Certificate authority) {
     Base64.Encoder base64 = Base64.getUrlEncoder().withoutPadding();
     String addresses = replicas.stream().map(Endpoint::toString).collect(Collectors.joining(","));
     try {
-      String suffix = base64.encodeToString(addresses.getBytes(StandardCharsets.UTF_8)) + "." + base64.encodeToString(authority.getEncoded());
+      String suffix =
+          base64.encodeToString(addresses.getBytes(StandardCharsets.UTF_8))
+              + "."
+              + base64.encodeToString(authority.getEncoded());
       return secret -> VERSION_PREFIX + "." + secret + "." + suffix;
     } catch (CertificateException e) {
       throw new IllegalStateException("the CA certificate cannot be encoded", e);

@@ -1,8 +1,5 @@
 package org.treeplan.node.ledgerapi;
 
-import java.util.function.Function;
-import org.treeplan.protocol.ledger.LedgerState;
-
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import java.time.InstantSource;
@@ -10,6 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.treeplan.node.config.ClusterConfig;
 import org.treeplan.node.config.Endpoint;
@@ -21,8 +19,8 @@ import org.treeplan.node.enrollment.RenewalSignature;
 import org.treeplan.node.http.Requests;
 import org.treeplan.node.tls.CertificateAuthority;
 import org.treeplan.node.tls.Certificates;
-import org.treeplan.node.tls.Pem;
 import org.treeplan.protocol.ledger.Ledger;
+import org.treeplan.protocol.ledger.LedgerState;
 import org.treeplan.protocol.ledger.RedemptionQueue;
 import org.treeplan.protocol.registry.AgentRecord;
 import org.treeplan.protocol.registry.FallbackCurve;
@@ -41,8 +39,8 @@ final class DeviceRoutes {
   private final RegistryAccess access;
   private final LedgerState state;
 
-/** A batch completes once the local state includes it. */
-private final RedemptionQueue redemptions;
+  /** A batch completes once the local state includes it. */
+  private final RedemptionQueue redemptions;
 
   private final Supplier<ClusterConfig> cluster;
   private final CertificateAuthority authority;
@@ -55,7 +53,9 @@ private final RedemptionQueue redemptions;
       InstantSource clock) {
     access = new RegistryAccess(ledger);
     state = ledger.getLocalState();
- redemptions = new RedemptionQueue(command -> ledger.execute(command).thenCompose(reply -> ledger.read(latest -> reply)));
+    redemptions =
+        new RedemptionQueue(
+            command -> ledger.execute(command).thenCompose(reply -> ledger.read(latest -> reply)));
     this.cluster = cluster;
     this.authority = authority;
     this.clock = clock;
@@ -77,9 +77,13 @@ private final RedemptionQueue redemptions;
             request.agentPublicKey(),
             request.fallbackWatts());
     return checkRedemption(command)
-        .thenCompose(isNeeded -> isNeeded ? redemptions.submitRedemption(command) : CompletableFuture.allOf())
+        .thenCompose(
+            isNeeded ->
+                isNeeded ? redemptions.submitRedemption(command) : CompletableFuture.allOf())
         .thenApplyAsync(
-            redeemed -> createResponse(state.readRegistry(registry -> findRedeemer(registry, command)), request),
+            redeemed ->
+                createResponse(
+                    state.readRegistry(registry -> findRedeemer(registry, command)), request),
             Requests.getExecutor(context));
   }
 
@@ -87,7 +91,9 @@ private final RedemptionQueue redemptions;
   private CompletableFuture<Boolean> checkRedemption(RegistryCommand.Redeem command) {
     Function<Registry, Boolean> check = registry -> needsRedemption(registry, command);
     try {
-      return state.readRegistry(check) ? CompletableFuture.completedFuture(true) : access.readRegistry(check);
+      return state.readRegistry(check)
+          ? CompletableFuture.completedFuture(true)
+          : access.readRegistry(check);
     } catch (RefusedException e) {
       return access.readRegistry(check);
     }
@@ -167,6 +173,7 @@ private final RedemptionQueue redemptions;
 
   /** Certifies no name that the home supplied, so that it cannot pose as a replica. */
   private String issueCertificate(int host, byte[] tlsPublicKey) {
-    return authority.issuePemCertificate(host, Certificates.decodePublicKey(tlsPublicKey), List.of());
+    return authority.issuePemCertificate(
+        host, Certificates.decodePublicKey(tlsPublicKey), List.of());
   }
 }

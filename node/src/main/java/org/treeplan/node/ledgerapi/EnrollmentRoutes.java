@@ -1,7 +1,5 @@
 package org.treeplan.node.ledgerapi;
 
-import java.util.function.UnaryOperator;
-
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import java.time.Duration;
@@ -16,6 +14,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.treeplan.node.config.ClientConfig;
 import org.treeplan.node.config.ClusterConfig;
@@ -172,8 +171,7 @@ final class EnrollmentRoutes {
         .thenCompose(
             done -> access.readRegistry(registry -> listInvitations(registry, hashesById.values())))
         .thenApplyAsync(
-            invitations -> createTokens(invitations, seed),
-            Requests.getExecutor(context));
+            invitations -> createTokens(invitations, seed), Requests.getExecutor(context));
   }
 
   private static List<Invitation> listInvitations(
@@ -184,9 +182,15 @@ final class EnrollmentRoutes {
   }
 
   private List<IssuedToken> createTokens(List<Invitation> invitations, byte[] seed) {
-    UnaryOperator<String> encoder = EnrollmentToken.createEncoder(cluster.get().listApiAddresses(), authority.getCertificate());
+    UnaryOperator<String> encoder =
+        EnrollmentToken.createEncoder(cluster.get().listApiAddresses(), authority.getCertificate());
     return invitations.stream()
-        .map(invitation -> new IssuedToken(invitation.agentId(), encoder.apply(Secrets.deriveToken(seed, invitation.agentId())), Instant.ofEpochMilli(invitation.expiresAtMillis())))
+        .map(
+            invitation ->
+                new IssuedToken(
+                    invitation.agentId(),
+                    encoder.apply(Secrets.deriveToken(seed, invitation.agentId())),
+                    Instant.ofEpochMilli(invitation.expiresAtMillis())))
         .toList();
   }
 

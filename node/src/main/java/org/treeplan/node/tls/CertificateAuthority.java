@@ -23,10 +23,10 @@ import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
-import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
 import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
-import org.bouncycastle.operator.OperatorCreationException;import org.bouncycastle.operator.ContentSigner;
+import org.bouncycastle.operator.ContentSigner;
+import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.bouncycastle.util.IPAddress;
 import org.treeplan.node.crypto.AuthorityKey;
@@ -162,7 +162,10 @@ public final class CertificateAuthority {
 
   private static String signCertificate(X509v3CertificateBuilder builder, PrivateKey key)
       throws IOException, OperatorCreationException {
-    ContentSigner signer = new JcaContentSignerBuilder("SHA256withECDSA").setProvider(NativeProvider.getSignatureProvider()).build(key);
+    ContentSigner signer =
+        new JcaContentSignerBuilder("SHA256withECDSA")
+            .setProvider(NativeProvider.getSignatureProvider())
+            .build(key);
     return Pem.encode("CERTIFICATE", builder.build(signer).getEncoded());
   }
 

@@ -52,6 +52,8 @@ public final class ReplicaNode {
     } else if (message instanceof Message.Forwarded forwarded
         && forwarded.call() instanceof Call.LedgerRequest request) {
       ledgerNode.serveRequest(peer, forwarded.peer(), request);
+    } else if (message instanceof Message.GroupQuery group) {
+      ledgerNode.serveGroup(peer, group);
     } else if (message instanceof Message.RelayReply reply) {
       findCoordinator(reply.run()).ifPresent(coordinator -> coordinator.receiveReply(peer, reply));
     } else if (message instanceof Message.Presence presence) {

@@ -28,6 +28,7 @@ public final class GatewayNode implements Gateway {
   private final DropCounter drops;
   private final ReplicaSelector replicas;
   private final PresenceReporter presence;
+  private final QueryGrouper queries;
   private final Map<Long, Relay> relays = new HashMap<>();
 
   /** The hosts whose probe has had no answer, for lack of a leader. */
@@ -42,6 +43,7 @@ public final class GatewayNode implements Gateway {
     this.drops = drops;
     replicas = new ReplicaSelector(scheduler);
     presence = new PresenceReporter(scheduler, network, this::hasLeader);
+    queries = new QueryGrouper(scheduler, network, presence);
   }
 
   @Override
@@ -78,8 +80,8 @@ public final class GatewayNode implements Gateway {
       findRunList().ifPresentOrElse(list -> network.send(host, list), () -> probingHosts.set(host));
     } else if (message instanceof Message.Forwarded forwarded
         && Peers.isReplica(forwarded.peer())
-        && forwarded.call() instanceof Call.LedgerRequest) {
-      network.send(selectReplica(forwarded.peer()), new Message.Forwarded(host, forwarded.call()));
+        && forwarded.call() instanceof Call.LedgerRequest request) {
+      queries.forwardRequest(selectReplica(forwarded.peer()), host, request);
     } else if (message instanceof Message.Forwarded forwarded
         && network.getReplicas().contains(forwarded.peer())
         && forwarded.call() instanceof Call.RoleResponse) {
@@ -100,6 +102,8 @@ public final class GatewayNode implements Gateway {
       if (presence.hasHost(forwarded.peer())) {
         network.send(forwarded.peer(), new Message.Forwarded(replica, forwarded.call()));
       }
+    } else if (message instanceof Message.GroupReply reply) {
+      queries.deliverReply(replica, reply);
     } else if (message instanceof Message.RunList list) {
       replicas.recordLeader(replica);
       receiveRunList(list);

@@ -52,6 +52,10 @@ final class PresenceReporter {
     return hosts.get(host);
   }
 
+  int getHostCount() {
+    return hostCount;
+  }
+
   IntStream streamHosts() {
     return hosts.stream();
   }

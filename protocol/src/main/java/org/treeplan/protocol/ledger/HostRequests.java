@@ -5,8 +5,10 @@ import static org.treeplan.protocol.runtime.RefusedException.Reason.INVALID;
 
 import java.time.LocalDate;
 import java.time.format.DateTimeParseException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
@@ -17,10 +19,12 @@ import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.authority.DropReason;
 import org.treeplan.protocol.authority.Grant;
 import org.treeplan.protocol.message.Command;
+import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.Query;
 import org.treeplan.protocol.message.Reply;
 import org.treeplan.protocol.message.Request;
 import org.treeplan.protocol.registry.AgentRecord;
+import org.treeplan.protocol.registry.Registry;
 import org.treeplan.protocol.run.Conversion;
 import org.treeplan.protocol.run.Round;
 import org.treeplan.protocol.run.RunPhase;
@@ -51,16 +55,12 @@ final class HostRequests {
   }
 
   CompletableFuture<Reply> serveRequest(int host, Request request) {
-    int maxCount = getMaxItemCount(host, request);
-    if (countItems(request) > maxCount) {
-      return CompletableFuture.completedFuture(
-          new Reply.Refused(INVALID, "the request exceeds the limit of " + maxCount + " items"));
-    }
-    if (request instanceof Query.Linearizable query) {
-      return barrier.awaitLatestState().thenApply(unused -> answerQuery(host, query));
+    Optional<Reply> refusal = checkSize(host, request);
+    if (refusal.isPresent()) {
+      return CompletableFuture.completedFuture(refusal.get());
     }
     if (request instanceof Query query) {
-      return readLocalFirst(() -> answerQuery(host, query));
+      return readState(query, () -> answerQuery(host, query));
     }
     if (!(request instanceof Command.StoreBackups store)
         || store.backups().stream()
@@ -72,6 +72,68 @@ final class HostRequests {
     }
     return readLocalFirst(() -> authorizeBackups(host, store))
         .thenComposeAsync(backupQueue::submitCommand, environment.scheduler());
+  }
+
+  /** Serves a query that {@link Query#canBeGrouped}. */
+  CompletableFuture<Message.GroupReply> serveGroup(List<Message.Caller> callers, Query query) {
+    return checkSize(callers.get(0).host(), query)
+        .map(refusal -> CompletableFuture.completedFuture(repeatReply(refusal, callers)))
+        .orElseGet(
+            () ->
+                readState(
+                    query,
+                    () -> state.readRegistry(registry -> answerGroup(callers, query, registry))));
+  }
+
+  /** Addresses a {@code reply} without rows to all {@code callers}. */
+  static Message.GroupReply repeatReply(Reply reply, List<Message.Caller> callers) {
+    return new Message.GroupReply(
+        reply,
+        callers.stream().map(caller -> new Message.Recipient(caller, 0, new int[0])).toList());
+  }
+
+  private Message.GroupReply answerGroup(
+      List<Message.Caller> callers, Query query, Registry registry) {
+    int[] hosts = callers.stream().mapToInt(Message.Caller::host).toArray();
+    Reply reply = state.readRuns(runs -> answerSharedQuery(hosts, query, runs));
+    int[] numbers = listRowAgents(reply);
+    List<Message.Recipient> recipients = new ArrayList<>();
+    int end = 0;
+    for (Message.Caller caller : callers) {
+      int start = end;
+      while (end < numbers.length && registry.getHostNumber(numbers[end]) == caller.host()) {
+        end++;
+      }
+      recipients.add(
+          new Message.Recipient(
+              caller,
+              end - start,
+              end == start ? new int[0] : registry.getFallbackWatts(numbers[start])));
+    }
+    return new Message.GroupReply(reply, recipients);
+  }
+
+  private static int[] listRowAgents(Reply reply) {
+    if (reply instanceof Reply.Spec definition) {
+      return Arrays.stream(definition.inheritingAgents())
+          .map(definition.spec().createRosterIndex()::getAgentNumber)
+          .toArray();
+    }
+    return reply instanceof Reply.Tokens tokens ? tokens.agents() : new int[0];
+  }
+
+  private Optional<Reply> checkSize(int host, Request request) {
+    int maxCount = getMaxItemCount(host, request);
+    return countItems(request) > maxCount
+        ? Optional.of(
+            new Reply.Refused(INVALID, "the request exceeds the limit of " + maxCount + " items"))
+        : Optional.empty();
+  }
+
+  private <T> CompletableFuture<T> readState(Query query, Supplier<T> reader) {
+    return query instanceof Query.Linearizable
+        ? barrier.awaitLatestState().thenApply(unused -> reader.get())
+        : readLocalFirst(reader);
   }
 
   /** A pending request and its reply take memory in proportion to the host's own agents. */
@@ -131,8 +193,8 @@ final class HostRequests {
   private Reply answerQuery(int host, Query query) {
     return state.readRuns(
         runs -> {
-          if (query instanceof Query.GetTokens tokens) {
-            return readTokens(host, tokens, runs);
+          if (query.canBeGrouped()) {
+            return answerSharedQuery(new int[] {host}, query, runs);
           }
           if (query instanceof Query.GetAgents agents) {
             return new Reply.Agents(
@@ -146,9 +208,7 @@ final class HostRequests {
                                 state.readRegistry(registry -> registry.isRemoved(agent.number()))))
                     .toList());
           }
-          if (query instanceof Query.GetGateways) {
-            return state.readRegistry(Reply.Gateways::read);
-          }
+
           if (query instanceof Query.GetHosts hosts) {
             FORBIDDEN.require(!Peers.isHost(host), "only a gateway may look up hosts");
             return new Reply.Hosts(
@@ -160,12 +220,7 @@ final class HostRequests {
                             .toList()),
                 state.getFirstEnrolledHost());
           }
-          if (query instanceof Query.GetSpec spec) {
-            return describeRun(runs, runs.getByKey(spec.run()), host);
-          }
-          if (query instanceof Query.GetRuns listing) {
-            return listRuns(runs, listing.date());
-          }
+
           if (query instanceof Query.GetJoin join) {
             requireOwner(host, join.agent());
             return runs.findNewest(join.date(), phase -> phase != RunPhase.ABANDONED)
@@ -179,12 +234,25 @@ final class HostRequests {
         });
   }
 
-  private Reply describeRun(RunCatalog runs, RunRecord run, int host) {
+  /** Returns a reply with the rows of all the ascending {@code hosts}. */
+  private Reply answerSharedQuery(int[] hosts, Query query, RunCatalog runs) {
+    if (query instanceof Query.GetTokens tokens) {
+      return readTokens(hosts, tokens, runs);
+    }
+    if (query instanceof Query.GetSpec spec) {
+      return describeRun(runs, runs.getByKey(spec.run()), hosts);
+    }
+    return query instanceof Query.GetRuns listing
+        ? listRuns(runs, listing.date())
+        : state.readRegistry(Reply.Gateways::read);
+  }
+
+  private Reply describeRun(RunCatalog runs, RunRecord run, int[] hosts) {
     run.requireUnfinished();
     RunSpec spec = run.getSpec();
     Optional<RunRecord> base = spec.request().findBase().map(runs::getByKey);
     RosterIndex roster = state.createRosterIndex(spec.roster());
-    int[] numbers = base.isEmpty() ? new int[0] : listAgentNumbers(host, roster);
+    int[] numbers = base.isEmpty() ? new int[0] : listAgentNumbers(hosts, roster);
     return new Reply.Spec(
         spec.withoutUncheckedNodes(),
         state.getFirstEnrolledHost(),
@@ -194,12 +262,14 @@ final class HostRequests {
         runs.listRecordedKeys(spec.request().date()));
   }
 
-  /** Returns the ascending numbers of the agents of {@code host} that are in {@code roster}. */
-  private int[] listAgentNumbers(int host, RosterIndex roster) {
-    return state
-        .readRegistry(registry -> registry.streamAgentNumbers(host))
-        .filter(agent -> roster.findIndex(agent) >= 0)
-        .toArray();
+  /** Returns the ascending numbers of the agents of {@code hosts} that are in {@code roster}. */
+  private int[] listAgentNumbers(int[] hosts, RosterIndex roster) {
+    return state.readRegistry(
+        registry ->
+            Arrays.stream(hosts)
+                .flatMap(registry::streamAgentNumbers)
+                .filter(agent -> roster.findIndex(agent) >= 0)
+                .toArray());
   }
 
   private Reply listRuns(RunCatalog runs, String date) {
@@ -232,7 +302,7 @@ final class HostRequests {
         spec.request().getFirstRun(spec.key()));
   }
 
-  private Reply readTokens(int host, Query.GetTokens query, RunCatalog runs) {
+  private Reply readTokens(int[] hosts, Query.GetTokens query, RunCatalog runs) {
     Query.RoundSelector selector = query.selector();
     RunRecord run =
         selector.byDate() ? runs.getByDate(selector.name()) : runs.getById(selector.name());
@@ -242,7 +312,7 @@ final class HostRequests {
       return new Reply.Done();
     }
     RosterIndex roster = state.createRosterIndex(spec.roster());
-    int[] numbers = listAgentNumbers(host, roster);
+    int[] numbers = listAgentNumbers(hosts, roster);
     int[] indexes = Arrays.stream(numbers).map(roster::findIndex).toArray();
     TokenTable tokens = run.getTokens(round, indexes);
     return new Reply.Tokens(
@@ -252,10 +322,8 @@ final class HostRequests {
         round.number(),
         round.isFinal(),
         numbers,
-        Arrays.stream(numbers)
-            .mapToObj(this::getAgent)
-            .mapToLong(AgentRecord::dailyWattHours)
-            .toArray(),
+        state.readRegistry(
+            registry -> Arrays.stream(numbers).mapToLong(registry::getDailyWattHours).toArray()),
         tokens,
         spec.openedAtMillis(),
         Aggregate.getWatts(round.total()),
@@ -280,6 +348,10 @@ final class HostRequests {
   }
 
   private void requireOwner(int host, int agent) {
-    FORBIDDEN.require(getAgent(agent).host() == host, "agent %d is not on host %d", agent, host);
+    FORBIDDEN.require(
+        state.readRegistry(registry -> registry.getHostNumber(agent)) == host,
+        "agent %d is not on host %d",
+        agent,
+        host);
   }
 }

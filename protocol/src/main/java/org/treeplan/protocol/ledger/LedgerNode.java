@@ -1,11 +1,13 @@
 package org.treeplan.protocol.ledger;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,7 +19,6 @@ import org.treeplan.protocol.registry.Registry;
 import org.treeplan.protocol.run.Round;
 import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.run.RunSpec;
-import org.treeplan.protocol.run.RunStatus;
 import org.treeplan.protocol.runtime.RefusedException;
 import org.treeplan.protocol.runtime.Scheduler;
 import org.treeplan.protocol.timing.Timeouts;
@@ -32,6 +33,9 @@ public final class LedgerNode {
   private static final int MAX_PENDING_REQUESTS_PER_PEER = 256;
   private static final int MAX_PENDING_REQUESTS_PER_HOME = 16;
 
+  /** So many homes of a pending group take the memory of one request. */
+  private static final int GROUPED_HOMES_PER_REQUEST = 8;
+
   private final ReplicaEnvironment environment;
   private final LedgerState state;
   private final HostRequests requests;
@@ -42,7 +46,7 @@ public final class LedgerNode {
   /** Present while this replica leads. */
   private Optional<Message.RunList> announced = Optional.empty();
 
-  private int pendingRequestCount;
+  private int pendingWeight;
 
   public LedgerNode(ReplicaEnvironment environment, IntPredicate isHostConnected) {
     this.environment = environment;
@@ -61,36 +65,73 @@ public final class LedgerNode {
    * Answers a request of {@code peer}, which is a host of {@code gateway} or that gateway itself.
    */
   public void serveRequest(int gateway, int peer, Call.LedgerRequest request) {
-    if (!environment
+    if (admitRequest(peer)) {
+      sendReply(
+          gateway,
+          new int[] {peer},
+          requests
+              .serveRequest(peer, request.request())
+              .exceptionally(LedgerNode::toRefusal)
+              .thenApply(
+                  reply ->
+                      new Message.Forwarded(peer, new Call.LedgerResponse(request.id(), reply))));
+    }
+  }
+
+  /**
+   * Answers the enrolled homes of {@code group} in one message. A stand-in host has too many rows
+   * for that.
+   */
+  public void serveGroup(int gateway, Message.GroupQuery group) {
+    List<Message.Caller> homes = new ArrayList<>();
+    for (Message.Caller caller : group.callers()) {
+      if (caller.host() < state.getFirstEnrolledHost() || !group.query().canBeGrouped()) {
+        serveRequest(gateway, caller.host(), new Call.LedgerRequest(caller.id(), group.query()));
+      } else if (admitRequest(caller.host())) {
+        homes.add(caller);
+      }
+    }
+    if (!homes.isEmpty()) {
+      sendReply(
+          gateway,
+          homes.stream().mapToInt(Message.Caller::host).toArray(),
+          requests
+              .serveGroup(homes, group.query())
+              .exceptionally(failure -> HostRequests.repeatReply(toRefusal(failure), homes)));
+    }
+  }
+
+  private boolean admitRequest(int peer) {
+    int maxCount =
+        peer >= state.getFirstEnrolledHost()
+            ? MAX_PENDING_REQUESTS_PER_HOME
+            : MAX_PENDING_REQUESTS_PER_PEER;
+    return environment
         .drops()
         .check(
-            pendingRequestCount < MAX_PENDING_REQUESTS
-                && pendingCountsByPeer.getOrDefault(peer, 0)
-                    < (peer >= state.getFirstEnrolledHost()
-                        ? MAX_PENDING_REQUESTS_PER_HOME
-                        : MAX_PENDING_REQUESTS_PER_PEER),
-            DropReason.OVERLOAD)) {
-      return;
+            pendingWeight < MAX_PENDING_REQUESTS
+                && pendingCountsByPeer.getOrDefault(peer, 0) < maxCount,
+            DropReason.OVERLOAD);
+  }
+
+  /** Counts the request of {@code peers} as pending until {@code reply} is sent. */
+  private void sendReply(int gateway, int[] peers, CompletableFuture<? extends Message> reply) {
+    int weight = 1 + peers.length / GROUPED_HOMES_PER_REQUEST;
+    pendingWeight += weight;
+    for (int peer : peers) {
+      pendingCountsByPeer.merge(peer, 1, Integer::sum);
     }
     var unused =
-        requests
-            .serveRequest(peer, request.request())
-            .exceptionally(LedgerNode::toRefusal)
-            .thenAcceptAsync(
-                reply -> {
-                  pendingRequestCount--;
-                  pendingCountsByPeer.computeIfPresent(
-                      peer, (key, count) -> count == 1 ? null : count - 1);
-                  environment
-                      .network()
-                      .send(
-                          gateway,
-                          new Message.Forwarded(
-                              peer, new Call.LedgerResponse(request.id(), reply)));
-                },
-                environment.scheduler());
-    pendingRequestCount++;
-    pendingCountsByPeer.merge(peer, 1, Integer::sum);
+        reply.thenAcceptAsync(
+            message -> {
+              pendingWeight -= weight;
+              for (int peer : peers) {
+                pendingCountsByPeer.computeIfPresent(
+                    peer, (key, count) -> count == 1 ? null : count - 1);
+              }
+              environment.network().send(gateway, message);
+            },
+            environment.scheduler());
   }
 
   /**
@@ -136,7 +177,7 @@ public final class LedgerNode {
   private Message.RunSummary summarizeRun(RunRecord run, long nowMillis) {
     RunSpec spec = run.getSpec();
     RunPhase phase = run.getPhase();
-    RunStatus status = state.getStatus(run);
+
     boolean isUrgent =
         phase == RunPhase.OPTIMIZING
             || (phase == RunPhase.JOINING
@@ -148,9 +189,8 @@ public final class LedgerNode {
         spec.roster().getAgentCount(),
         isUrgent,
         run.isClosed(),
-        status
-            .latestRound()
-            .filter(round -> run.isClosed() || status.health().converged())
+        run.findLatestRound()
+            .filter(round -> run.isClosed() || state.getHealth(run).converged())
             .map(Round::number));
   }
 

@@ -33,6 +33,7 @@ import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.run.RunStatus;
+import org.treeplan.protocol.run.TreeHealth;
 import org.treeplan.protocol.run.TreeSettings;
 import org.treeplan.protocol.runtime.RefusedException;
 import org.treeplan.protocol.runtime.ReplicatedLog;
@@ -391,11 +392,14 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
   }
 
   synchronized RunStatus getStatus(RunRecord run) {
-    return run.getStatus(
-        findHeartbeat(run.getSpec().key())
-            .filter(heartbeat -> run.getPhase().isActive())
-            .map(Message.Heartbeat::health)
-            .orElse(run.getAttendanceTable().getHealth()));
+    return run.getStatus(getHealth(run));
+  }
+
+  synchronized TreeHealth getHealth(RunRecord run) {
+    return findHeartbeat(run.getSpec().key())
+        .filter(heartbeat -> run.getPhase().isActive())
+        .map(Message.Heartbeat::health)
+        .orElse(run.getAttendanceTable().getHealth());
   }
 
   private synchronized Reply applyCommand(Command command, long nowMillis) {

@@ -121,7 +121,7 @@ final class RunLifecycle {
             .orElse(AttendanceTable.EMPTY);
     var profiles =
         new StandardProfiles(
-            registry::getAgent,
+            registry,
             inheritance
                 .map(result -> result.listAddedAgents(request.getFrozenSlotCount()))
                 .orElse(List.of()));

@@ -127,7 +127,7 @@ final class RunRecord {
         snapshot.spec(),
         snapshot.attendance(),
         backups,
-        new StandardProfiles(registry::getAgent, snapshot.addedAgents()),
+        new StandardProfiles(registry, snapshot.addedAgents()),
         snapshot.historyKey());
     state = snapshot.state();
     rounds = snapshot.rounds().copy();

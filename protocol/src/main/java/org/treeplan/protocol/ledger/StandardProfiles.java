@@ -3,14 +3,15 @@ package org.treeplan.protocol.ledger;
 import java.nio.IntBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.treeplan.core.calendar.StandardProfile;
 import org.treeplan.core.plan.Aggregate;
-import org.treeplan.protocol.registry.AgentRecord;
+import org.treeplan.protocol.registry.Registry;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.runtime.LruCache;
@@ -25,14 +26,17 @@ final class StandardProfiles {
   /** The agents that an amendment has added. The total lacks them in its frozen first slots. */
   record AddedAgents(int firstSlot, BitSet numbers) {}
 
-  private final IntFunction<AgentRecord> agentsByNumber;
+  /** Compares {@code fallbackWatts} by identity, which the agents without a curve share. */
+  private record Profile(long dailyWattHours, int[] fallbackWatts, int firstSlot) {}
+
+  private final Registry registry;
   private final List<AddedAgents> addedAgents;
 
   /** By the shape and the agents at their profiles, which most rounds leave unchanged. */
   private final LruCache<List<?>, List<long[]>> unjoinedTotals = new LruCache<>(1);
 
-  StandardProfiles(IntFunction<AgentRecord> agentsByNumber, List<AddedAgents> addedAgents) {
-    this.agentsByNumber = agentsByNumber;
+  StandardProfiles(Registry registry, List<AddedAgents> addedAgents) {
+    this.registry = registry;
     this.addedAgents = addedAgents;
   }
 
@@ -51,16 +55,27 @@ final class StandardProfiles {
 
   /** Returns the {@link Aggregate} of the agents at the roster {@code indexes}. */
   long[] sumProfiles(RunSpec spec, IntStream indexes) {
-    return sumProfiles(spec.request(), streamAgents(spec.createRosterIndex(), indexes));
+    return sumProfiles(spec.request(), indexes.map(spec.createRosterIndex()::getAgentNumber));
   }
 
-  private long[] sumProfiles(RunRequest request, Stream<AgentRecord> agents) {
+  /** Computes each distinct profile once. */
+  private long[] sumProfiles(RunRequest request, IntStream agentNumbers) {
     long[] total = new long[Aggregate.getWidth(request.getSlotCount())];
-    agents.forEach(
-        agent -> {
-          int[] watts = request.computeProfile(agent.dailyWattHours(), agent.fallbackWatts());
-          for (int slot = getFirstCountedSlot(agent.number()); slot < watts.length; slot++) {
-            total[slot] += watts[slot];
+    Map<Profile, int[]> counts = new HashMap<>();
+    agentNumbers.forEach(
+        number ->
+            counts
+                .computeIfAbsent(
+                    new Profile(
+                        registry.getDailyWattHours(number),
+                        registry.getFallbackWatts(number),
+                        getFirstCountedSlot(number)),
+                    unused -> new int[1])[0]++);
+    counts.forEach(
+        (profile, count) -> {
+          int[] watts = request.computeProfile(profile.dailyWattHours(), profile.fallbackWatts());
+          for (int slot = profile.firstSlot(); slot < watts.length; slot++) {
+            total[slot] += (long) count[0] * watts[slot];
           }
         });
     return total;
@@ -68,10 +83,8 @@ final class StandardProfiles {
 
   /** Returns a copy of the totals of the agents that are counted at their standard profile. */
   List<long[]> sumUnjoined(RunSpec spec, TokenTable tokens) {
-    BitSet indexes = new BitSet();
-    IntStream.range(0, tokens.getSize())
-        .filter(index -> !tokens.isJoined(index))
-        .forEach(indexes::set);
+    BitSet indexes = tokens.selectJoined();
+    indexes.flip(0, tokens.getSize());
     return unjoinedTotals
         .computeIfAbsent(
             List.of(IntBuffer.wrap(spec.request().profileShape()), indexes),
@@ -87,7 +100,7 @@ final class StandardProfiles {
         Stream.generate(IntStream::builder).limit(spec.getGrid().getZoneCount()).toList();
     indexes.stream().forEach(index -> zones.get(spec.getZone(index)).accept(index));
     return zones.stream()
-        .map(zone -> sumProfiles(spec.request(), streamAgents(roster, zone.build())))
+        .map(zone -> sumProfiles(spec.request(), zone.build().map(roster::getAgentNumber)))
         .toList();
   }
 
@@ -105,8 +118,9 @@ final class StandardProfiles {
   /** Returns the shape of the joined agents' total per declared watt-hour, if it is usable. */
   Optional<int[]> fitShape(RosterIndex roster, TokenTable tokens, long[] joinedTotal) {
     long[] energies =
-        streamAgents(roster, IntStream.range(0, tokens.getSize()))
-            .mapToLong(AgentRecord::dailyWattHours)
+        IntStream.range(0, tokens.getSize())
+            .map(roster::getAgentNumber)
+            .mapToLong(registry::getDailyWattHours)
             .toArray();
     return StandardProfile.fitShape(
         Aggregate.getWatts(joinedTotal),
@@ -115,9 +129,5 @@ final class StandardProfiles {
             .mapToLong(index -> energies[index])
             .toArray(),
         Arrays.stream(energies).map(Math::abs).max().orElse(0));
-  }
-
-  private Stream<AgentRecord> streamAgents(RosterIndex roster, IntStream indexes) {
-    return indexes.map(roster::getAgentNumber).mapToObj(agentsByNumber);
   }
 }

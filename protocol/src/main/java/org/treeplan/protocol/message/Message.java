@@ -63,6 +63,18 @@ public sealed interface Message {
    */
   record Forwarded(int peer, Call call) implements Message {}
 
+  /** Gateway to replica: one query that several hosts have sent, in the order of their numbers. */
+  record GroupQuery(Query query, List<Caller> callers) implements Message {}
+
+  /** A host, and the id of its {@link Call.LedgerRequest}. */
+  record Caller(int host, long id) {}
+
+  /** Replica to gateway. {@code reply} has the rows of all {@code recipients} in turn. */
+  record GroupReply(Reply reply, List<Recipient> recipients) implements Message {}
+
+  /** The arguments of {@link Reply#selectRows} for one caller. */
+  record Recipient(Caller caller, int rowCount, int[] fallbackWatts) {}
+
   /**
    * Gateway to every replica: the change in the hosts that it serves, since its previous message.
    * The leader answers with a {@link RunList}.

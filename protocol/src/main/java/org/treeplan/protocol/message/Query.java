@@ -7,6 +7,14 @@ public sealed interface Query extends Request {
   /** The most agent or host numbers in one query. It bounds the memory of a pending reply. */
   int MAX_LOOKUP_COUNT = 4096;
 
+  /** Returns whether the replies to two hosts differ only in what {@link Reply#selectRows} sets. */
+  default boolean canBeGrouped() {
+    return this instanceof GetSpec
+        || this instanceof GetTokens
+        || this instanceof GetRuns
+        || this instanceof GetGateways;
+  }
+
   /** A query that waits for a read barrier. The others are served from one replica's state. */
   sealed interface Linearizable extends Query {}
 

@@ -1,9 +1,11 @@
 package org.treeplan.protocol.message;
 
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.treeplan.protocol.authority.Grant;
 import org.treeplan.protocol.registry.GatewayRecord;
 import org.treeplan.protocol.registry.HostRecord;
@@ -18,6 +20,14 @@ import org.treeplan.protocol.token.TokenTable;
 
 /** The ledger's answer to a {@link Request}. */
 public sealed interface Reply {
+  /**
+   * Returns the reply to the host whose agents have the rows [{@code start}, {@code end}) of this
+   * one.
+   */
+  default Reply selectRows(int start, int end, int[] fallbackWatts) {
+    return this;
+  }
+
   record Done() implements Reply {}
 
   record Refused(RefusedException.Reason reason, String message) implements Reply {
@@ -49,7 +59,20 @@ public sealed interface Reply {
       int[] inheritingAgents,
       TokenTable inheritedTokens,
       long[] recordedRuns)
-      implements Reply {}
+      implements Reply {
+    @Override
+    public Reply selectRows(int start, int end, int[] fallbackWatts) {
+      return inheritingAgents.length == 0
+          ? this
+          : new Spec(
+              spec,
+              firstEnrolledHost,
+              seedCommitment,
+              Arrays.copyOfRange(inheritingAgents, start, end),
+              inheritedTokens.select(IntStream.range(start, end).toArray()).withoutTags(),
+              recordedRuns);
+    }
+  }
 
   record Agents(List<PublicAgent> agents) implements Reply {}
 
@@ -109,7 +132,31 @@ public sealed interface Reply {
       int[] firstCountedSlots,
       boolean isLookaheadFrozen,
       Optional<RunArchive> archive)
-      implements Reply {}
+      implements Reply {
+    @Override
+    public Reply selectRows(int start, int end, int[] hostFallbackWatts) {
+      int[] rows = IntStream.range(start, end).toArray();
+      return new Tokens(
+          run,
+          runId,
+          request,
+          round,
+          isFinal,
+          Arrays.copyOfRange(agents, start, end),
+          Arrays.copyOfRange(dailyWattHours, start, end),
+          tokens.select(rows).withoutTags(),
+          openedAtMillis,
+          totalWatts,
+          isLast,
+          backedUpRows.get(start, end),
+          hostFallbackWatts,
+          initialTotalWatts,
+          dayOnlyRows.get(start, end),
+          Arrays.copyOfRange(firstCountedSlots, start, end),
+          isLookaheadFrozen,
+          archive.map(all -> all.selectRows(rows)));
+    }
+  }
 
   /**
    * An agent's standing in a run.

@@ -1,11 +1,9 @@
 package org.treeplan.protocol.registry;
 
+import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
-
-import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
-import org.bouncycastle.crypto.digests.SHA256Digest;
 
 /** Hexadecimal SHA-256 digests, under which the registry stores TLS keys and random tokens. */
 public final class Fingerprints {

@@ -1,12 +1,14 @@
 package org.treeplan.protocol.registry;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.treeplan.protocol.runtime.RefusedException;
 
 /**
@@ -14,24 +16,25 @@ import org.treeplan.protocol.runtime.RefusedException;
  * replayed command cannot restore it.
  */
 public final class InvitationStore {
-  private final Map<String, Invitation> invitationsByHash = new TreeMap<>();
-  private final Map<String, List<Invitation>> pendingByAgentId = new TreeMap<>();
+  private final Map<String, Invitation> pendingByHash = new TreeMap<>();
+  private final Map<String, Invitation> closedByHash = new TreeMap<>();
+  private final Map<String, List<Invitation>> pendingByAgentId = new HashMap<>();
 
   /** No invitation expires before this time. */
   private long earliestExpiryMillis = Long.MAX_VALUE;
 
   InvitationStore(List<Invitation> pending, List<Invitation> closed) {
-    closed.forEach(this::putInvitation);
+    closed.forEach(invitation -> putInvitation(closedByHash, invitation));
     pending.forEach(this::addInvitation);
   }
 
-  private void putInvitation(Invitation invitation) {
+  private void putInvitation(Map<String, Invitation> invitationsByHash, Invitation invitation) {
     invitationsByHash.put(invitation.tokenHash(), invitation);
     earliestExpiryMillis = Math.min(earliestExpiryMillis, invitation.expiresAtMillis());
   }
 
   void addInvitation(Invitation invitation) {
-    putInvitation(invitation);
+    putInvitation(pendingByHash, invitation);
     pendingByAgentId
         .computeIfAbsent(invitation.agentId(), agentId -> new ArrayList<>(1))
         .add(invitation);
@@ -39,13 +42,14 @@ public final class InvitationStore {
 
   /** Returns the invitation with {@code tokenHash}, which may be closed or expired. */
   public Optional<Invitation> findInvitation(String tokenHash) {
-    return Optional.ofNullable(invitationsByHash.get(tokenHash));
+    return Optional.ofNullable(pendingByHash.get(tokenHash))
+        .or(() -> Optional.ofNullable(closedByHash.get(tokenHash)));
   }
 
   /** Returns a redeemable invitation, or refuses with {@code FORBIDDEN}. */
   public Invitation getPending(String tokenHash, long nowMillis) {
-    return findInvitation(tokenHash)
-        .filter(invitation -> isPending(invitation) && invitation.expiresAtMillis() > nowMillis)
+    return Optional.ofNullable(pendingByHash.get(tokenHash))
+        .filter(invitation -> invitation.expiresAtMillis() > nowMillis)
         .orElseThrow(
             () ->
                 new RefusedException(
@@ -55,13 +59,17 @@ public final class InvitationStore {
 
   void closeInvitation(Invitation invitation) {
     List<Invitation> pending = pendingByAgentId.get(invitation.agentId());
-    if (pending != null && pending.remove(invitation) && pending.isEmpty()) {
-      closeInvitations(invitation.agentId());
+    if (pending != null && pending.remove(invitation)) {
+      pendingByHash.remove(invitation.tokenHash());
+      closedByHash.put(invitation.tokenHash(), invitation);
+      if (pending.isEmpty()) {
+        pendingByAgentId.remove(invitation.agentId());
+      }
     }
   }
 
   void closeInvitations(String agentId) {
-    pendingByAgentId.remove(agentId);
+    listPending(agentId).forEach(this::closeInvitation);
   }
 
   void removeExpired(long nowMillis) {
@@ -69,10 +77,10 @@ public final class InvitationStore {
       return;
     }
     Predicate<Invitation> isExpired = invitation -> invitation.expiresAtMillis() <= nowMillis;
-    invitationsByHash.values().stream().filter(isExpired).forEach(this::closeInvitation);
-    invitationsByHash.values().removeIf(isExpired);
+    pendingByHash.values().stream().filter(isExpired).toList().forEach(this::closeInvitation);
+    closedByHash.values().removeIf(isExpired);
     earliestExpiryMillis =
-        invitationsByHash.values().stream()
+        Stream.concat(pendingByHash.values().stream(), closedByHash.values().stream())
             .mapToLong(Invitation::expiresAtMillis)
             .min()
             .orElse(Long.MAX_VALUE);
@@ -83,9 +91,9 @@ public final class InvitationStore {
     if (agentIds.isEmpty()) {
       return;
     }
-    invitationsByHash.replaceAll(
+    closedByHash.replaceAll(
         (hash, invitation) ->
-            agentIds.contains(invitation.agentId()) && !isPending(invitation)
+            agentIds.contains(invitation.agentId())
                 ? new Invitation(
                     hash, AgentRecord.ERASED_ID, 0, invitation.expiresAtMillis(), false)
                 : invitation);
@@ -96,16 +104,10 @@ public final class InvitationStore {
   }
 
   List<Invitation> listPending() {
-    return pendingByAgentId.values().stream().flatMap(List::stream).toList();
+    return List.copyOf(pendingByHash.values());
   }
 
   List<Invitation> listClosed() {
-    return invitationsByHash.values().stream()
-        .filter(invitation -> !isPending(invitation))
-        .toList();
-  }
-
-  private boolean isPending(Invitation invitation) {
-    return listPending(invitation.agentId()).contains(invitation);
+    return List.copyOf(closedByHash.values());
   }
 }

@@ -7,11 +7,8 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
@@ -48,8 +45,10 @@ public final class Registry {
       List<String> reinvitedIds,
       Optional<ReplicaSet> replicas) {}
 
+  private static final int[] NO_FALLBACK = {};
+
   private final List<HostEntry> hosts = new ArrayList<>();
-  private final NavigableMap<Integer, Integer> hostsByFirstAgent = new TreeMap<>();
+
   private final Map<String, Integer> hostsByKey = new HashMap<>();
   private final Map<String, Integer> agentsById = new HashMap<>();
   private final BitSet removedAgents;
@@ -63,6 +62,12 @@ public final class Registry {
 
   private ReplicaSet replicas;
   private int nextAgent;
+
+  /** By agent number. A pass over all agents reads these instead of their hosts' entries. */
+  private int[] hostsByAgent = {};
+
+  private long[] wattHoursByAgent = {};
+  private final BitSet agentsWithFallback = new BitSet();
 
   public Registry() {
     this(
@@ -192,6 +197,7 @@ public final class Registry {
             ? new HostRecord(host, AgentRecord.ERASED_ID, Optional.empty(), Optional.empty())
             : entry.host();
     hosts.set(host, new HostEntry(record, entry.firstAgent(), table));
+    indexAgents(hosts.get(host));
   }
 
   /** Returns all agents that are not removed. */
@@ -206,21 +212,16 @@ public final class Registry {
 
   /** Returns the agents, removed or not, whose number {@code isIncluded}. */
   public Roster selectRoster(IntPredicate isIncluded) {
-    BitSet omitted =
-        IntStream.range(0, nextAgent)
-            .filter(isIncluded.negate())
-            .collect(BitSet::new, BitSet::set, BitSet::or);
     List<Roster.Range> ranges = new ArrayList<>();
-
-    for (HostEntry entry : hosts) {
-
-      int start = omitted.nextClearBit(entry.firstAgent());
-      while (start < entry.getEndAgent()) {
-        int nextRemoved = omitted.nextSetBit(start);
-        int end =
-            nextRemoved < 0 ? entry.getEndAgent() : Math.min(nextRemoved, entry.getEndAgent());
-        Roster.appendAgents(ranges, start, end - start, entry.host().number());
-        start = omitted.nextClearBit(end);
+    for (int start = 0, end; start < nextAgent; start = end) {
+      end = start + 1;
+      if (isIncluded.test(start)) {
+        while (end < nextAgent
+            && hostsByAgent[end] == hostsByAgent[start]
+            && isIncluded.test(end)) {
+          end++;
+        }
+        Roster.appendAgents(ranges, start, end - start, hostsByAgent[start]);
       }
     }
     return new Roster(ranges);
@@ -228,10 +229,7 @@ public final class Registry {
 
   /** Returns the agent with {@code number}, even if it is removed. */
   public AgentRecord getAgent(int number) {
-    Reason.NOT_FOUND.require(
-        number >= 0 && number < nextAgent, "agent number %d is not enrolled", number);
-    HostEntry entry =
-        hosts.get(Objects.requireNonNull(hostsByFirstAgent.floorEntry(number)).getValue());
+    HostEntry entry = hosts.get(getHostNumber(number));
     AgentTable agents = entry.agents();
     int index = number - entry.firstAgent();
     return new AgentRecord(
@@ -241,6 +239,23 @@ public final class Registry {
         agents.getPublicKey(index),
         agents.dailyWattHours()[index],
         agents.fallbackWatts());
+  }
+
+  /** Returns the host of the agent with {@code number}, even if it is removed. */
+  public int getHostNumber(int number) {
+    Reason.NOT_FOUND.require(
+        number >= 0 && number < nextAgent, "agent number %d is not enrolled", number);
+    return hostsByAgent[number];
+  }
+
+  public long getDailyWattHours(int number) {
+    return wattHoursByAgent[number];
+  }
+
+  public int[] getFallbackWatts(int number) {
+    return agentsWithFallback.get(number)
+        ? hosts.get(hostsByAgent[number]).agents().fallbackWatts()
+        : NO_FALLBACK;
   }
 
   /** Returns the agent that is currently enrolled as {@code agentId}. */
@@ -257,8 +272,14 @@ public final class Registry {
         .toList();
   }
 
-  /** Returns the ascending agent numbers of an enrolled {@code host}, including removed ones. */
+  /**
+   * Returns the ascending agent numbers of {@code host}, including removed ones; none if it is
+   * unknown.
+   */
   public IntStream streamAgentNumbers(int host) {
+    if (host < 0 || host >= hosts.size()) {
+      return IntStream.empty();
+    }
     HostEntry entry = hosts.get(host);
     return IntStream.range(entry.firstAgent(), entry.getEndAgent());
   }
@@ -337,10 +358,22 @@ public final class Registry {
     insertHost(new HostEntry(host, nextAgent, agents));
   }
 
+  private void indexAgents(HostEntry entry) {
+    int first = entry.firstAgent();
+    int end = entry.getEndAgent();
+    if (end > hostsByAgent.length) {
+      hostsByAgent = Arrays.copyOf(hostsByAgent, end + end / 2);
+      wattHoursByAgent = Arrays.copyOf(wattHoursByAgent, hostsByAgent.length);
+    }
+    Arrays.fill(hostsByAgent, first, end, entry.host().number());
+    System.arraycopy(entry.agents().dailyWattHours(), 0, wattHoursByAgent, first, end - first);
+    agentsWithFallback.set(first, end, entry.agents().fallbackWatts().length > 0);
+  }
+
   private void insertHost(HostEntry entry) {
     int host = entry.host().number();
     hosts.add(entry);
-    hostsByFirstAgent.put(entry.firstAgent(), host);
+    indexAgents(entry);
     entry.host().keyFingerprint().ifPresent(key -> hostsByKey.put(key, host));
     for (String agentId : entry.agents().ids()) {
       if (!removedAgents.get(nextAgent)) {

@@ -45,7 +45,7 @@ class GatewayNodeTest {
 
   @Test
   void divertsARequestForARemovedReplica() {
-    var request = new Call.LedgerRequest(1, new Query.GetGateways());
+    var request = new Call.LedgerRequest(1, new Query.GetAgents(new int[] {0}));
     gateway.receiveFromHost(0, new Message.Forwarded(-9, request));
     assertThat(network.listMessages(RecordingNetwork.REPLICA, Message.Forwarded.class))
         .containsExactly(new Message.Forwarded(0, request));

@@ -79,7 +79,8 @@ public final class LedgerLoadCommand implements Callable<Integer> {
       names = "--steps",
       split = ",",
       description = "Of enroll, runs, pages, snapshot, restart, failover and grid (default: all).")
-  private Set<String> steps = Set.of("enroll", "runs", "pages", "snapshot", "restart", "failover", "grid");
+  private Set<String> steps =
+      Set.of("enroll", "runs", "pages", "snapshot", "restart", "failover", "grid");
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -103,8 +104,9 @@ public final class LedgerLoadCommand implements Callable<Integer> {
                   new RemoteLog(
                       RaftConfig.read(replica.resolve("config"), replica.resolve("data")))));
       if (isNew && !steps.contains("enroll")) {
- load.timer.measureStep("append the enrollments", load::appendEnrollments);
- } else if (isNew) { var enrollment = new SyntheticEnrollment(cluster, homeCount);
+        load.timer.measureStep("append the enrollments", load::appendEnrollments);
+      } else if (isNew) {
+        var enrollment = new SyntheticEnrollment(cluster, homeCount);
         load.timer.measureStep("invite", enrollment::inviteHomes);
         load.timer.measureStep("enroll", enrollment::enrollHomes);
       }
@@ -179,7 +181,11 @@ public final class LedgerLoadCommand implements Callable<Integer> {
 
     void appendEnrollments() throws IOException, InterruptedException {
       int leader = findLeader();
-      SyntheticEnrollment.createCommands(homeCount, System.currentTimeMillis()).forEach(command -> log.submit(leader, EntryKind.COMMAND, LedgerFormat.encodeCommand(command)).join());
+      SyntheticEnrollment.createCommands(homeCount, System.currentTimeMillis())
+          .forEach(
+              command ->
+                  log.submit(leader, EntryKind.COMMAND, LedgerFormat.encodeCommand(command))
+                      .join());
     }
 
     private RunSpec openRun() throws IOException, InterruptedException {

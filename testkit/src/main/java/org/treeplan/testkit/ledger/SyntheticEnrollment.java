@@ -1,14 +1,5 @@
 package org.treeplan.testkit.ledger;
 
-import java.time.Duration;
-import java.util.HexFormat;
-import java.util.Optional;
-import java.util.stream.Stream;
-import org.treeplan.protocol.message.Command;
-import org.treeplan.protocol.registry.Fingerprints;
-import org.treeplan.protocol.registry.Invitation;
-import org.treeplan.protocol.registry.RegistryCommand;
-
 import java.io.BufferedInputStream;
 import java.io.EOFException;
 import java.io.IOException;
@@ -17,13 +8,17 @@ import java.net.Socket;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import javax.net.SocketFactory;
 import org.bouncycastle.crypto.ec.CustomNamedCurves;
 import org.bouncycastle.math.ec.ECPoint;
@@ -38,6 +33,10 @@ import org.treeplan.node.enrollment.EnrollmentBodies.Invitee;
 import org.treeplan.node.tls.Certificates;
 import org.treeplan.node.tls.Pem;
 import org.treeplan.node.tls.Tls;
+import org.treeplan.protocol.message.Command;
+import org.treeplan.protocol.registry.Fingerprints;
+import org.treeplan.protocol.registry.Invitation;
+import org.treeplan.protocol.registry.RegistryCommand;
 
 /**
  * Invites and enrolls homes over the HTTP API, with keys that cost the client almost nothing. It
@@ -57,20 +56,36 @@ final class SyntheticEnrollment {
     secrets = new String[homeCount];
   }
 
-  /** Returns the log entries of {@code homeCount} enrollments, for a test that skips the HTTP API. */
+  /**
+   * Returns the log entries of {@code homeCount} enrollments, for a test that skips the HTTP API.
+   */
   static Stream<Command> createCommands(int homeCount, long nowMillis) {
     int batchSize = EnrollmentBodies.MAX_INVITEE_COUNT;
     return IntStream.iterate(0, first -> first < homeCount, first -> first + batchSize)
-        .mapToObj(first -> IntStream.range(first, Math.min(homeCount, first + batchSize))
-             .mapToObj(home -> new Invitation(Fingerprints.hashToken("token " + home), SyntheticRun.getAgentId(home), 8000L + home % 4000, nowMillis + Duration.ofDays(30).toMillis(), false)).toList())
-        .flatMap(invitations -> Stream.of(
-            new Command.Administer(new RegistryCommand.Invite(invitations)),
-            new Command.RedeemInvitations(invitations.stream().map(SyntheticEnrollment::createRedemption).toList())));
+        .mapToObj(
+            first ->
+                IntStream.range(first, Math.min(homeCount, first + batchSize))
+                    .mapToObj(
+                        home ->
+                            new Invitation(
+                                Fingerprints.hashToken("token " + home),
+                                SyntheticRun.getAgentId(home),
+                                8000L + home % 4000,
+                                nowMillis + Duration.ofDays(30).toMillis(),
+                                false))
+                    .toList())
+        .flatMap(
+            invitations ->
+                Stream.of(
+                    new Command.Administer(new RegistryCommand.Invite(invitations)),
+                    new Command.RedeemInvitations(
+                        invitations.stream().map(SyntheticEnrollment::createRedemption).toList())));
   }
 
   private static RegistryCommand.Redeem createRedemption(Invitation invitation) {
     String key = Fingerprints.hashToken(invitation.agentId());
-    return new RegistryCommand.Redeem(invitation.tokenHash(), Optional.empty(), key, HexFormat.of().parseHex(key), new int[0]);
+    return new RegistryCommand.Redeem(
+        invitation.tokenHash(), Optional.empty(), key, HexFormat.of().parseHex(key), new int[0]);
   }
 
   void inviteHomes() throws IOException, InterruptedException {

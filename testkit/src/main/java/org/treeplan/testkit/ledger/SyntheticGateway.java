@@ -23,6 +23,7 @@ import org.treeplan.node.transport.Transport;
 import org.treeplan.node.transport.TransportSettings;
 import org.treeplan.protocol.message.Call;
 import org.treeplan.protocol.message.Message;
+import org.treeplan.protocol.message.Query;
 import org.treeplan.protocol.message.Reply;
 import org.treeplan.protocol.message.Request;
 import org.treeplan.protocol.runtime.RefusedException;
@@ -30,16 +31,21 @@ import org.treeplan.protocol.schema.Codec;
 
 /** A registered gateway that sends the ledger requests in the name of hosts that do not exist. */
 final class SyntheticGateway implements Closeable {
+  /** About what a gateway of 16,000 homes collects for one replica. */
+  private static final int GROUP_SIZE = 200;
+
   private static final long RESEND_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   private static final class Pending {
     final int host;
+    final int hostCount;
     final Request request;
     final Consumer<Reply> onReply;
     int attemptCount;
     long sentNanos;
 
-    Pending(int host, Request request, Consumer<Reply> onReply) {
+    Pending(int host, int hostCount, Request request, Consumer<Reply> onReply) {
+      this.hostCount = hostCount;
       this.host = host;
       this.request = request;
       this.onReply = onReply;
@@ -76,7 +82,7 @@ final class SyntheticGateway implements Closeable {
 
   CompletableFuture<Reply> sendRequest(int host, Request request) {
     var reply = new CompletableFuture<Reply>();
-    scheduler.execute(() -> startRequest(new Pending(host, request, reply::complete)));
+    scheduler.execute(() -> startRequest(new Pending(host, 1, request, reply::complete)));
     return reply;
   }
 
@@ -89,6 +95,8 @@ final class SyntheticGateway implements Closeable {
       int windowSize,
       IntFunction<Request> createRequest,
       Class<? extends Reply> replyType) {
+    int groupSize =
+        createRequest.apply(0) instanceof Query query && query.canBeGrouped() ? GROUP_SIZE : 1;
     var done = new CompletableFuture<Boolean>();
     var sender =
         new Consumer<Reply>() {
@@ -97,8 +105,9 @@ final class SyntheticGateway implements Closeable {
 
           void sendNext() {
             if (sentCount < hostCount) {
-              int host = sentCount++;
-              startRequest(new Pending(host, createRequest.apply(host), this));
+              int host = sentCount;
+              sentCount = Math.min(hostCount, host + groupSize);
+              startRequest(new Pending(host, sentCount - host, createRequest.apply(host), this));
             }
           }
 
@@ -106,14 +115,15 @@ final class SyntheticGateway implements Closeable {
           public void accept(Reply reply) {
             if (!replyType.isInstance(reply)) {
               done.completeExceptionally(new IllegalStateException("unexpected reply " + reply));
-            } else if (++replyCount == hostCount) {
+            } else if ((replyCount += groupSize) >= hostCount) {
               done.complete(true);
             } else {
               sendNext();
             }
           }
         };
-    scheduler.execute(() -> IntStream.range(0, windowSize).forEach(unused -> sender.sendNext()));
+    scheduler.execute(
+        () -> IntStream.range(0, 1 + windowSize / groupSize).forEach(unused -> sender.sendNext()));
     done.join();
   }
 
@@ -133,7 +143,13 @@ final class SyntheticGateway implements Closeable {
     pending.sentNanos = scheduler.getNanoTime();
     transport.send(
         replicas.get((pending.host + pending.attemptCount++) % replicas.size()),
-        new Message.Forwarded(pending.host, new Call.LedgerRequest(id, pending.request)));
+        pending.hostCount == 1
+            ? new Message.Forwarded(pending.host, new Call.LedgerRequest(id, pending.request))
+            : new Message.GroupQuery(
+                (Query) pending.request,
+                IntStream.range(pending.host, pending.host + pending.hostCount)
+                    .mapToObj(host -> new Message.Caller(host, id))
+                    .toList()));
   }
 
   private void resendOverdueRequests() {
@@ -149,11 +165,18 @@ final class SyntheticGateway implements Closeable {
 
   private void receive(int peer, Message message) {
     if (message instanceof Message.Forwarded forwarded
-        && forwarded.call() instanceof Call.LedgerResponse response
-        && !(response.reply() instanceof Reply.Refused refused
-            && refused.reason() == RefusedException.Reason.UNAVAILABLE)) {
-      Optional.ofNullable(pendingById.remove(response.id()))
-          .ifPresent(pending -> pending.onReply.accept(response.reply()));
+        && forwarded.call() instanceof Call.LedgerResponse response) {
+      completeRequest(response.id(), response.reply());
+    } else if (message instanceof Message.GroupReply group) {
+      completeRequest(group.recipients().get(0).caller().id(), group.reply());
+    }
+  }
+
+  private void completeRequest(long id, Reply reply) {
+    if (!(reply instanceof Reply.Refused refused
+        && refused.reason() == RefusedException.Reason.UNAVAILABLE)) {
+      Optional.ofNullable(pendingById.remove(id))
+          .ifPresent(pending -> pending.onReply.accept(reply));
     }
   }
 }
