@@ -68,6 +68,9 @@ final class CoordinatedRun {
   /** Has the horizon of the current epoch. */
   RunSpec spec;
 
+  /** Whether a poll of this coordinator has finished. */
+  boolean hasPolled;
+
   /** The roster index of the latest root. */
   int root = -1;
 

@@ -82,9 +82,10 @@ final class DecisionCall {
       term.timeout().recordExpiry();
       failCall("its lease has expired");
     } else if (run.sendRequest(request)) {
+      int nextSends = calls.isPolling() ? SENDS_PER_TERM : remainingSends - 1;
       resends.schedule(
           term.getNanos() / SENDS_PER_TERM,
-          () -> sendUntilAnswered(request, term, resends, remainingSends - 1));
+          () -> sendUntilAnswered(request, term, resends, nextSends));
     } else {
       failCall("it is disconnected");
     }

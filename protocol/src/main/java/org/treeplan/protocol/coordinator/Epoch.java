@@ -123,8 +123,29 @@ final class Epoch {
     run.timeline.recordWait("ledger");
     run.waitingMembers.recordReset(head.tokens());
 
-    askRoot(
-        Optional.of(head.baseline()), countMembers(IterationKind.ROLL_CALL, 0), Optional.empty());
+    Runnable sendBaseline =
+        () -> {
+          iteration = null;
+          askRoot(
+              Optional.of(head.baseline()),
+              countMembers(IterationKind.ROLL_CALL, 0),
+              Optional.empty());
+        };
+    if (head.baseline().state() == RunState.OPTIMIZING && !run.hasPolled) {
+      pollRoleCandidates(sendBaseline);
+    } else {
+      sendBaseline.run();
+    }
+  }
+
+  /**
+   * A coordinator that takes over a search knows no keys. It needs those of the roles before the
+   * first move, which may poll only a sample; those of the members come with their replies.
+   */
+  private void pollRoleCandidates(Runnable onFinished) {
+    Order order =
+        new Order(IterationKind.ROLL_CALL, Optional.empty(), 0, 0, false, List.of(), new BitSet());
+    startIteration(order, layout.selectRoleCandidates()::get, durationNanos -> onFinished.run());
   }
 
   /** A deposed leader can still get an epoch granted, after which the relays ignore this one. */
@@ -316,8 +337,12 @@ final class Epoch {
     }
   }
 
-  /** Passes the iteration's duration to {@code onFinished}. */
   private void startIteration(Order order, LongConsumer onFinished) {
+    startIteration(order, agent -> true, onFinished);
+  }
+
+  /** Passes the iteration's duration to {@code onFinished}. An update plans its own members. */
+  private void startIteration(Order order, IntPredicate members, LongConsumer onFinished) {
     run.timeline.recordWait("pause");
     if (order.redraws() || layout.needsRedraw()) {
       layout =
@@ -339,7 +364,7 @@ final class Epoch {
     IntPredicate isPolled =
         order.kind() == IterationKind.UPDATE
             ? updates.planUpdate(poll.iteration(), hasRounds)
-            : agent -> true;
+            : members;
     IterationContext context =
         new IterationContext(
             run,

@@ -121,6 +121,16 @@ final class Layout {
     return agents;
   }
 
+  /** Returns the agents that may be a holder or a collector of any cohort. */
+  BitSet selectRoleCandidates() {
+    BitSet agents = new BitSet(memberIndexes.length);
+    for (int cohort = 0; cohort < members.length; cohort++) {
+      topology.streamCandidates(Role.HOLDER, cohort).forEach(agents::set);
+      topology.streamCandidates(Role.COLLECTOR, cohort).forEach(agents::set);
+    }
+    return agents;
+  }
+
   int getMemberIndex(int agent) {
     return memberIndexes[agent];
   }

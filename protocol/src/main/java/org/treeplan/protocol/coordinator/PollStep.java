@@ -76,6 +76,7 @@ final class PollStep {
       pendingByGateway.put(gateways[index], poll);
       run.environment.network().send(gateways[index], poll);
     }
+    context.calls().setPolling(true);
     times = run.timeline.startStep("poll", gateways.length);
     context.scheduler().schedule(TICK_NANOS, this::checkGateways);
   }
@@ -214,6 +215,8 @@ final class PollStep {
   private void finishIfComplete() {
     if (pendingByGateway.isEmpty() && !isFinished) {
       isFinished = true;
+      run.hasPolled = true;
+      context.calls().setPolling(false);
       Objects.requireNonNull(times).close();
       onFinished.accept(partsByCohort.values().stream().map(this::mergeParts).toList());
     }

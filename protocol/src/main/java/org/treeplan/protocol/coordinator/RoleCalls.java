@@ -39,6 +39,9 @@ final class RoleCalls {
 
   private static final long WAIT_TICK_NANOS = 10_000_000;
 
+  /** What one X25519 agreement may take on a small device, 16 times as long as on a server. */
+  private static final long KEY_AGREEMENT_NANOS = 1_000_000;
+
   /**
    * A task for one agent. {@code onResult} runs even if the result comes after its step is over.
    */
@@ -56,12 +59,22 @@ final class RoleCalls {
   private final Map<Long, Pending> pendingById = new LinkedHashMap<>();
 
   private long lastSlowWaitNanos;
+  private boolean isPolling;
 
   RoleCalls(CoordinatedRun run, Scheduler scheduler, SignedGrant grant) {
     lastSlowWaitNanos = scheduler.getNanoTime() - SLOW_ROLE_INTERVAL_NANOS;
     this.run = run;
     this.scheduler = scheduler;
     this.grant = grant;
+  }
+
+  /** Returns whether a poll is open, behind which a request or its response may be queued. */
+  boolean isPolling() {
+    return isPolling;
+  }
+
+  void setPolling(boolean value) {
+    isPolling = value;
   }
 
   /** Returns a request whose response goes to {@code onResult}. The caller sends it. */
@@ -133,8 +146,18 @@ final class RoleCalls {
         .formatted(
             request.agent(),
             run.getGateway(request.agent()),
-            request.task() instanceof RoleTask.CheckList list ? list.newKeys().size() : 0,
+            countNewKeys(request.task()),
             request.task().streamSealed().count());
+  }
+
+  /** A copy of a large task would only delay the agent that is still receiving or computing it. */
+  static long computeResendNanos(RoleTask task) {
+    return Timeouts.RESEND_NANOS
+        + KEY_AGREEMENT_NANOS * (countNewKeys(task) + task.streamSealed().count());
+  }
+
+  private static int countNewKeys(RoleTask task) {
+    return task instanceof RoleTask.CheckList list ? list.newKeys().size() : 0;
   }
 
   private final class StepCall<T extends RoleResult> {
@@ -148,7 +171,7 @@ final class RoleCalls {
     private @Nullable Consumer<List<Optional<T>>> onResults;
     private @Nullable ReplyWindow window;
     private Timeline.@Nullable Step times;
-    private long sentNanos = startNanos;
+    private long checkedNanos = startNanos;
 
     StepCall(
         FailureDetector detector,
@@ -235,20 +258,24 @@ final class RoleCalls {
         if (silenceNanos >= Timeouts.MAX_STALL_NANOS) {
           missingByIndex
               .values()
-              .forEach(request -> detector.recordMiss(request.agent(), sentNanos));
+              .forEach(request -> detector.recordMiss(request.agent(), checkedNanos));
         }
         finish();
         return;
       }
-      if (Math.min(nowNanos - sentNanos, silenceNanos) >= Timeouts.RESEND_NANOS) {
-        sentNanos = nowNanos;
+      if (Math.min(nowNanos - checkedNanos, silenceNanos) >= Timeouts.RESEND_NANOS) {
         for (Call.RoleRequest request : missingByIndex.values()) {
-          run.sendRequest(request);
+          long intervalNanos = computeResendNanos(request.task());
+          if ((nowNanos - startNanos) / intervalNanos
+              > (checkedNanos - startNanos) / intervalNanos) {
+            run.sendRequest(request);
+          }
           // An agent that has just answered its poll is probably busy with key agreement.
           if (!run.attendance.isPrompt(request.agent())) {
             detector.recordMiss(request.agent(), nowNanos);
           }
         }
+        checkedNanos = nowNanos;
       }
       scheduler.schedule(WAIT_TICK_NANOS, this::awaitSlowRoles);
     }

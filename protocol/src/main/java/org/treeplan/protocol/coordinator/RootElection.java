@@ -29,6 +29,9 @@ final class RootElection {
   /** The invited agents are the fittest of this many connected candidates. */
   private static final int SHORTLIST_SIZE = 8;
 
+  /** Bounds the work per invitation while few of many hosts are connected. */
+  private static final int MAX_DRAW_COUNT = 50_000;
+
   record Result(SignedGrant grant, Party root, RunHead head) {}
 
   private final CoordinatedRun run;
@@ -76,7 +79,7 @@ final class RootElection {
   private void inviteCandidates() {
     invitations.schedule(INVITE_INTERVAL_NANOS, this::inviteCandidates);
     List<Integer> shortlist = new ArrayList<>();
-    for (int remaining = candidates.roster().getHostCount();
+    for (int remaining = Math.min(MAX_DRAW_COUNT, candidates.roster().getHostCount());
         remaining > 0 && shortlist.size() < SHORTLIST_SIZE;
         remaining--) {
       int agent = candidates.getCandidate(Role.ROOT, 0, nextCandidate);

@@ -57,6 +57,31 @@ class TopologyTest {
     }
   }
 
+  @Test
+  void theCohortsOfALargePrivateRunGrow() {
+    TreeSettings settings = TreeSettings.create(12, 512, 32, 1);
+
+    assertThat(Topology.computeCohortCount(40_000, settings)).isEqualTo(78);
+    assertThat(Topology.computeCohortCount(1_000_000, settings)).isEqualTo(512);
+    assertThat(Topology.computeCohortCount(2_000, TreeSettings.createClassic(4, 1)))
+        .isEqualTo(2_000);
+  }
+
+  @Property(seed = "3", tries = 100)
+  void poolsAreSpreadEvenlyOverTheHighestLevelThatCanOpenThem(
+      @ForAll @IntRange(min = 1, max = 512) int poolCount) {
+    CohortTree tree = new CohortTree(512, 12);
+
+    int[] nodes = tree.assignPools(poolCount);
+
+    int expectedDepth = poolCount <= 12 ? 0 : poolCount <= 144 ? 1 : 2;
+    assertThat(Arrays.stream(nodes).map(tree::getDepth))
+        .hasSize(poolCount)
+        .containsOnly(expectedDepth);
+    assertThat(Arrays.stream(nodes))
+        .allMatch(node -> Arrays.stream(nodes).filter(node::equals).count() <= 12);
+  }
+
   @Property(seed = "2", tries = 50)
   void drawsDistinctEnrolledHomesForEveryRole(
       @ForAll @IntRange(min = 64, max = 300) int enrolledCount, @ForAll long seed) {

@@ -1,0 +1,193 @@
+package org.treeplan.testkit.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.treeplan.testkit.simulation.EventQueue.SECOND;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.treeplan.core.cost.Objective;
+import org.treeplan.core.optimize.SearchSettings;
+import org.treeplan.protocol.message.Call;
+import org.treeplan.protocol.message.IterationKind;
+import org.treeplan.protocol.message.Message;
+import org.treeplan.protocol.message.RoleResult;
+import org.treeplan.protocol.message.RoleTask;
+import org.treeplan.protocol.message.Scope;
+import org.treeplan.protocol.run.TreeSettings;
+import org.treeplan.protocol.runtime.Peers;
+import org.treeplan.testkit.simulation.ClusterShape;
+import org.treeplan.testkit.simulation.LinkModel;
+import org.treeplan.testkit.simulation.Observer;
+import org.treeplan.testkit.simulation.Simulation;
+import org.treeplan.testkit.simulation.check.CheckedCluster;
+
+/** What the coordinator asks of the roles when pools or tasks are large, and after a takeover. */
+class CoordinationTest {
+  private static final int AGENT_COUNT = 800;
+
+  private final CheckedCluster cluster =
+      new CheckedCluster(
+          1,
+          new ClusterShape(
+              AGENT_COUNT, 40, 0, 3, 8, new LinkModel(SECOND / 100, 1_000_000_000, 0)));
+  private final Simulation simulation = cluster.getSimulation();
+
+  @Test
+  void aPoolOfManyCohortsIsForwardedInATree() {
+    List<Integer> partCounts = new ArrayList<>();
+    observeTasks(
+        task -> {
+          if (task instanceof RoleTask.ReleaseMasks release) {
+            partCounts.add(release.parts().size());
+          }
+        });
+
+    executeRun(/* cohortSize= */ 4);
+
+    assertThat(cluster.getLatestRun().getRounds().get(0).round().standardProfileCount()).isZero();
+    assertThat(partCounts).isNotEmpty().allMatch(count -> count < 96);
+  }
+
+  @Test
+  void aHolderGetsTimeForItsKeysBeforeTheyAreSentAgain() {
+    List<Scope> scopes = new ArrayList<>();
+    observeTasks(
+        task -> {
+          if (task instanceof RoleTask.CheckList list
+              && list.side() == 0
+              && !list.newKeys().isEmpty()) {
+            scopes.add(list.scope());
+          }
+        });
+    long[] firstNanos = {0};
+    simulation
+        .getNetwork()
+        .addFilter(
+            (from, to, message) -> {
+              if (findResult(message).filter(RoleResult.ListChecked.class::isInstance).isEmpty()) {
+                return false;
+              }
+              firstNanos[0] = firstNanos[0] == 0 ? getNanos() : firstNanos[0];
+              return getNanos() - firstNanos[0] < SECOND;
+            },
+            60 * SECOND);
+
+    executeRun(/* cohortSize= */ 400);
+
+    // The second copy, after 1.2 s, is the first whose answer is not lost.
+    assertThat(scopes.stream().filter(scopes.get(0)::equals)).hasSize(3);
+  }
+
+  @Test
+  void theFirstMoveOfANewLeaderHasHolders() {
+    Set<Long> movesWithoutHolders = new HashSet<>();
+    Set<Integer> moveEpochs = new HashSet<>();
+    observeMessages(
+        message -> {
+          if (message instanceof Message.RelayPoll relay
+              && relay.poll().kind() == IterationKind.MOVE) {
+            moveEpochs.add(Scope.getEpoch(relay.poll().iteration()));
+            if (relay.cohorts().stream().anyMatch(cohort -> cohort.holders().isEmpty())) {
+              movesWithoutHolders.add(relay.poll().iteration());
+            }
+          }
+        });
+    StepObserver steps = new StepObserver();
+    simulation.addObserver(steps);
+    steps.addTrigger(
+        1,
+        step ->
+            step.type() == RoleTask.Decide.class && cluster.getLatestRun().getRounds().size() > 1,
+        step ->
+            simulation
+                .getEvents()
+                .schedule(
+                    0, () -> simulation.getLog().findLeader().orElseThrow().killFor(2 * SECOND)));
+
+    executeRun(/* cohortSize= */ 100);
+
+    assertThat(moveEpochs).hasSizeGreaterThan(1);
+    assertThat(movesWithoutHolders).isEmpty();
+  }
+
+  @Test
+  void aRootIsNotReplacedWhileItsAnswerIsQueuedBehindAPoll() {
+    long[] firstNanos = {0};
+    Set<Integer> epochs = new HashSet<>();
+    observeMessages(
+        message -> {
+          if (message instanceof Message.RelayPoll relay) {
+            epochs.add(Scope.getEpoch(relay.poll().iteration()));
+          }
+        });
+    simulation
+        .getNetwork()
+        .addFilter(
+            (from, to, message) -> {
+              boolean isRound =
+                  findResult(message).filter(RoleResult.RevealedRound.class::isInstance).isPresent()
+                      && !cluster.getLatestRun().getRounds().isEmpty();
+              firstNanos[0] = isRound && firstNanos[0] == 0 ? getNanos() : firstNanos[0];
+              return (isRound || message instanceof Message.RelayReply)
+                  && firstNanos[0] > 0
+                  && getNanos() - firstNanos[0] < 4 * SECOND;
+            },
+            60 * SECOND);
+
+    executeRun(/* cohortSize= */ 100);
+
+    assertThat(firstNanos[0]).isPositive();
+    assertThat(epochs).containsExactly(1);
+  }
+
+  private long getNanos() {
+    return simulation.getEvents().getNanos();
+  }
+
+  private static Optional<RoleResult> findResult(Message message) {
+    return message instanceof Message.Forwarded forwarded
+            && forwarded.call() instanceof Call.RoleResponse response
+        ? Optional.of(response.result())
+        : Optional.empty();
+  }
+
+  private void observeMessages(Consumer<Message> consumer) {
+    simulation.addObserver(
+        new Observer() {
+          @Override
+          public void onSend(int from, int to, Message message, byte[] bytes) {
+            consumer.accept(message);
+          }
+        });
+  }
+
+  private void observeTasks(Consumer<RoleTask> consumer) {
+    simulation.addObserver(
+        new Observer() {
+          @Override
+          public void onSend(int from, int to, Message message, byte[] bytes) {
+            if (Peers.isHost(to)
+                && message instanceof Message.Forwarded forwarded
+                && forwarded.call() instanceof Call.RoleRequest request) {
+              consumer.accept(request.task());
+            }
+          }
+        });
+  }
+
+  private void executeRun(int cohortSize) {
+    cluster.openRunWithPlans(
+        cluster.createRequest(
+            TreeSettings.create(12, cohortSize, 4, 1),
+            new SearchSettings(Objective.of("peak"), 30, false),
+            10 * SECOND,
+            120 * SECOND,
+            true));
+    new Scenario(cluster, 30 * SECOND).execute();
+  }
+}
