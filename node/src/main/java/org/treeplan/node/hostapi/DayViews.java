@@ -1,5 +1,6 @@
 package org.treeplan.node.hostapi;
 
+import org.treeplan.protocol.member.Selection;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.io.IOException;
 import java.time.Instant;
@@ -122,12 +123,13 @@ final class DayViews {
     return Optional.empty();
   }
 
-  /** Returns the instruction with the candidate of the result that {@code amendment} replaces. */
+  /** Returns the instruction with the candidate of the result that {@code amendment} replaces. Empty if that result counts earlier plans, since the host has not kept their instruction. */
   private Optional<int[]> findPreviousValues(
       AgentConfig agent, DayPlan plan, KnownRound amendment) {
     PlanSet plans = plan.getVersion().getPlans();
     return findBase(amendment)
         .map(base -> schedule.applyRound(agent, Optional.of(base), Candidates.of(plans)))
+        .filter(previous -> !previous.isWaiting() || previous.countedAs() != Selection.Kind.PLAN)
         .map(
             previous -> {
               int[] candidate = plans.getWatts(previous.plan().planIndex());

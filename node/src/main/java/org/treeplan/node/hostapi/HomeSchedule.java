@@ -1,5 +1,6 @@
 package org.treeplan.node.hostapi;
 
+import java.time.LocalTime;
 import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.Instant;
@@ -292,11 +293,12 @@ record HomeSchedule(ClusterConfig cluster, HostQueries host, PlanStore store, Ro
 
   AdjacentDates findAdjacentDates(AgentConfig agent, DeliveryDay day) {
     DeliveryDay next = createDay(day.date().plusDays(1));
+    Optional<PlanVersion> nextVersion = findVersion(agent, next);
     return new AdjacentDates(
         day,
-        getNightSeconds(createDay(day.date().minusDays(1))),
-        getNightSeconds(day),
-        findVersion(agent, next)
+        getNightSeconds(createDay(day.date().minusDays(1)), findVersion(agent, day)),
+        getNightSeconds(day, nextVersion),
+        nextVersion
             .filter(version -> !version.isImported())
             .map(
                 version -> {
@@ -321,13 +323,24 @@ record HomeSchedule(ClusterConfig cluster, HostQueries host, PlanStore store, Ro
     } catch (RefusedException unreadable) {
       LOG.debug("Cannot read the dates next to {}", day.date(), unreadable);
     }
-    return new AdjacentDates(day, DEFAULT_NIGHT_SECONDS, getNightSeconds(day), Optional.empty());
+    return new AdjacentDates(day, DEFAULT_NIGHT_SECONDS, getNightSeconds(day, Optional.empty()), Optional.empty());
   }
 
-  /** A run with a short lookahead must not cancel the loads that a date has planned after it. */
-  private int getNightSeconds(DeliveryDay day) {
+  /**
+   * Returns the length of the night after {@code day}. A run with a short lookahead must not cancel
+   * the loads that a date has planned after it, and one with a long lookahead must not add loads
+   * that the {@code next} date's plans have superseded.
+   */
+  private int getNightSeconds(DeliveryDay day, Optional<PlanVersion> next) {
+    int fixedSeconds = next.map(version -> version.getTerms().source().previousNightSeconds()).orElse(0);
+    if (fixedSeconds > 0) {
+      return fixedSeconds;
+    }
+    LocalDate nextDate = day.date().plusDays(1);
+    Duration untilNoon =
+        Duration.between(nextDate.atStartOfDay(day.timeZone()), nextDate.atTime(LocalTime.NOON).atZone(day.timeZone()));
     return Math.max(
-        DEFAULT_NIGHT_SECONDS,
+        Math.max(DEFAULT_NIGHT_SECONDS, (int) untilNoon.toSeconds()),
         findRound(day)
             .flatMap(round -> round.request().lookahead())
             .map(lookahead -> lookahead.slotCount() * day.slotSeconds())

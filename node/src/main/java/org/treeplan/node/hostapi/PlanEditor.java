@@ -1,5 +1,6 @@
 package org.treeplan.node.hostapi;
 
+import java.time.Instant;
 import java.io.IOException;
 import java.time.LocalDate;
 import java.util.List;
@@ -275,6 +276,11 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
     Submission filled = received.fillOmittedTime(followed.curve(), day.slotSeconds());
     long digest = filled.computeDigest(day.slotSeconds());
     long requestMillis = createRequestMillis(agent, day);
+    Reason.CONFLICT.require(
+        latest.stream().noneMatch(version -> isRecord(version, day))
+            || latest.stream().anyMatch(version -> version.getTerms().source().digest() == digest),
+        "%s has ended, and elapsed slots never change",
+        day.date());
     OptOut optOut =
         store.hasPersistentOptOut(agent.number(), day.date().toString())
             ? OptOut.PERSISTENT
@@ -282,11 +288,7 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
     // Plans that are sent again have not been planned around the latest night.
     Optional<PlanVersion> known =
         latest.stream()
-            .filter(
-                version ->
-                    version.isRestored()
-                        || (options.overlap() != Overlap.REPLACE
-                            && version.getTerms().source().overlap() != Overlap.REPLACE))
+            .filter(version -> version.isRestored() || keepsMeaning(version, options.overlap()))
             .filter(version -> !version.isImported())
             .filter(version -> version.getTerms().source().digest() == digest)
             .reduce((reserved, current) -> isReserved ? reserved : current);
@@ -306,7 +308,7 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
             options.overlap(),
             false,
             Optional.empty(),
-            options.night() == IncludedNight.SERVED);
+            schedule.findAdjacentDates(agent, day).previousNightSeconds(), options.night() == IncludedNight.SERVED);
     var draft =
         new PlanVersion(
             filled,
@@ -322,6 +324,7 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
         previous.flatMap(
             plan -> new CountedVersionFinder(schedule, agent, day).findCountedVersion(draft, plan));
     if (counted.isEmpty()
+        && known.filter(same -> isReplacedByNextDate(agent, day, same)).isEmpty()
         && known.filter(same -> isRepetition(same, options, isReserved)).isPresent()) {
       return known.orElseThrow().withTerms(terms -> terms.withPlanRequest(requestMillis, optOut));
     }
@@ -338,6 +341,14 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
       throw new RefusedException(Reason.CONFLICT, refusal.get());
     }
     return result.version();
+  }
+
+  /** Plans that first arrive after their day, as for a study, have never been followed. */
+  private boolean isRecord(PlanVersion version, DeliveryDay day) {
+    Instant end = schedule.createDay(day.date().plusDays(1)).getStart();
+    return schedule.hasEnded(day)
+        && !version.isImported()
+        && version.getTerms().source().submittedMillis() < end.toEpochMilli();
   }
 
   /** A disk that has never been connected cannot know which candidate the home has followed. */
@@ -392,6 +403,18 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
             == received
                 .fillOmittedTime(schedule.findFollowedPlan(agent, day).curve(), day.slotSeconds())
                 .computeDigest(day.slotSeconds());
+  }
+
+  /** Returns whether the same plans with {@code overlap} mean what they did for {@code known}. */
+  private static boolean keepsMeaning(PlanVersion known, Overlap overlap) {
+    Overlap earlier = known.getTerms().source().overlap();
+    return earlier != Overlap.REPLACE
+        && (overlap == earlier || overlap == Overlap.UNSTATED)
+        && known.getTerms().carryOver().filter(CarryOver::isReplaced).isEmpty();
+  }
+
+  private boolean isReplacedByNextDate(AgentConfig agent, DeliveryDay day, PlanVersion version) {
+    return schedule.findAdjacentDates(agent, day).hasReplacedNight(version);
   }
 
   private boolean isRepetition(PlanVersion known, Options options, boolean isReserved) {

@@ -84,7 +84,7 @@ final class PlanRoutes {
             .filter(version -> !version.isRestored())
             .orElseThrow(() -> refuseMissingPlans(agent, day));
     context.json(
-        PlanView.listRemainingPlans(latest, writes.findKeptIndex(agent, day, latest), day));
+        PlanView.listPlans(latest.getSubmitted(), day));
   }
 
   static RefusedException refuseMissingPlans(AgentConfig agent, DeliveryDay day) {

@@ -33,20 +33,13 @@ record PlanView(
   @JsonInclude(JsonInclude.Include.NON_NULL)
   record Listing(@Nullable Double beta, List<PlanView> plans) {}
 
-  /** Omits all plans but the one at {@code keptIndex} if the home has opted out. */
-  static Listing listRemainingPlans(PlanVersion version, int keptIndex, DeliveryDay day) {
-    Submission submission = version.getSubmitted();
+  static Listing listPlans(Submission submission, DeliveryDay day) {
     PlanSet plans = submission.plans();
     return new Listing(
         plans.getBeta().orElse(null),
-        version.isOptedOut()
-            ? List.of(describePlan(submission, keptIndex, true, day, true))
-            : IntStream.range(0, plans.getPlanCount())
-                .mapToObj(
-                    index ->
-                        describePlan(
-                            submission, index, index == plans.getDefaultIndex(), day, true))
-                .toList());
+        IntStream.range(0, plans.getPlanCount())
+            .mapToObj(index -> describePlan(submission, index, index == plans.getDefaultIndex(), day, true))
+            .toList());
   }
 
   /** Returns all plans, with one value per slot. */

@@ -169,13 +169,6 @@ final class PlanWrites {
         context.req().getAsyncContext()::start);
   }
 
-  /** Returns the candidate that an opt-out leaves of {@code version}. */
-  int findKeptIndex(AgentConfig agent, DeliveryDay day, PlanVersion version) {
-    return findCurrentPlan(agent, day, version)
-        .map(DayPlan::planIndex)
-        .orElse(version.getPlans().getDefaultIndex());
-  }
-
   private List<IneligiblePlan> listIneligible(
       AgentConfig agent, DeliveryDay day, PlanVersion version) {
     var reasons = new TreeMap<Integer, String>();

@@ -1,5 +1,7 @@
 package org.treeplan.node.plans;
 
+import java.util.function.ToLongFunction;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -68,6 +70,7 @@ public record Acceptance(
                     "no plan continues the instruction: "
                         + reason
                         + "; omit or repeat the elapsed slots, or submit with elapsed=ignore");
+    excludeOtherPasts(draft, curves, reasons);
     excludeInterruptions(draft, curves, reasons);
     boolean continuesPower =
         curves.stream().anyMatch(curve -> findNightChange(curve).isEmpty())
@@ -93,7 +96,7 @@ public record Acceptance(
                     source.overlap(),
                     continuesPower,
                     source.restoredIndex(),
-                    source.includesServedNight()),
+                    source.previousNightSeconds(), source.includesServedNight()),
                 new Continuation(
                     nowMillis,
                     Math.max(0, fixedSecond),
@@ -120,6 +123,38 @@ public record Acceptance(
     return instruction
         .flatMap(served -> curve.findDifference(served, from, to))
         .map(difference -> FollowedPlan.describeDifference(getDay(), difference));
+  }
+
+  /**
+   * Candidates share their forecast, so those whose elapsed power differs have different loads in
+   * the past. Only those with the past that is nearest to the instruction stay.
+   */
+  private void excludeOtherPasts(PlanVersion draft, List<PlanCurve> curves, Map<Integer, String> reasons) {
+    if (instruction.isEmpty() || comparedSecond == IGNORES_ELAPSED) {
+      return;
+    }
+    int slotSeconds = getDay().slotSeconds();
+    int end = fixedSecond / slotSeconds * slotSeconds;
+    int[] served = instruction.get().power().crop(0, end).computeSlotMeans(slotSeconds);
+    List<Integer> indexes = IntStream.range(0, curves.size()).filter(index -> !reasons.containsKey(index)).boxed().toList();
+    ToLongFunction<Integer> computeDistance =
+        index -> {
+          int[] watts = draft.getPlans().getWatts(index);
+          return IntStream.range(0, Math.min(served.length, watts.length)).mapToLong(slot -> Math.abs(watts[slot] - served[slot])).sum();
+        };
+    Optional<PlanCurve> nearest = indexes.stream().min(Comparator.comparingLong(computeDistance)).map(curves::get);
+    for (int index : indexes) {
+      int start = Math.max(comparedSecond, draft.getSubmitted().getAnnotation(index).startSecond());
+      curves
+          .get(index)
+          .findPowerDifference(nearest.orElseThrow(), start, end)
+          .ifPresent(
+              difference ->
+                  reasons.put(
+                      index,
+                      "its power differs in the elapsed %s from that of a plan that is nearer to the instruction"
+                          .formatted(FollowedPlan.describeSlot(getDay(), difference.second()))));
+    }
   }
 
   /**

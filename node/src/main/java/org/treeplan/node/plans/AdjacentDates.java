@@ -1,5 +1,7 @@
 package org.treeplan.node.plans;
 
+import org.treeplan.core.plan.EnergyTolerance;
+import java.util.stream.IntStream;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -9,8 +11,7 @@ import org.treeplan.core.calendar.DeliveryDay;
 /**
  * Decides whether the candidates of {@code day} agree with the adjacent dates about a deferrable
  * load. Two dates share the <em>night</em> from their common midnight until the earlier one's
- * horizon. Equal runs in it count once. For different runs, the {@link Overlap} of the later
- * submission applies.
+ * horizon. The {@link Overlap} of the later submission applies to their runs. Unless it adds them, equal runs count once.
  *
  * @param previousNightSeconds the length of the night that {@code day} starts with
  * @param nightSeconds the length of the night after it
@@ -37,7 +38,28 @@ public record AdjacentDates(
                 .flatMap(device -> describeConflict(device, day, "previous").stream()),
             listNextDevices(version, planIndex).stream()
                 .flatMap(device -> describeConflict(device, getNextDay(), "next").stream()))
-        .findFirst();
+        .findFirst()
+        .or(() -> findCutRun(version, planIndex));
+  }
+
+  /** The next date's plans end this date's setpoints, which must not stop a run halfway. */
+  private Optional<String> findCutRun(PlanVersion version, int planIndex) {
+    if (next.isEmpty() || version.getTerms().source().overlap() == Overlap.REPLACE) {
+      return Optional.empty();
+    }
+    int end = FollowedPlan.getDaySeconds(day) + nightSeconds;
+    PlanCurve own = version.getSubmitted().getStatedSetpoints(planIndex);
+    PlanCurve later = next.get().version().getSubmitted().getStatedSetpoints(next.get().planIndex());
+    return own.streamNames()
+        .filter(Setpoint::isDeferrable)
+        .filter(name -> StepSeries.isRunning(own.getSeries(name).getValue(end - 1)))
+        .filter(name -> StepSeries.isRunning(own.getSeries(name).getValue(end)))
+        .filter(name -> !StepSeries.isRunning(later.getSeries(name).getValue(nightSeconds)))
+        .findFirst()
+        .map(
+            name ->
+                "%s runs past %s, where the plans for %s take over without it; end the run by then, or plan its rest on that date first"
+                    .formatted(name, FollowedPlan.describeSlot(day, end), getNextDay().date()));
   }
 
   /**
@@ -52,6 +74,29 @@ public record AdjacentDates(
                     carryOver.replacedNight(),
                     extractNight(version.getCurve(planIndex, day.slotSeconds())),
                     extractNight(instruction)));
+  }
+
+  /** Returns whether the next date has replaced setpoints of {@code version}. */
+  public boolean hasReplacedNight(PlanVersion version) {
+    return findEarlierCarryOver(version)
+        .filter(carryOver -> !carryOver.replacedNight().setpoints().isEmpty())
+        .isPresent();
+  }
+
+  /** Returns why a switch would move a load to or from the time that the next date has taken over. */
+  Optional<String> findMoveAfterNight(PlanVersion version, int planIndex, int followedIndex) {
+    int endSlot = (FollowedPlan.getDaySeconds(day) + nightSeconds) / day.slotSeconds();
+    int[] watts = version.getPlans().getWatts(planIndex);
+    int[] followed = version.getPlans().getWatts(followedIndex);
+    long wattSum = IntStream.range(endSlot, watts.length).mapToLong(slot -> watts[slot] - followed[slot]).sum();
+    return next.filter(
+            unused ->
+                EnergyTolerance.toWattHours((double) Math.abs(wattSum), day.slotSeconds())
+                    > EnergyTolerance.computeWattHours(followed, day.getSlotCount(), day.slotSeconds()))
+        .map(
+            unused ->
+                "it moves energy across %s, where the plans for %s take over"
+                    .formatted(FollowedPlan.describeSlot(day, endSlot * day.slotSeconds()), getNextDay().date()));
   }
 
   /** Like {@link #findReplacedNight}, for the runs that the previous date has replaced. */
@@ -143,12 +188,14 @@ public record AdjacentDates(
               int start = Math.max(planStart, whole.streamStarts().findFirst().orElse(0));
               StepSeries earlier = whole.crop(start, nightSeconds);
               StepSeries submitted = plan.getSeries(name).crop(start, nightSeconds);
+              // A submission that adds its runs repeats none of the other date's.
+              boolean repeatsNight = later.version().getTerms().source().overlap() != Overlap.ADD;
               StepSeries own =
                   carryOver
-                      .map(stored -> stored.getOwnSeries(plan, name, planStart))
+                      .map(stored -> repeatsNight ? stored.getOwnSeries(plan, name, planStart) : stored.omitReplacedOwn(name, submitted))
                       .orElse(submitted)
                       .crop(start, nightSeconds);
-              return new SharedDevice(
+              return overlap == Overlap.ADD ? new SharedDevice(name, earlier, own, overlap) : new SharedDevice(
                   name, earlier.removeRuns(submitted), own.removeRuns(earlier), overlap);
             })
         .toList();

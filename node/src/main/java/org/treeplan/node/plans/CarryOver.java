@@ -17,6 +17,7 @@ import java.util.stream.Stream;
  * @param addedWatts the changes of the night's power that no setpoint accounts for
  * @param replacedNight the coverage in which this date has replaced the night's setpoints
  * @param replacedOwn the coverage in which the previous date has replaced or repeated this date's
+ * @param isReplaced whether the previous date has since been submitted with {@link Overlap#REPLACE}
  */
 public record CarryOver(
     PlanCurve included,
@@ -24,10 +25,10 @@ public record CarryOver(
     StepSeries addedWatts,
     int powerLimitWatts,
     PlanCurve replacedNight,
-    PlanCurve replacedOwn) {
+    PlanCurve replacedOwn, boolean isReplaced) {
   public CarryOver(
       PlanCurve included, Optional<Night> night, StepSeries addedWatts, int powerLimitWatts) {
-    this(included, night, addedWatts, powerLimitWatts, PlanCurve.EMPTY, PlanCurve.EMPTY);
+    this(included, night, addedWatts, powerLimitWatts, PlanCurve.EMPTY, PlanCurve.EMPTY, false);
   }
 
   /** Returns the carry-over of plans that are submitted while {@code night} is instructed. */
@@ -47,7 +48,7 @@ public record CarryOver(
         addedWatts,
         powerLimitWatts,
         replacedNight.fillGaps(coverage),
-        replacedOwn);
+        replacedOwn, isReplaced);
   }
 
   /**
@@ -57,8 +58,8 @@ public record CarryOver(
     return selectRuns(
         getCurve(night),
         (name, run) ->
-            Stream.of(getNightSeries(name), instruction.getSeries(name))
-                .allMatch(other -> run.findDifference(other, 0, run.getEndSecond()).isPresent()));
+            run.findDifference(getNightSeries(name), 0, run.getEndSecond()).isPresent()
+ && !instruction.getSeries(name).crop(0, getCurve(night).getEndSecond()).listRuns().contains(run));
   }
 
   /**
@@ -82,9 +83,10 @@ public record CarryOver(
     int exactSecond =
         isSameSubmission ? night.orElseThrow().fixedSecond() : lastWatts.getEndSecond();
     PlanCurve replaced = replacedOwn;
-    if (next.isLater() && next.overlap() == Overlap.REPLACE) {
+    boolean isReplacing = next.isLater() && next.overlap() == Overlap.REPLACE;
+    if (isReplacing) {
       replaced = replaced.fillGaps(next.coverage());
-    } else if (next.isLater() && !isSameSubmission) {
+    } else if (next.isLater() && !isSameSubmission && next.overlap() != Overlap.ADD) {
       replaced = replaced.fillGaps(findEqualRuns(next.curve(), own));
     }
     StepSeries change =
@@ -98,7 +100,7 @@ public record CarryOver(
         addedWatts.addScaled(change, 1),
         powerLimitWatts,
         replacedNight,
-        replaced);
+        replaced, isReplaced || isReplacing);
   }
 
   /** Returns the coverage of the new runs of {@code later} that a plan of {@code own} has too. */
@@ -138,7 +140,7 @@ public record CarryOver(
     StepSeries added = addedWatts.addScaled(earlier.addedWatts, -1);
     return equals(earlier)
         ? instruction
-        : new CarryOver(contained, night, added, powerLimitWatts, replacedNight, replacedOwn)
+        : new CarryOver(contained, night, added, powerLimitWatts, replacedNight, replacedOwn, isReplaced)
             .applyTo(instruction, 0);
   }
 
@@ -188,6 +190,11 @@ public record CarryOver(
       int nightEnd = repeated.getEndSecond();
       own = own.crop(0, nightEnd).removeRuns(repeated).splice(nightEnd, own);
     }
+    return omitReplacedOwn(name, own);
+  }
+
+  /** Returns this date's setpoint {@code name} without the part that the night has replaced. */
+  StepSeries omitReplacedOwn(String name, StepSeries own) {
     return omitCoverage(name, own, replacedOwn);
   }
 

@@ -68,6 +68,7 @@ public record Eligibility(PlanVersion version, int slotSeconds, AdjacentDates da
     }
     return findElapsedDifference(index, followedIndex, endSecond)
         .or(() -> dates.findConflict(version, index))
+        .or(() -> dates.findMoveAfterNight(version, index, followedIndex))
         .or(() -> dates.findReplacedMorning(version, index, followedIndex))
         .or(
             () ->
@@ -91,9 +92,12 @@ public record Eligibility(PlanVersion version, int slotSeconds, AdjacentDates da
           ? Optional.empty()
           : Optional.of("it differs from the instruction in an elapsed slot");
     }
-    return version
-        .getComparedCurve(index, slotSeconds)
-        .findMutualDifference(version.getComparedCurve(followedIndex, slotSeconds), 0, endSecond)
+    // Candidates of one submission share their forecast, so any difference is a load.
+    PlanCurve curve = version.getCurve(index, slotSeconds);
+    PlanCurve followed = version.getCurve(followedIndex, slotSeconds);
+    return curve
+        .findMutualDifference(followed, 0, endSecond)
+        .or(() -> curve.findPowerDifference(followed, 0, endSecond))
         .map(difference -> FollowedPlan.describeDifference(dates.day(), difference));
   }
 }

@@ -37,7 +37,7 @@ public record HomeBackup(
         plans.getLocalCost(planIndex),
         new Annotation(
             Optional.empty(),
-            Optional.empty(),
+            own.payload(),
             own.setpoints(),
             own.power(),
             own.startSecond(),

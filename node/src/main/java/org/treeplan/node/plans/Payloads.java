@@ -34,7 +34,7 @@ public final class Payloads {
         if (array.isArray() && array.valueStream().allMatch(Payloads::isSeriesElement)) {
           IntToDoubleFunction getValue =
               index -> array.get(index).isNull() ? Double.NaN : array.get(index).doubleValue();
-          plan.readSetpoint(Setpoint.isPower(member.getKey()), array.size(), getValue)
+          plan.readSetpoint(member.getKey(), array.size(), getValue)
               .filter(series -> !series.isEmpty())
               .ifPresent(series -> setpoints.add(new Setpoint(member.getKey(), series)));
         }

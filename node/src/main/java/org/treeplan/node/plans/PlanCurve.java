@@ -136,7 +136,7 @@ public record PlanCurve(StepSeries power, List<Setpoint> setpoints) {
       return Optional.empty();
     }
     if (!hasNamedLoads() || !other.hasNamedLoads()) {
-      return findDifference("the power", power, other.power, fromSecond, toSecond);
+      return findPowerDifference(other, fromSecond, toSecond);
     }
     return streamNames()
         .filter(Setpoint::isNamedLoad)
@@ -150,6 +150,10 @@ public record PlanCurve(StepSeries power, List<Setpoint> setpoints) {
                     toSecond)
                     .stream())
         .min(Comparator.comparingInt(Difference::second));
+  }
+
+  Optional<Difference> findPowerDifference(PlanCurve other, int fromSecond, int toSecond) {
+    return findDifference("the power", power, other.power, fromSecond, toSecond);
   }
 
   /** Like {@link #findDifference}, but also compares the named loads that this curve lacks. */

@@ -1,5 +1,6 @@
 package org.treeplan.node.plans;
 
+import org.treeplan.node.series.InputErrors;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
@@ -106,7 +107,8 @@ record PlanSeries(
    * through the day. A power setpoint may have one per step instead. In a plan that is shorter than
    * a day, any other array can have such a length by chance.
    */
-  Optional<StepSeries> readSetpoint(boolean isPower, int length, IntToDoubleFunction getValue) {
+  Optional<StepSeries> readSetpoint(String name, int length, IntToDoubleFunction getValue) {
+    boolean isPower = Setpoint.isPower(name);
     if (isPower && length == rows.getStepCount()) {
       return Optional.of(readSteps((row, stepSeconds) -> getValue.applyAsDouble(row)));
     }
@@ -118,6 +120,11 @@ record PlanSeries(
         || end.isAfter(rows.getEnd())
         || (!isPower && planSeconds < FollowedPlan.getDaySeconds(day))) {
       return Optional.empty();
+    }
+    if (length == rows.getStepCount() && !end.equals(rows.getEnd())) {
+      throw InputErrors.createError(
+          "the %s values of the payload's %s may be one per step or one per slot; start its name with P_ for steps, or send one per slot of the whole plan"
+              .formatted(length, InputErrors.quoteText(name)));
     }
     return Optional.of(
         StepSeries.ofSteps(Math.toIntExact(rowsSecond), day.slotSeconds(), length, getValue)

@@ -22,7 +22,7 @@ public record VersionTerms(
   /** The terms of imported plans. */
   public static final VersionTerms NONE =
       new VersionTerms(
-          new Source(0, 0, 0, Overlap.UNSTATED, false, Optional.empty(), false),
+          new Source(0, 0, 0, Overlap.UNSTATED, false, Optional.empty(), 0, false),
           Continuation.NONE,
           0,
           0,
@@ -47,6 +47,7 @@ public record VersionTerms(
    *     midnight is a change of loads
    * @param restoredIndex present if the only plan is a recorded instruction whose submission is
    *     lost: its index there, or -1
+   * @param previousNightSeconds the length of the night that the date starts with, which its first plans fix; 0 if they have not
    * @param includesServedNight whether the power has the previous date's night as this disk served
    *     it, even if a backup with another one is read later
    */
@@ -57,7 +58,7 @@ public record VersionTerms(
       Overlap overlap,
       boolean continuesPower,
       Optional<Integer> restoredIndex,
-      boolean includesServedNight) {
+      int previousNightSeconds, boolean includesServedNight) {
     public Source withRestoredIndex(Optional<Integer> index) {
       return new Source(
           submittedMillis,
@@ -65,8 +66,7 @@ public record VersionTerms(
           slotSeconds,
           overlap,
           continuesPower,
-          index,
-          includesServedNight);
+          index, previousNightSeconds, includesServedNight);
     }
   }
 

@@ -206,9 +206,8 @@ final class HomeConverter {
             day.slotSeconds(),
             overlap,
             false,
-            Optional.empty(),
-            false);
-    return new PlanVersion(
+            Optional.empty(), 0, false);
+ return new PlanVersion(
         submission,
         new VersionTerms(
             source,

@@ -6,7 +6,7 @@ const PRICE_NOTES = {
 };
 const GENERIC_PRICE_NOTE = "These prices are not money: they are high when more load harms the operator's goal.";
 const KEPT_PLAN_NOTE = "You opted out, but you cannot return to your default plan: "
-  + "a part of this plan has already run, or the next day's plans have moved its load.";
+  + "a part of this plan has already run, or the default plan conflicts with the plans of the day before or after.";
 
 function formatPlanName(plan, index) {
   return plan.id || (plan.default ? "Default plan" : `Plan ${index}`);
@@ -18,7 +18,8 @@ function describeSource(overview) {
     return slots.length > 0 ? "The previous day's plan continues into this day." : "Your host has no plans for this day.";
   }
   const { instruction, opted_out: isOptedOut, plans } = day;
-  const optOut = keepsMovedPlan(overview) ? KEPT_PLAN_NOTE : "You opted out, so you follow your default plan.";
+  const optOut = plans.length === 0 ? "You opted out, but your host has lost your default plan, and keeps this one."
+    : keepsMovedPlan(overview) ? KEPT_PLAN_NOTE : "You opted out, so you follow your default plan.";
   const source = isOptedOut ? optOut : {
     selection: instruction.final ? "The cooperative counts on you to follow this plan." : "This is your plan so far.",
     nearest: "The cooperative counted a plan that no longer applies. Of your plans, your host has chosen this one by its price and by what the cooperative expects.",
@@ -39,7 +40,7 @@ function computePriceChanges(plans, prices) {
 }
 
 function describePriceChange(day) {
-  if (day.opted_out && day.instruction.default === false) return "This plan was chosen before you opted out.";
+  if (day.opted_out && day.instruction.default !== true) return "This plan was chosen before you opted out.";
   if (day.opted_out || day.plans.length === 1) return "The prices had no effect on your plan.";
   if (isChangedByAmendment(day) && day.instruction.default) return "An adjustment or an earlier opt-out returned you to your default plan.";
   if (isChangedByAmendment(day)) return "The cooperative's adjustment chose this plan, for example to stay within a limit of the grid. These prices do not show limits.";

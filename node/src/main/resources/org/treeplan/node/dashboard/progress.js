@@ -93,7 +93,7 @@ function describeOptOut(overview) {
   }
   if (!isOptedOut) {
     return day?.instruction.default === false
-      ? "If you opt out, you return to your default plan, unless a moved part of this plan has already run or the next day's plans have moved its load."
+      ? "If you opt out, you return to your default plan, unless a moved part of this plan has already run or the default plan conflicts with the plans of the day before or after."
       : "If you opt out, you keep your default plan on this day.";
   }
   if (!day) return "You opted out. Once your host gets plans for this day, you follow the default one.";

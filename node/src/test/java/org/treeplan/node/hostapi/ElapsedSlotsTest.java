@@ -58,6 +58,43 @@ class ElapsedSlotsTest extends HomeRoutesFixture {
   }
 
   @Test
+  void anArrayThatFitsBothStepsAndSlotsIsRefused() throws IOException {
+    setHour(14);
+    PlanBuilder plan = planToday(14, 38).setStepMinutes(30).addLoad("charge_amps", 22, 24, 16);
+
+    assertThat(submitPlans(400, TODAY, "", plan).get("detail").asText()).contains("charge_amps", "P_");
+  }
+
+  @Test
+  void aDayThatEndedLongAgoKeepsItsInstruction() throws IOException {
+    putPlans(TODAY, -1, 2);
+    setHour(49);
+
+    assertThat(submitRefused(TODAY, "", planCharge(TODAY, 0, DEVICE, 18))).contains("has ended");
+    putPlans(TODAY, -1, 2);
+
+    assertThat(fetchSlots(TODAY).at("/8/setpoints/" + DEVICE).asInt()).isEqualTo(CAR_WATTS);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0,false", "1,false", "0,true", "1,true"})
+  void candidatesWithEqualNamedLoadsDoNotSwitchAnUnnamedOneThatHasElapsed(int index, boolean isRevised) throws IOException {
+    PlanBuilder[] plans = planCharges(TODAY, "unnamed", 18, 2);
+    List.of(plans).forEach(plan -> plan.addLoad(DEVICE, 0, 0, 0));
+    submitPlans(200, TODAY, "", plans);
+    commitPlan(index);
+    setHour(10);
+    if (isRevised) {
+      List.of(plans).forEach(plan -> plan.addPower(24, 36, 10));
+      submitPlans(200, TODAY, "", plans);
+    }
+
+    assertThat(ledger.openRun().getCandidates().eligibleIndexes()).containsExactly(index);
+    setOptOut(TODAY, true);
+    assertThat(listScheduledHours()).isEqualTo(index == 0 ? List.of(18) : List.of());
+  }
+
+  @Test
   void namedLoadsLetTheForecastChangeOnBothSidesOfTheCurrentSlot() throws IOException {
     putPlans(TODAY, -1, 2);
     setHour(12);

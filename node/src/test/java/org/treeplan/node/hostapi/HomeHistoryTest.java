@@ -97,7 +97,7 @@ class HomeHistoryTest extends HomeRoutesFixture {
             .toArray();
     int day = open[random.nextInt(open.length)];
     TestRounds runs = getLedger(days.get(day).date());
-    switch (random.nextInt(25)) {
+    switch (random.nextInt(26)) {
       case 0, 1, 2, 3 -> submitPlans(day, "");
       case 4 -> submitPlans(day, "?next_run=true");
       case 5, 6 -> assertThat(changeOptOut(day)).as("%s", history).isEqualTo(200);
@@ -120,6 +120,7 @@ class HomeHistoryTest extends HomeRoutesFixture {
         oldDisk = Optional.of(copyDisk());
       }
       case 12, 14 -> replaceDisk(day);
+      case 17 -> resubmitPlans(day);
       case 15 -> restartOffline(0);
       case 16 -> {
         restartOffline(random.nextInt(-48 * 60, 8 * 60));
@@ -127,6 +128,17 @@ class HomeHistoryTest extends HomeRoutesFixture {
         connectHost();
       }
       default -> setMinute(minute + 5 * random.nextInt(1, 30));
+    }
+  }
+
+  /** Plans that a restore has lost cannot be read, and those that time has overtaken are refused. */
+  private void resubmitPlans(int day) {
+    String route = "/v1/agents/a/plans/" + days.get(day).date();
+    HttpResponse<String> read = server.sendRequest("GET", route, "a-token", "");
+    if (read.statusCode() == 200) {
+      int status = server.sendRequest("PUT", route, "a-token", read.body()).statusCode();
+      recordEvent("the plans of day %s are read and submitted: %s".formatted(day, status));
+      assertThat(status).as("%s", history).isIn(200, 409);
     }
   }
 
@@ -234,6 +246,7 @@ class HomeHistoryTest extends HomeRoutesFixture {
     int endMinute = 60 * random.nextInt(33, 44);
     endMinute += endMinute - firstMinute == 24 * 60 ? 60 : 0;
     boolean repeatsNightSetpoints = random.nextBoolean();
+    String fullQuery = query.isEmpty() && !repeatsNightSetpoints && random.nextBoolean() ? "?overlap=add" : query;
     int forecastRiseWatts = random.nextInt(MAX_FORECAST_RISE_WATTS);
     var plans = new PlanBuilder[random.nextInt(1, 4)];
     var starts = new ArrayList<Integer>();
@@ -258,8 +271,8 @@ class HomeHistoryTest extends HomeRoutesFixture {
     }
     recordEvent(
         "plans%s for day %s from %s to %s in steps of %s, with loads at %s"
-            .formatted(query, day, firstMinute, endMinute, stepMinutes, starts));
-    String route = "/v1/agents/a/plans/" + days.get(day).date() + query;
+            .formatted(fullQuery, day, firstMinute, endMinute, stepMinutes, starts));
+    String route = "/v1/agents/a/plans/" + days.get(day).date() + fullQuery;
     var response = server.sendRequest("PUT", route, "a-token", formatPlans(plans));
     recordEvent("status " + response.statusCode());
     return response;

@@ -1,5 +1,8 @@
 package org.treeplan.node.hostapi;
 
+import org.treeplan.node.http.Json;
+import java.util.HashMap;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.treeplan.node.hostapi.PlanBuilder.DEVICE;
 
@@ -14,6 +17,35 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A host with a new or an old disk continues what the ledger's backup says that it has served. */
 class LostDiskTest extends HomeRoutesFixture {
+  @Test
+  void aBackupHasThePayload() throws IOException {
+    var plan = new HashMap<>(planToday(0, 24).toSchedule());
+    plan.put("payload", Map.of("charge_at", "02:00"));
+    sendRequest("PUT", "plans/" + TODAY.date(), Json.format(plan));
+    commitPlan(0);
+
+    loseDisk();
+    readBackups();
+
+    assertThat(getInstruction(TODAY).at("/payload/charge_at").asText()).isEqualTo("02:00");
+  }
+
+  @Test
+  void anOptOutOnAnOldDiskDoesNotBringBackItsPlans() throws IOException {
+    putPlans(TODAY, -1, 18);
+    commitPlan(0);
+    Path oldDisk = copyDisk();
+    putPlans(TODAY, -1, 2);
+    setHour(10);
+    storeBackups();
+
+    replaceDisk(oldDisk);
+    setOptOut(TODAY, true);
+    readBackups();
+
+    assertChargingHours(2);
+  }
+
   @Test
   void theBackupHasTheInstructionAndItsSetpoints() throws IOException {
     putPlans(TODAY, -1, 8, 21);

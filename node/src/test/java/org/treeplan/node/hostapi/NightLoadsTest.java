@@ -1,5 +1,7 @@
 package org.treeplan.node.hostapi;
 
+import org.treeplan.core.calendar.DeliveryDay;
+import java.time.LocalDate;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.treeplan.node.hostapi.PlanBuilder.BASE_WATTS;
 import static org.treeplan.node.hostapi.PlanBuilder.DEVICE;
@@ -495,6 +497,118 @@ class NightLoadsTest extends HomeRoutesFixture {
     commitPlan(1);
 
     assertThat(fetchWatts(8)).isEqualTo(AGENT.powerLimitWatts());
+  }
+
+  @Test
+  void aRunStaysReplacedByOneThatContainsIt() throws IOException {
+    putPlans(TODAY, -1, 26);
+    submitPlans(200, TOMORROW, REPLACE, planCharge(TOMORROW, 0, DEVICE, 2, 3));
+
+    putPlans(TOMORROW, -1, 13);
+
+    assertChargingHours(37);
+  }
+
+  @Test
+  void anAddedRunNeverMergesWithAnEqualOne() throws IOException {
+    putPlans(TODAY, -1, 26, 30);
+    assertThat(submitRefused(TOMORROW, "?overlap=add", planCharge(TOMORROW, 0, DEVICE, 2))).contains("slot 8");
+    putPlans(TOMORROW, "?overlap=add", 2, 6);
+
+    assertThat(submitRefused(TODAY, "?overlap=add", planCharge(TODAY, 0, DEVICE, 30))).contains("slot 24");
+    assertThat(ledger.openRun().getCandidates().eligibleIndexes()).containsExactly(0);
+    assertChargingHours(26, 30);
+  }
+
+  @Test
+  void theSamePlansBringBackARunThatTheNextDateHasReplaced() throws IOException {
+    putPlans(TODAY, -1, 26);
+    submitPlans(200, TOMORROW, REPLACE, planCharge(TOMORROW, 0, DEVICE));
+
+    putPlans(TODAY, -1, 26);
+
+    assertChargingHours(26);
+  }
+
+  @Test
+  void theSamePlansBringBackARunThatThePreviousDateHasReplaced() throws IOException {
+    putPlans(TOMORROW, -1, 5);
+    submitPlans(200, TODAY, REPLACE, planCharge(TODAY, 0, DEVICE, 26));
+    putPlans(TODAY, -1, 20);
+
+    putPlans(TOMORROW, -1, 5);
+
+    assertChargingHours(20, 29);
+  }
+
+  @Test
+  void theSamePlansDropAChangeThatAReplacementHasCarried() throws IOException {
+    PlanBuilder next = planTomorrow().addPower(2, 3, CAR_WATTS);
+    submitPlans(200, TODAY, "", planToday(0, 36));
+    submitPlans(200, TOMORROW, "", next);
+    submitPlans(200, TODAY, REPLACE, planCharges(TODAY, "unnamed", 26));
+
+    submitPlans(200, TOMORROW, "", next);
+
+    assertPowerHours(26);
+  }
+
+  @Test
+  void theSamePlansCanAddARunThatTheyHadRepeated() throws IOException {
+    putPlans(TODAY, -1, 26);
+    putPlans(TOMORROW, -1, 2);
+    putPlans(TODAY, -1, 21);
+
+    putPlans(TOMORROW, "?overlap=add", -1, 2);
+
+    assertChargingHours(21, 26);
+  }
+
+  @Test
+  void aRunThatTheNextDateWouldCutIsRefused() throws IOException {
+    putPlans(TOMORROW, -1, 19);
+    PlanBuilder crossing = planToday(0, 40).addLoad(DEVICE, 35, 37, CAR_WATTS);
+
+    assertThat(submitRefused(TODAY, "", crossing)).contains("slot 144", "plan its rest");
+    putPlans(TOMORROW, -1, 12);
+    submitPlans(200, TODAY, "", crossing);
+
+    assertChargingHours(35, 36);
+  }
+
+  @Test
+  void plansThatAreReadDuringAnOptOutCanBeSubmittedAgain() throws IOException {
+    putPlans(TODAY, -1, 26);
+    submitPlans(200, TOMORROW, "", planCharge(TOMORROW, 0, DEVICE, 2, 19), planCharge(TOMORROW, 0, DEVICE, 2, 14));
+    putPlans(TODAY, -1, 21);
+    setOptOut(TOMORROW, true);
+
+    String route = "plans/" + TOMORROW.date();
+    sendRequest("PUT", route, sendRequest("GET", route, "").toString());
+
+    assertChargingHours(21, 43);
+  }
+
+  @Test
+  void aLongerLookaheadNeitherRepeatsNorLosesALoad() throws IOException {
+    submitPlans(200, TODAY, "", planToday(0, 48).addLoad(DEVICE, 42, 43, CAR_WATTS));
+    putPlans(TOMORROW, -1, 21);
+
+    ledger.setLookaheadSlotCount(96);
+    commitPlan(0);
+
+    assertChargingHours(45);
+  }
+
+  @Test
+  void theNightOfALongDayLastsUntilNoon() throws IOException {
+    var earlier = new DeliveryDay(LocalDate.parse("2027-10-30"), ZONE, 900);
+    var later = new DeliveryDay(earlier.date().plusDays(1), ZONE, 900);
+    submitPlans(200, earlier, "", new PlanBuilder(earlier, 0, 37).addLoad(DEVICE, 35, 37, CAR_WATTS));
+
+    submitPlans(200, later, "", new PlanBuilder(later, 0, 25).addPower(11, 13, CAR_WATTS));
+
+    assertThat(fetchSlots(later).at("/51/setpoints/" + DEVICE).asInt()).isEqualTo(CAR_WATTS);
   }
 
   private int fetchWatts(int slot) {

@@ -54,6 +54,7 @@ final class TestRounds {
   private final Deque<Run> runs = new ArrayDeque<>();
   private final Set<Long> lostRuns = new HashSet<>();
   private long runCount;
+  private int lookaheadSlotCount = 48;
   private long[] totalWatts = new long[0];
 
   TestRounds(AgentConfig agent, DeliveryDay day, HomeRoutesFixture home) {
@@ -72,6 +73,11 @@ final class TestRounds {
 
   Optional<CountedPlan> findCountedPlan() {
     return Optional.ofNullable(runs.peek()).flatMap(run -> run.counted);
+  }
+
+  TestRounds setLookaheadSlotCount(int count) {
+    lookaheadSlotCount = count;
+    return this;
   }
 
   TestRounds setTotalWatts(long[] watts) {
@@ -101,7 +107,7 @@ final class TestRounds {
                 false,
                 TreeSettings.create(4, 512, 32, 1),
                 SearchSettings.create(objective))
-            .withLookahead(48, objective)
+            .withLookahead(lookaheadSlotCount, objective)
             .withLookaheadIncluded(true)
             .withFrozenLookahead(home.getLedger(day.date().plusDays(1)).hasResult())
             .withFrozenSlotCount(seconds < 0 ? 0 : (int) (seconds / day.slotSeconds()) + 1);
