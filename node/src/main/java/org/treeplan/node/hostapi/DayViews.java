@@ -1,6 +1,5 @@
 package org.treeplan.node.hostapi;
 
-import org.treeplan.protocol.member.Selection;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.io.IOException;
 import java.time.Instant;
@@ -21,6 +20,7 @@ import org.treeplan.node.plans.PlanVersion;
 import org.treeplan.node.plans.VersionTerms;
 import org.treeplan.protocol.host.KnownRound;
 import org.treeplan.protocol.member.Candidates;
+import org.treeplan.protocol.member.Selection;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.runtime.RefusedException;
 
@@ -123,7 +123,10 @@ final class DayViews {
     return Optional.empty();
   }
 
-  /** Returns the instruction with the candidate of the result that {@code amendment} replaces. Empty if that result counts earlier plans, since the host has not kept their instruction. */
+  /**
+   * Returns the instruction with the candidate of the result that {@code amendment} replaces. Empty
+   * if that result counts earlier plans, since the host has not kept their instruction.
+   */
   private Optional<int[]> findPreviousValues(
       AgentConfig agent, DayPlan plan, KnownRound amendment) {
     PlanSet plans = plan.getVersion().getPlans();

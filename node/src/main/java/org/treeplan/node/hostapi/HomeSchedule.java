@@ -1,10 +1,10 @@
 package org.treeplan.node.hostapi;
 
-import java.time.LocalTime;
 import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.time.LocalTime;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -323,7 +323,8 @@ record HomeSchedule(ClusterConfig cluster, HostQueries host, PlanStore store, Ro
     } catch (RefusedException unreadable) {
       LOG.debug("Cannot read the dates next to {}", day.date(), unreadable);
     }
-    return new AdjacentDates(day, DEFAULT_NIGHT_SECONDS, getNightSeconds(day, Optional.empty()), Optional.empty());
+    return new AdjacentDates(
+        day, DEFAULT_NIGHT_SECONDS, getNightSeconds(day, Optional.empty()), Optional.empty());
   }
 
   /**
@@ -332,13 +333,16 @@ record HomeSchedule(ClusterConfig cluster, HostQueries host, PlanStore store, Ro
    * that the {@code next} date's plans have superseded.
    */
   private int getNightSeconds(DeliveryDay day, Optional<PlanVersion> next) {
-    int fixedSeconds = next.map(version -> version.getTerms().source().previousNightSeconds()).orElse(0);
+    int fixedSeconds =
+        next.map(version -> version.getTerms().source().previousNightSeconds()).orElse(0);
     if (fixedSeconds > 0) {
       return fixedSeconds;
     }
     LocalDate nextDate = day.date().plusDays(1);
     Duration untilNoon =
-        Duration.between(nextDate.atStartOfDay(day.timeZone()), nextDate.atTime(LocalTime.NOON).atZone(day.timeZone()));
+        Duration.between(
+            nextDate.atStartOfDay(day.timeZone()),
+            nextDate.atTime(LocalTime.NOON).atZone(day.timeZone()));
     return Math.max(
         Math.max(DEFAULT_NIGHT_SECONDS, (int) untilNoon.toSeconds()),
         findRound(day)

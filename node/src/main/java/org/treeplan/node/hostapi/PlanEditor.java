@@ -1,7 +1,7 @@
 package org.treeplan.node.hostapi;
 
-import java.time.Instant;
 import java.io.IOException;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Optional;
@@ -308,7 +308,8 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
             options.overlap(),
             false,
             Optional.empty(),
-            schedule.findAdjacentDates(agent, day).previousNightSeconds(), options.night() == IncludedNight.SERVED);
+            schedule.findAdjacentDates(agent, day).previousNightSeconds(),
+            options.night() == IncludedNight.SERVED);
     var draft =
         new PlanVersion(
             filled,

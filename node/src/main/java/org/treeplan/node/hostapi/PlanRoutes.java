@@ -83,8 +83,7 @@ final class PlanRoutes {
             .findLatest(agent.number(), day.date().toString())
             .filter(version -> !version.isRestored())
             .orElseThrow(() -> refuseMissingPlans(agent, day));
-    context.json(
-        PlanView.listPlans(latest.getSubmitted(), day));
+    context.json(PlanView.listPlans(latest.getSubmitted(), day));
   }
 
   static RefusedException refuseMissingPlans(AgentConfig agent, DeliveryDay day) {

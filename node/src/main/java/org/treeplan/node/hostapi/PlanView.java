@@ -14,7 +14,6 @@ import org.treeplan.core.plan.Aggregate;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.node.plans.Payloads;
 import org.treeplan.node.plans.PlanCurve;
-import org.treeplan.node.plans.PlanVersion;
 import org.treeplan.node.plans.StepSeries;
 import org.treeplan.node.plans.Submission;
 
@@ -38,7 +37,9 @@ record PlanView(
     return new Listing(
         plans.getBeta().orElse(null),
         IntStream.range(0, plans.getPlanCount())
-            .mapToObj(index -> describePlan(submission, index, index == plans.getDefaultIndex(), day, true))
+            .mapToObj(
+                index ->
+                    describePlan(submission, index, index == plans.getDefaultIndex(), day, true))
             .toList());
   }
 

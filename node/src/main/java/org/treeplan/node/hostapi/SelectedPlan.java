@@ -78,7 +78,9 @@ public record SelectedPlan(
     Optional<Submission> submission =
         version.filter(stored -> !stored.isRestored()).map(PlanVersion::getSubmitted);
     Submission.Annotation annotation =
-        version.map(stored -> stored.getSubmitted().getAnnotation(index)).orElse(Submission.Annotation.NONE);
+        version
+            .map(stored -> stored.getSubmitted().getAnnotation(index))
+            .orElse(Submission.Annotation.NONE);
     Optional<PlanSet> plans = submission.map(Submission::plans);
     return new SelectedPlan(
         hasNewerPlans,

@@ -1,11 +1,11 @@
 package org.treeplan.node.plans;
 
-import java.util.function.ToLongFunction;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.node.plans.VersionTerms.Continuation;
@@ -96,7 +96,8 @@ public record Acceptance(
                     source.overlap(),
                     continuesPower,
                     source.restoredIndex(),
-                    source.previousNightSeconds(), source.includesServedNight()),
+                    source.previousNightSeconds(),
+                    source.includesServedNight()),
                 new Continuation(
                     nowMillis,
                     Math.max(0, fixedSecond),
@@ -129,20 +130,28 @@ public record Acceptance(
    * Candidates share their forecast, so those whose elapsed power differs have different loads in
    * the past. Only those with the past that is nearest to the instruction stay.
    */
-  private void excludeOtherPasts(PlanVersion draft, List<PlanCurve> curves, Map<Integer, String> reasons) {
+  private void excludeOtherPasts(
+      PlanVersion draft, List<PlanCurve> curves, Map<Integer, String> reasons) {
     if (instruction.isEmpty() || comparedSecond == IGNORES_ELAPSED) {
       return;
     }
     int slotSeconds = getDay().slotSeconds();
     int end = fixedSecond / slotSeconds * slotSeconds;
     int[] served = instruction.get().power().crop(0, end).computeSlotMeans(slotSeconds);
-    List<Integer> indexes = IntStream.range(0, curves.size()).filter(index -> !reasons.containsKey(index)).boxed().toList();
+    List<Integer> indexes =
+        IntStream.range(0, curves.size())
+            .filter(index -> !reasons.containsKey(index))
+            .boxed()
+            .toList();
     ToLongFunction<Integer> computeDistance =
         index -> {
           int[] watts = draft.getPlans().getWatts(index);
-          return IntStream.range(0, Math.min(served.length, watts.length)).mapToLong(slot -> Math.abs(watts[slot] - served[slot])).sum();
+          return IntStream.range(0, Math.min(served.length, watts.length))
+              .mapToLong(slot -> Math.abs(watts[slot] - served[slot]))
+              .sum();
         };
-    Optional<PlanCurve> nearest = indexes.stream().min(Comparator.comparingLong(computeDistance)).map(curves::get);
+    Optional<PlanCurve> nearest =
+        indexes.stream().min(Comparator.comparingLong(computeDistance)).map(curves::get);
     for (int index : indexes) {
       int start = Math.max(comparedSecond, draft.getSubmitted().getAnnotation(index).startSecond());
       curves

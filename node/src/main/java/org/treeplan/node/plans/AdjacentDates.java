@@ -1,17 +1,18 @@
 package org.treeplan.node.plans;
 
-import org.treeplan.core.plan.EnergyTolerance;
-import java.util.stream.IntStream;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.treeplan.core.calendar.DeliveryDay;
+import org.treeplan.core.plan.EnergyTolerance;
 
 /**
  * Decides whether the candidates of {@code day} agree with the adjacent dates about a deferrable
  * load. Two dates share the <em>night</em> from their common midnight until the earlier one's
- * horizon. The {@link Overlap} of the later submission applies to their runs. Unless it adds them, equal runs count once.
+ * horizon. The {@link Overlap} of the later submission applies to their runs. Unless it adds them,
+ * equal runs count once.
  *
  * @param previousNightSeconds the length of the night that {@code day} starts with
  * @param nightSeconds the length of the night after it
@@ -49,7 +50,8 @@ public record AdjacentDates(
     }
     int end = FollowedPlan.getDaySeconds(day) + nightSeconds;
     PlanCurve own = version.getSubmitted().getStatedSetpoints(planIndex);
-    PlanCurve later = next.get().version().getSubmitted().getStatedSetpoints(next.get().planIndex());
+    PlanCurve later =
+        next.get().version().getSubmitted().getStatedSetpoints(next.get().planIndex());
     return own.streamNames()
         .filter(Setpoint::isDeferrable)
         .filter(name -> StepSeries.isRunning(own.getSeries(name).getValue(end - 1)))
@@ -83,20 +85,28 @@ public record AdjacentDates(
         .isPresent();
   }
 
-  /** Returns why a switch would move a load to or from the time that the next date has taken over. */
+  /**
+   * Returns why a switch would move a load to or from the time that the next date has taken over.
+   */
   Optional<String> findMoveAfterNight(PlanVersion version, int planIndex, int followedIndex) {
     int endSlot = (FollowedPlan.getDaySeconds(day) + nightSeconds) / day.slotSeconds();
     int[] watts = version.getPlans().getWatts(planIndex);
     int[] followed = version.getPlans().getWatts(followedIndex);
-    long wattSum = IntStream.range(endSlot, watts.length).mapToLong(slot -> watts[slot] - followed[slot]).sum();
+    long wattSum =
+        IntStream.range(endSlot, watts.length)
+            .mapToLong(slot -> watts[slot] - followed[slot])
+            .sum();
     return next.filter(
             unused ->
                 EnergyTolerance.toWattHours((double) Math.abs(wattSum), day.slotSeconds())
-                    > EnergyTolerance.computeWattHours(followed, day.getSlotCount(), day.slotSeconds()))
+                    > EnergyTolerance.computeWattHours(
+                        followed, day.getSlotCount(), day.slotSeconds()))
         .map(
             unused ->
                 "it moves energy across %s, where the plans for %s take over"
-                    .formatted(FollowedPlan.describeSlot(day, endSlot * day.slotSeconds()), getNextDay().date()));
+                    .formatted(
+                        FollowedPlan.describeSlot(day, endSlot * day.slotSeconds()),
+                        getNextDay().date()));
   }
 
   /** Like {@link #findReplacedNight}, for the runs that the previous date has replaced. */
@@ -192,11 +202,17 @@ public record AdjacentDates(
               boolean repeatsNight = later.version().getTerms().source().overlap() != Overlap.ADD;
               StepSeries own =
                   carryOver
-                      .map(stored -> repeatsNight ? stored.getOwnSeries(plan, name, planStart) : stored.omitReplacedOwn(name, submitted))
+                      .map(
+                          stored ->
+                              repeatsNight
+                                  ? stored.getOwnSeries(plan, name, planStart)
+                                  : stored.omitReplacedOwn(name, submitted))
                       .orElse(submitted)
                       .crop(start, nightSeconds);
-              return overlap == Overlap.ADD ? new SharedDevice(name, earlier, own, overlap) : new SharedDevice(
-                  name, earlier.removeRuns(submitted), own.removeRuns(earlier), overlap);
+              return overlap == Overlap.ADD
+                  ? new SharedDevice(name, earlier, own, overlap)
+                  : new SharedDevice(
+                      name, earlier.removeRuns(submitted), own.removeRuns(earlier), overlap);
             })
         .toList();
   }

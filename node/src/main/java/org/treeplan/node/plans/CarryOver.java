@@ -25,7 +25,8 @@ public record CarryOver(
     StepSeries addedWatts,
     int powerLimitWatts,
     PlanCurve replacedNight,
-    PlanCurve replacedOwn, boolean isReplaced) {
+    PlanCurve replacedOwn,
+    boolean isReplaced) {
   public CarryOver(
       PlanCurve included, Optional<Night> night, StepSeries addedWatts, int powerLimitWatts) {
     this(included, night, addedWatts, powerLimitWatts, PlanCurve.EMPTY, PlanCurve.EMPTY, false);
@@ -48,7 +49,8 @@ public record CarryOver(
         addedWatts,
         powerLimitWatts,
         replacedNight.fillGaps(coverage),
-        replacedOwn, isReplaced);
+        replacedOwn,
+        isReplaced);
   }
 
   /**
@@ -59,7 +61,11 @@ public record CarryOver(
         getCurve(night),
         (name, run) ->
             run.findDifference(getNightSeries(name), 0, run.getEndSecond()).isPresent()
- && !instruction.getSeries(name).crop(0, getCurve(night).getEndSecond()).listRuns().contains(run));
+                && !instruction
+                    .getSeries(name)
+                    .crop(0, getCurve(night).getEndSecond())
+                    .listRuns()
+                    .contains(run));
   }
 
   /**
@@ -100,7 +106,8 @@ public record CarryOver(
         addedWatts.addScaled(change, 1),
         powerLimitWatts,
         replacedNight,
-        replaced, isReplaced || isReplacing);
+        replaced,
+        isReplaced || isReplacing);
   }
 
   /** Returns the coverage of the new runs of {@code later} that a plan of {@code own} has too. */
@@ -140,7 +147,8 @@ public record CarryOver(
     StepSeries added = addedWatts.addScaled(earlier.addedWatts, -1);
     return equals(earlier)
         ? instruction
-        : new CarryOver(contained, night, added, powerLimitWatts, replacedNight, replacedOwn, isReplaced)
+        : new CarryOver(
+                contained, night, added, powerLimitWatts, replacedNight, replacedOwn, isReplaced)
             .applyTo(instruction, 0);
   }
 

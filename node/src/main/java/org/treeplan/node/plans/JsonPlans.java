@@ -215,7 +215,9 @@ public final class JsonPlans {
         && !durationText.matches("P1DT[1-9].*")
         && day.hasTransition()
         && precedesTransition(start)) {
-      throw timeline.createMismatchError("ignore the daylight saving time transition (send the day's own hours, or 25 hours or more)", day);
+      throw timeline.createMismatchError(
+          "ignore the daylight saving time transition (send the day's own hours, or 25 hours or more)",
+          day);
     }
     // Text drops nested arrays and objects, for which the budget is not charged after this plan.
     List<String> cells = values.valueStream().map(JsonNode::asText).toList();

@@ -1,6 +1,5 @@
 package org.treeplan.node.plans;
 
-import org.treeplan.node.series.InputErrors;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
@@ -10,6 +9,7 @@ import java.util.function.IntToDoubleFunction;
 import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.core.calendar.Horizon;
 import org.treeplan.core.plan.PlanSet;
+import org.treeplan.node.series.InputErrors;
 import org.treeplan.node.series.Resampling;
 import org.treeplan.node.series.Timeline;
 

@@ -47,7 +47,8 @@ public record VersionTerms(
    *     midnight is a change of loads
    * @param restoredIndex present if the only plan is a recorded instruction whose submission is
    *     lost: its index there, or -1
-   * @param previousNightSeconds the length of the night that the date starts with, which its first plans fix; 0 if they have not
+   * @param previousNightSeconds the length of the night that the date starts with, which its first
+   *     plans fix; 0 if they have not
    * @param includesServedNight whether the power has the previous date's night as this disk served
    *     it, even if a backup with another one is read later
    */
@@ -58,7 +59,8 @@ public record VersionTerms(
       Overlap overlap,
       boolean continuesPower,
       Optional<Integer> restoredIndex,
-      int previousNightSeconds, boolean includesServedNight) {
+      int previousNightSeconds,
+      boolean includesServedNight) {
     public Source withRestoredIndex(Optional<Integer> index) {
       return new Source(
           submittedMillis,
@@ -66,7 +68,9 @@ public record VersionTerms(
           slotSeconds,
           overlap,
           continuesPower,
-          index, previousNightSeconds, includesServedNight);
+          index,
+          previousNightSeconds,
+          includesServedNight);
     }
   }
 

@@ -206,8 +206,10 @@ final class HomeConverter {
             day.slotSeconds(),
             overlap,
             false,
-            Optional.empty(), 0, false);
- return new PlanVersion(
+            Optional.empty(),
+            0,
+            false);
+    return new PlanVersion(
         submission,
         new VersionTerms(
             source,

@@ -62,7 +62,8 @@ class ElapsedSlotsTest extends HomeRoutesFixture {
     setHour(14);
     PlanBuilder plan = planToday(14, 38).setStepMinutes(30).addLoad("charge_amps", 22, 24, 16);
 
-    assertThat(submitPlans(400, TODAY, "", plan).get("detail").asText()).contains("charge_amps", "P_");
+    assertThat(submitPlans(400, TODAY, "", plan).get("detail").asText())
+        .contains("charge_amps", "P_");
   }
 
   @Test
@@ -78,7 +79,8 @@ class ElapsedSlotsTest extends HomeRoutesFixture {
 
   @ParameterizedTest
   @CsvSource({"0,false", "1,false", "0,true", "1,true"})
-  void candidatesWithEqualNamedLoadsDoNotSwitchAnUnnamedOneThatHasElapsed(int index, boolean isRevised) throws IOException {
+  void candidatesWithEqualNamedLoadsDoNotSwitchAnUnnamedOneThatHasElapsed(
+      int index, boolean isRevised) throws IOException {
     PlanBuilder[] plans = planCharges(TODAY, "unnamed", 18, 2);
     List.of(plans).forEach(plan -> plan.addLoad(DEVICE, 0, 0, 0));
     submitPlans(200, TODAY, "", plans);

@@ -131,7 +131,9 @@ class HomeHistoryTest extends HomeRoutesFixture {
     }
   }
 
-  /** Plans that a restore has lost cannot be read, and those that time has overtaken are refused. */
+  /**
+   * Plans that a restore has lost cannot be read, and those that time has overtaken are refused.
+   */
   private void resubmitPlans(int day) {
     String route = "/v1/agents/a/plans/" + days.get(day).date();
     HttpResponse<String> read = server.sendRequest("GET", route, "a-token", "");
@@ -246,7 +248,8 @@ class HomeHistoryTest extends HomeRoutesFixture {
     int endMinute = 60 * random.nextInt(33, 44);
     endMinute += endMinute - firstMinute == 24 * 60 ? 60 : 0;
     boolean repeatsNightSetpoints = random.nextBoolean();
-    String fullQuery = query.isEmpty() && !repeatsNightSetpoints && random.nextBoolean() ? "?overlap=add" : query;
+    String fullQuery =
+        query.isEmpty() && !repeatsNightSetpoints && random.nextBoolean() ? "?overlap=add" : query;
     int forecastRiseWatts = random.nextInt(MAX_FORECAST_RISE_WATTS);
     var plans = new PlanBuilder[random.nextInt(1, 4)];
     var starts = new ArrayList<Integer>();

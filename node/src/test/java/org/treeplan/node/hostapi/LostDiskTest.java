@@ -1,19 +1,19 @@
 package org.treeplan.node.hostapi;
 
-import org.treeplan.node.http.Json;
-import java.util.HashMap;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.treeplan.node.hostapi.PlanBuilder.DEVICE;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.treeplan.node.http.Json;
 
 /** A host with a new or an old disk continues what the ledger's backup says that it has served. */
 class LostDiskTest extends HomeRoutesFixture {

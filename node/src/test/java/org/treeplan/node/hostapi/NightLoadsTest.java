@@ -1,18 +1,18 @@
 package org.treeplan.node.hostapi;
 
-import org.treeplan.core.calendar.DeliveryDay;
-import java.time.LocalDate;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.treeplan.node.hostapi.PlanBuilder.BASE_WATTS;
 import static org.treeplan.node.hostapi.PlanBuilder.DEVICE;
 
 import java.io.IOException;
+import java.time.LocalDate;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.treeplan.core.calendar.DeliveryDay;
 
 /** Each date owns the loads that it plans, and the next date gets only their exact changes. */
 class NightLoadsTest extends HomeRoutesFixture {
@@ -512,10 +512,12 @@ class NightLoadsTest extends HomeRoutesFixture {
   @Test
   void anAddedRunNeverMergesWithAnEqualOne() throws IOException {
     putPlans(TODAY, -1, 26, 30);
-    assertThat(submitRefused(TOMORROW, "?overlap=add", planCharge(TOMORROW, 0, DEVICE, 2))).contains("slot 8");
+    assertThat(submitRefused(TOMORROW, "?overlap=add", planCharge(TOMORROW, 0, DEVICE, 2)))
+        .contains("slot 8");
     putPlans(TOMORROW, "?overlap=add", 2, 6);
 
-    assertThat(submitRefused(TODAY, "?overlap=add", planCharge(TODAY, 0, DEVICE, 30))).contains("slot 24");
+    assertThat(submitRefused(TODAY, "?overlap=add", planCharge(TODAY, 0, DEVICE, 30)))
+        .contains("slot 24");
     assertThat(ledger.openRun().getCandidates().eligibleIndexes()).containsExactly(0);
     assertChargingHours(26, 30);
   }
@@ -579,7 +581,12 @@ class NightLoadsTest extends HomeRoutesFixture {
   @Test
   void plansThatAreReadDuringAnOptOutCanBeSubmittedAgain() throws IOException {
     putPlans(TODAY, -1, 26);
-    submitPlans(200, TOMORROW, "", planCharge(TOMORROW, 0, DEVICE, 2, 19), planCharge(TOMORROW, 0, DEVICE, 2, 14));
+    submitPlans(
+        200,
+        TOMORROW,
+        "",
+        planCharge(TOMORROW, 0, DEVICE, 2, 19),
+        planCharge(TOMORROW, 0, DEVICE, 2, 14));
     putPlans(TODAY, -1, 21);
     setOptOut(TOMORROW, true);
 
@@ -604,7 +611,8 @@ class NightLoadsTest extends HomeRoutesFixture {
   void theNightOfALongDayLastsUntilNoon() throws IOException {
     var earlier = new DeliveryDay(LocalDate.parse("2027-10-30"), ZONE, 900);
     var later = new DeliveryDay(earlier.date().plusDays(1), ZONE, 900);
-    submitPlans(200, earlier, "", new PlanBuilder(earlier, 0, 37).addLoad(DEVICE, 35, 37, CAR_WATTS));
+    submitPlans(
+        200, earlier, "", new PlanBuilder(earlier, 0, 37).addLoad(DEVICE, 35, 37, CAR_WATTS));
 
     submitPlans(200, later, "", new PlanBuilder(later, 0, 25).addPower(11, 13, CAR_WATTS));
 

@@ -1,0 +1,113 @@
+package org.treeplan.core.devices;
+
+import java.util.Arrays;
+import java.util.random.RandomGenerator;
+
+/**
+ * Energy that a device takes in one run of constant power. A run lasts whole minutes, so it may
+ * exceed the energy by less than one minute's. If the window is too short, it is used in full.
+ */
+public record EnergyTask(
+    int device,
+    int startMinute,
+    int endMinute,
+    long wattMinutes,
+    int minWatts,
+    int maxWatts,
+    Mode mode)
+    implements Task {
+
+  /** When the device may run. */
+  public enum Mode {
+    /** At any time. A revision may interrupt it, as a car. */
+    INTERRUPTIBLE,
+    /** At any time, but whole or not at all, as a dishwasher. */
+    UNINTERRUPTIBLE,
+    /** At once, at its highest power. */
+    IMMEDIATE
+  }
+
+  /** Returns the energy that the record before {@code nowMinute} lacks. */
+  public long computeLackingWattMinutes(int[] schedule, int nowMinute) {
+    return Math.max(0, wattMinutes - sumWatts(schedule, startMinute, getFirstMinute(nowMinute)));
+  }
+
+  @Override
+  public boolean isCompletedBy(int[] schedule, int nowMinute) {
+    int first = getFirstMinute(nowMinute);
+    long needed = computeNeededWattMinutes(schedule, nowMinute);
+    long excess = sumWatts(schedule, first, endMinute) - needed;
+    return excess >= 0
+        && excess < maxWatts
+        && Arrays.stream(schedule, first, endMinute)
+            .allMatch(watts -> watts == 0 || (watts >= minWatts && watts <= maxWatts))
+        && (mode != Mode.IMMEDIATE
+            || Arrays.stream(schedule, first, first + divideUp(needed, maxWatts))
+                .allMatch(watts -> watts == maxWatts));
+  }
+
+  @Override
+  public void writeEarliest(int[] schedule, int nowMinute) {
+    int first = getFirstMinute(nowMinute);
+    int minutes = divideUp(computeNeededWattMinutes(schedule, nowMinute), maxWatts);
+    Arrays.fill(schedule, first, first + minutes, maxWatts);
+  }
+
+  @Override
+  public void writeCheapest(
+      int[] schedule, int nowMinute, PriceCurve prices, RandomGenerator random) {
+    long needed = computeNeededWattMinutes(schedule, nowMinute);
+    if (needed == 0 || mode == Mode.IMMEDIATE || hasBegunWholeRun(schedule, nowMinute)) {
+      writeEarliest(schedule, nowMinute);
+      return;
+    }
+    int first = getFirstMinute(nowMinute);
+    int shortest = divideUp(needed, maxWatts);
+    int longest =
+        (int) Math.min(needed / minWatts, endMinute - first - PriceCurve.MAX_DELAY_MINUTES);
+    // Short runs reach narrow valleys, and long ones level a few homes.
+    int extraMinutes = (int) (Math.pow(random.nextDouble(), 2) * Math.max(0, longest - shortest));
+    int watts =
+        minWatts == maxWatts
+            ? maxWatts
+            : Math.max(minWatts, divideUp(needed, shortest + extraMinutes));
+    int minutes = divideUp(needed, watts);
+    int start =
+        PriceCurve.findCheapestStart(
+            first,
+            endMinute - minutes,
+            unused -> true,
+            from -> prices.sumPrices(from, from + minutes),
+            random);
+    Arrays.fill(schedule, start, start + minutes, watts);
+  }
+
+  /** Returns the part of the lacking energy that the device can still take. */
+  private long computeNeededWattMinutes(int[] schedule, int nowMinute) {
+    int first = getFirstMinute(nowMinute);
+    long lacking = computeLackingWattMinutes(schedule, nowMinute);
+    long capacity = (long) maxWatts * (endMinute - first);
+    boolean isOver =
+        hasBegunWholeRun(schedule, nowMinute)
+            ? schedule[first - 1] == 0
+            : mode == Mode.UNINTERRUPTIBLE && lacking > capacity;
+    return isOver ? 0 : Math.min(lacking, capacity);
+  }
+
+  private boolean hasBegunWholeRun(int[] schedule, int nowMinute) {
+    return mode == Mode.UNINTERRUPTIBLE
+        && computeLackingWattMinutes(schedule, nowMinute) < wattMinutes;
+  }
+
+  private int getFirstMinute(int nowMinute) {
+    return Math.min(endMinute, Math.max(startMinute, nowMinute));
+  }
+
+  static long sumWatts(int[] schedule, int fromMinute, int toMinute) {
+    return Arrays.stream(schedule, fromMinute, toMinute).asLongStream().sum();
+  }
+
+  static int divideUp(long dividend, int divisor) {
+    return (int) ((dividend + divisor - 1) / divisor);
+  }
+}
