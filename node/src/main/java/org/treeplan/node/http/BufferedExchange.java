@@ -50,7 +50,7 @@ final class BufferedExchange extends Response.Wrapper {
   /** Reads the available part of the body, and continues when more arrives. */
   void readBody() {
     Request request = getRequest();
-    while (Math.max(request.getLength(), input.size()) <= Requests.MAX_BODY_BYTES) {
+    while (Math.max(request.getLength(), input.size()) <= Requests.MAX_BUFFERED_BODY_BYTES) {
       Content.Chunk chunk = request.read();
       if (chunk == null) {
         request.demand(this::readBody);

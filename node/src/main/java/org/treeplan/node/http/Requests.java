@@ -21,8 +21,15 @@ public final class Requests {
   /** The body limit of a route that states no other. */
   public static final int DEFAULT_MAX_BODY_BYTES = 1 << 20;
 
-  /** The upper bound of every route's body limit: half of the connection budget at a 64 MB heap. */
+  /** The body limit that fits every process: half of the connection budget at a 64 MB heap. */
   public static final int MAX_BODY_BYTES = 8 << 20;
+
+  /**
+   * The upper bound of every route's body limit in this process. It is below that of a ledger
+   * command.
+   */
+  public static final int MAX_BUFFERED_BODY_BYTES =
+      (int) Math.min(48 << 20, Math.max(MAX_BODY_BYTES, Runtime.getRuntime().maxMemory() / 32));
 
   /** Identifies the attempts of one request that changes the ledger. */
   public static final String IDEMPOTENCY_KEY_HEADER = "Idempotency-Key";

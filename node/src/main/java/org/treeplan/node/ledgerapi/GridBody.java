@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.Nulls;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -108,7 +109,7 @@ public record GridBody(
   }
 
   private void validateAgents(Predicate<String> isKnownAgent) {
-    Set<String> agentIds = new LinkedHashSet<>();
+    Set<String> agentIds = new HashSet<>();
     for (Node node : nodes) {
       for (String agentId : node.agentIds()) {
         if (!agentIds.add(agentId)) {
@@ -117,7 +118,15 @@ public record GridBody(
         }
       }
     }
-    List<String> unknownIds = agentIds.stream().filter(isKnownAgent.negate()).toList();
+    requireKnownAgents(isKnownAgent);
+  }
+
+  void requireKnownAgents(Predicate<String> isKnownAgent) {
+    List<String> unknownIds =
+        nodes.stream()
+            .flatMap(node -> node.agentIds().stream())
+            .filter(isKnownAgent.negate())
+            .toList();
     if (!unknownIds.isEmpty()) {
       throw InputErrors.createError(
           "the grid has an unknown agent_id: " + InputErrors.quoteItems(unknownIds));

@@ -23,9 +23,6 @@ import org.treeplan.protocol.run.TreeSettings;
 record GridRoutes(Ledger ledger, InstantSource clock) {
   private static final String PATH = "/v1/grid";
 
-  /** Bounds the ledger entry. */
-  private static final int MAX_BODY_BYTES = 2 << 20;
-
   void registerRoutes(RoutesConfig routes) {
     LedgerAccess access = new LedgerAccess(ledger);
     routes.get(
@@ -52,14 +49,18 @@ record GridRoutes(Ledger ledger, InstantSource clock) {
   }
 
   private CompletableFuture<GridView> setGrid(Context context) {
-    GridBody body = Json.parse(Requests.readBody(context, MAX_BODY_BYTES), GridBody.class);
+    GridBody body =
+        Json.parse(Requests.readBody(context, Requests.MAX_BUFFERED_BODY_BYTES), GridBody.class);
+    // Only the check that needs the registry holds the ledger's lock.
+    GridDefinition grid = body.createDefinition(id -> true);
     return commitGrid(
         context,
-        registry ->
-            body.createDefinition(
-                id ->
-                    registry.findAgent(id).isPresent()
-                        || !registry.getInvitations().listPending(id).isEmpty()));
+        registry -> {
+          body.requireKnownAgents(
+              id ->
+                  registry.isEnrolled(id) || !registry.getInvitations().listPending(id).isEmpty());
+          return grid;
+        });
   }
 
   private CompletableFuture<GridView> commitGrid(

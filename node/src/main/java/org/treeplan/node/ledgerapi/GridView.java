@@ -48,11 +48,11 @@ public record GridView(int minHomeCount, int unassignedCount, List<Node> nodes) 
     RunGrid planned = planner.planRun();
     Set<String> enforcedIds =
         planned.grid().nodes().stream().map(Grid.Node::id).collect(Collectors.toSet());
+    Set<String> omittedIds = Set.copyOf(planned.omittedNodeIds());
     List<Grid.Node> stored = state.getGrid().listNodes();
     List<Node> nodes = new ArrayList<>();
     for (Grid.Node node : stored) {
-      Status cause =
-          planned.omittedNodeIds().contains(node.id()) ? Status.OMITTED : Status.TOO_SMALL;
+      Status cause = omittedIds.contains(node.id()) ? Status.OMITTED : Status.TOO_SMALL;
       nodes.add(
           new Node(
               node.id(),

@@ -54,7 +54,7 @@ final class WriteRequest {
     digest =
         Keys.computeHmac(
             identity.getBytes(StandardCharsets.UTF_8),
-            Requests.readBody(context, Requests.MAX_BODY_BYTES));
+            Requests.readBody(context, Requests.MAX_BUFFERED_BODY_BYTES));
     id = ByteBuffer.wrap(deriveSecret("write-id")).getLong();
     isRetry = Boolean.parseBoolean(context.header(Requests.IDEMPOTENCY_RETRY_HEADER));
   }

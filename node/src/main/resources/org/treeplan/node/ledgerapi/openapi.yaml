@@ -233,7 +233,7 @@ paths:
     put:
       operationId: setGrid
       summary: Replace the grid (operator only)
-      description: Also applies to open runs that have not started. The body has at most 2 MiB.
+      description: Also applies to open runs that have not started. The body has at most 1/32 of the heap, from 8 to 48 MiB.
       requestBody:
         required: true
         content:

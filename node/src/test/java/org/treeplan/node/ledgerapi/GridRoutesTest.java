@@ -16,6 +16,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.treeplan.node.http.Json;
+import org.treeplan.node.http.Requests;
 import org.treeplan.protocol.attendance.AgentCondition;
 import org.treeplan.protocol.attendance.AttendanceUpdate;
 import org.treeplan.protocol.crypto.Keys;
@@ -210,7 +211,11 @@ class GridRoutesTest {
     assertProblem(putGrid(valid, createNode("b", null, 1, 7, 8)), 400, "\"7\" occurs twice");
     assertProblem(putGrid(createNode("b", null, 1, 0, 3001)), 400, "unknown agent_id: \"3000\"");
     assertProblem(putGrid(createNode("b", null, -1, 0, 0)), 400, "import_limit_watts");
-    assertProblem(putGrid(createNode("b", null, 1, 0, 300_000)), 413, "limit");
+    assertProblem(putGrid(createNode("b", null, 1, 0, 300_000)), 400, "and 296995 more");
+    assertProblem(
+        replica.sendRequest("PUT", PATH, " ".repeat(Requests.MAX_BUFFERED_BODY_BYTES + 1)),
+        413,
+        "limit");
     assertProblem(
         replica.sendRequest("PUT", PATH, "{'nodes': [{'node_id': 'a'}]}"),
         400,

@@ -36,10 +36,13 @@ public final class GridPlanner {
 
     // Sums are opened within a zone, so a zone must be able to provide min_movers.
     minHomeCount = Math.max(definition.minHomeCount(), 2 * policy.settings().minMovers());
-    Map<String, Integer> nodesByAgentId = new HashMap<>();
+    Map<String, Integer> nodesByAgentId =
+        new HashMap<>(
+            2 * definition.nodes().stream().mapToInt(entry -> entry.agentIds().size()).sum());
     for (int node = 0; node < nodes.size(); node++) {
+      Integer boxedNode = node;
       for (String agentId : definition.nodes().get(node).agentIds()) {
-        nodesByAgentId.put(agentId, node);
+        nodesByAgentId.put(agentId, boxedNode);
       }
     }
     agentNodes =

@@ -192,8 +192,7 @@ record RunAdmission(
   }
 
   GridPlanner createGridPlanner(Roster roster, TreeSettings tree) {
-    return new GridPlanner(
-        grid, createPolicy(roster, tree), agent -> registry.getAgent(agent).id());
+    return new GridPlanner(grid, createPolicy(roster, tree), registry::getAgentId);
   }
 
   boolean includesEnrolledHomes(RunSpec spec) {

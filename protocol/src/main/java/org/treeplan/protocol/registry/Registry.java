@@ -43,7 +43,23 @@ public final class Registry {
       List<String> revokedCredentials,
       List<GatewayRecord> gateways,
       List<String> reinvitedIds,
-      Optional<ReplicaSet> replicas) {}
+      Optional<ReplicaSet> replicas) {
+    /** Replaces the lists that grow with the homes. */
+    public Snapshot withTables(
+        List<HostEntry> otherHosts, List<Invitation> pending, List<Invitation> closed) {
+      return new Snapshot(
+          otherHosts,
+          removedAgents,
+          revokedKeys,
+          pending,
+          closed,
+          credentials,
+          revokedCredentials,
+          gateways,
+          reinvitedIds,
+          replicas);
+    }
+  }
 
   private static final int[] NO_FALLBACK = {};
 
@@ -248,6 +264,11 @@ public final class Registry {
     return hostsByAgent[number];
   }
 
+  public String getAgentId(int number) {
+    HostEntry entry = hosts.get(getHostNumber(number));
+    return entry.agents().ids().get(number - entry.firstAgent());
+  }
+
   public long getDailyWattHours(int number) {
     return wattHoursByAgent[number];
   }
@@ -261,6 +282,10 @@ public final class Registry {
   /** Returns the agent that is currently enrolled as {@code agentId}. */
   public Optional<AgentRecord> findAgent(String agentId) {
     return Optional.ofNullable(agentsById.get(agentId)).map(this::getAgent);
+  }
+
+  public boolean isEnrolled(String agentId) {
+    return agentsById.containsKey(agentId);
   }
 
   /** Returns up to {@code limit} enrolled agents with numbers from {@code firstNumber}. */
