@@ -99,6 +99,9 @@ public final class GatewayNode implements Gateway {
               unused -> new Relay(scheduler, network, presence::hasHost, drops))
           .startPoll(replica, poll);
     } else if (message instanceof Message.Forwarded forwarded && Peers.isHost(forwarded.peer())) {
+      if (forwarded.call() instanceof Call.LedgerResponse response) {
+        queries.recordResponse(forwarded.peer(), response.id());
+      }
       if (presence.hasHost(forwarded.peer())) {
         network.send(forwarded.peer(), new Message.Forwarded(replica, forwarded.call()));
       }
@@ -121,6 +124,7 @@ public final class GatewayNode implements Gateway {
       presence.removeHost(peer);
     } else if (Peers.isReplica(peer)) {
       replicas.recordFailure(peer);
+      queries.redirectQueries(peer, selectReplica(peer));
     }
   }
 
@@ -140,7 +144,8 @@ public final class GatewayNode implements Gateway {
     return replicas.selectReplica(
         current.contains(requested)
             ? requested
-            : current.get(Math.floorMod(requested, current.size())));
+            : current.get(Math.floorMod(requested, current.size())),
+        current);
   }
 
   private void receiveRunList(Message.RunList list) {

@@ -1,5 +1,6 @@
 package org.treeplan.protocol.gateway;
 
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +12,7 @@ import org.treeplan.protocol.message.Query;
 import org.treeplan.protocol.message.Reply;
 import org.treeplan.protocol.runtime.Network;
 import org.treeplan.protocol.runtime.Scheduler;
+import org.treeplan.protocol.timing.Timeouts;
 
 /**
  * Passes the hosts' requests to the replicas, and merges equal queries into one, so that a
@@ -21,7 +23,11 @@ final class QueryGrouper {
   private static final long DELAY_NANOS_PER_HOST = 10_000;
   private static final long MAX_DELAY_NANOS = 20_000_000;
 
+  private static final int MAX_UNANSWERED_COUNT = 1 << 17;
+
   private record Key(int replica, Query query) {}
+
+  private record SentQuery(Key key, long sentNanos) {}
 
   private final Scheduler scheduler;
   private final Network<Message> network;
@@ -29,6 +35,9 @@ final class QueryGrouper {
 
   /** The request id of each host in a group. */
   private final Map<Key, NavigableMap<Integer, Long>> groups = new LinkedHashMap<>();
+
+  /** The queries without a reply, oldest first. */
+  private final Map<Message.Caller, SentQuery> unanswered = new LinkedHashMap<>();
 
   private boolean isScheduled;
 
@@ -39,11 +48,47 @@ final class QueryGrouper {
   }
 
   void forwardRequest(int replica, int host, Call.LedgerRequest request) {
-    if (!(request.request() instanceof Query query
-        && query.canBeGrouped()
-        && addToGroup(new Key(replica, query), host, request.id()))) {
-      network.send(replica, new Message.Forwarded(host, request));
+    if (request.request() instanceof Query query && query.canBeGrouped()) {
+      var key = new Key(replica, query);
+      recordQuery(new Message.Caller(host, request.id()), key);
+      if (addToGroup(key, host, request.id())) {
+        return;
+      }
     }
+    network.send(replica, new Message.Forwarded(host, request));
+  }
+
+  /**
+   * Sends the unanswered queries of {@code lostReplica} elsewhere, long before their hosts would.
+   */
+  void redirectQueries(int lostReplica, int otherReplica) {
+    unanswered.entrySet().stream()
+        .filter(
+            entry -> entry.getValue().key().replica() == lostReplica && otherReplica != lostReplica)
+        .map(Map.Entry::copyOf)
+        .toList()
+        .forEach(
+            entry ->
+                forwardRequest(
+                    otherReplica,
+                    entry.getKey().host(),
+                    new Call.LedgerRequest(entry.getKey().id(), entry.getValue().key().query())));
+  }
+
+  void recordResponse(int host, long id) {
+    unanswered.remove(new Message.Caller(host, id));
+  }
+
+  private void recordQuery(Message.Caller caller, Key key) {
+    long nowNanos = scheduler.getNanoTime();
+    Iterator<SentQuery> oldestFirst = unanswered.values().iterator();
+    while (oldestFirst.hasNext()
+        && (nowNanos - oldestFirst.next().sentNanos() > Timeouts.MAX_LATENCY_NANOS
+            || unanswered.size() >= MAX_UNANSWERED_COUNT)) {
+      oldestFirst.remove();
+    }
+    unanswered.remove(caller);
+    unanswered.put(caller, new SentQuery(key, nowNanos));
   }
 
   void deliverReply(int replica, Message.GroupReply group) {
@@ -51,6 +96,7 @@ final class QueryGrouper {
     for (Message.Recipient recipient : group.recipients()) {
       Message.Caller caller = recipient.caller();
       int end = start + recipient.rowCount();
+      unanswered.remove(caller);
       if (presence.hasHost(caller.host())) {
         Reply reply = group.reply().selectRows(start, end, recipient.fallbackWatts());
         network.send(

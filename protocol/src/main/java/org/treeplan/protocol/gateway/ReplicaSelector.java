@@ -1,8 +1,10 @@
 package org.treeplan.protocol.gateway;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.stream.Stream;
 import org.treeplan.protocol.runtime.Scheduler;
 import org.treeplan.protocol.timing.Timeouts;
 
@@ -30,12 +32,16 @@ final class ReplicaSelector {
   }
 
   /**
-   * Returns the leader if only {@code requested} has failed recently, and otherwise {@code
-   * requested}.
+   * Returns {@code requested} unless it has failed recently, and the leader or another of {@code
+   * current} has not.
    */
-  int selectReplica(int requested) {
-    int alternative = leader.orElse(requested);
-    return hasFailed(requested) && !hasFailed(alternative) ? alternative : requested;
+  int selectReplica(int requested, List<Integer> current) {
+    return hasFailed(requested)
+        ? Stream.concat(leader.stream().boxed(), current.stream())
+            .filter(replica -> !hasFailed(replica))
+            .findFirst()
+            .orElse(requested)
+        : requested;
   }
 
   private boolean hasFailed(int replica) {

@@ -13,10 +13,10 @@ import org.treeplan.protocol.timing.Timeouts;
  */
 final class QueryBarrier {
   /**
-   * The pause between barriers is this fraction of the hosts' queueing allowance: 0.1 s at 40,000
+   * The pause between barriers is this fraction of the hosts' queueing allowance: 20 ms at 40,000
    * hosts.
    */
-  private static final int BARRIERS_PER_QUEUEING_TIME = 40;
+  private static final int BARRIERS_PER_QUEUEING_TIME = 200;
 
   private final Scheduler scheduler;
   private final Ledger ledger;

@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.treeplan.protocol.authority.DropCounter;
 import org.treeplan.protocol.message.Call;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.Query;
+import org.treeplan.protocol.message.Reply;
 import org.treeplan.protocol.runtime.ManualScheduler;
 import org.treeplan.protocol.runtime.RecordingNetwork;
 
@@ -49,5 +51,32 @@ class GatewayNodeTest {
     gateway.receiveFromHost(0, new Message.Forwarded(-9, request));
     assertThat(network.listMessages(RecordingNetwork.REPLICA, Message.Forwarded.class))
         .containsExactly(new Message.Forwarded(0, request));
+  }
+
+  @Test
+  void mergesEqualQueriesAndResendsThoseOfALostReplica() {
+    network.replicas = List.of(-1, -2);
+    Query query = new Query.GetSpec(7);
+    IntStream.of(5, 3)
+        .forEach(
+            host ->
+                gateway.receiveFromHost(
+                    host, new Message.Forwarded(-1, new Call.LedgerRequest(10 + host, query))));
+    scheduler.runFor(Duration.ofMillis(1));
+    var first = new Message.Caller(3, 13);
+    var second = new Message.Caller(5, 15);
+    assertThat(network.listMessages(-1, Message.GroupQuery.class))
+        .containsExactly(new Message.GroupQuery(query, List.of(first, second)));
+
+    gateway.receiveFromReplica(
+        -1,
+        new Message.GroupReply(
+            new Reply.Done(), List.of(new Message.Recipient(first, 0, new int[0]))));
+    assertThat(network.listMessages(3, Message.Forwarded.class))
+        .containsExactly(new Message.Forwarded(-1, new Call.LedgerResponse(13, new Reply.Done())));
+    gateway.onDisconnected(-1);
+    scheduler.runFor(Duration.ofMillis(1));
+    assertThat(network.listMessages(-2, Message.GroupQuery.class))
+        .containsExactly(new Message.GroupQuery(query, List.of(second)));
   }
 }

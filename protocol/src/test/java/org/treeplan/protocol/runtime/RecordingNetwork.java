@@ -4,11 +4,13 @@ import java.util.ArrayList;
 import java.util.List;
 import org.treeplan.protocol.message.Message;
 
-/** A network with one replica that records messages instead of delivering them. */
+/** A network that records messages instead of delivering them. */
 public final class RecordingNetwork implements Network<Message> {
   public static final int REPLICA = -1;
 
   private record SentMessage(int peer, Message message) {}
+
+  public List<Integer> replicas = List.of(REPLICA);
 
   private final List<SentMessage> sentMessages = new ArrayList<>();
 
@@ -29,7 +31,7 @@ public final class RecordingNetwork implements Network<Message> {
 
   @Override
   public List<Integer> getReplicas() {
-    return List.of(REPLICA);
+    return replicas;
   }
 
   @Override
