@@ -1,26 +1,32 @@
 package org.treeplan.node.ledgerapi;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import io.javalin.config.RoutesConfig;
+import io.javalin.http.ContentType;
 import io.javalin.http.Context;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.time.OffsetDateTime;
 import java.time.ZoneId;
 import java.time.format.DateTimeFormatter;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.treeplan.node.http.CsvText;
+import org.treeplan.node.http.Json;
 import org.treeplan.node.http.Requests;
 import org.treeplan.protocol.attendance.AgentCondition;
 import org.treeplan.protocol.attendance.AgentStatus;
@@ -28,7 +34,6 @@ import org.treeplan.protocol.attendance.RunAttendance;
 import org.treeplan.protocol.attendance.SoftwareInventory;
 import org.treeplan.protocol.ledger.Ledger;
 import org.treeplan.protocol.ledger.LedgerState;
-import org.treeplan.protocol.registry.AgentRecord;
 import org.treeplan.protocol.registry.ApiCredential;
 import org.treeplan.protocol.runtime.RefusedException;
 import org.treeplan.protocol.runtime.SoftwareReport;
@@ -38,22 +43,20 @@ record AgentRoutes(Ledger ledger, InstantSource clock) {
   private static final String WAITING_REASON =
       "its late or revised plans are not counted; the total has its earlier plan or its standard profile";
 
+  private static final int CSV_BUFFER_LENGTH = 32 << 10;
+
   /** The query parameters. {@code search} is in lower case. */
   private record AgentQuery(
       Set<AgentStatus> statuses,
       String search,
       int minMissedDays,
       boolean sortsByMissedDays,
-      int limit) {
-    boolean matchesRow(Row row) {
-      return row.missedDays() >= minMissedDays
-          && (row.agentId().toLowerCase(Locale.ROOT).contains(search)
-              || row.version().equalsIgnoreCase(search));
-    }
-  }
+      int limit) {}
 
-  /** The fields that a query filters and sorts by. {@code agent} is the roster index. */
-  private record Row(int agent, String agentId, String version, int missedDays) {}
+  /** Writes the views as they are created. */
+  private interface ViewWriter {
+    void writeViews(Iterable<AgentView> agents, OutputStream output) throws IOException;
+  }
 
   void registerRoutes(RoutesConfig routes) {
     routes.get(
@@ -62,20 +65,21 @@ record AgentRoutes(Ledger ledger, InstantSource clock) {
             serveAgents(
                 context,
                 () -> Boolean.parseBoolean(parseOption(context, "details", "false", "true")),
-                agents -> context.json(new AgentView.Listing(agents))));
+                ContentType.JSON,
+                (agents, output) ->
+                    Json.MAPPER
+                        .writer()
+                        .without(JsonGenerator.Feature.AUTO_CLOSE_TARGET)
+                        .writeValue(output, Map.of("agents", agents))));
     routes.get(
         "/v1/runs/{id}/agents.csv",
         context ->
-            serveAgents(
-                context,
-                () -> true,
-                agents ->
-                    context.contentType("text/csv; charset=utf-8").result(formatCsv(agents))));
+            serveAgents(context, () -> true, "text/csv; charset=utf-8", AgentRoutes::writeCsv));
   }
 
   /** Builds the rows on an HTTP thread, so that a long list does not hold the ledger's lock. */
   private void serveAgents(
-      Context context, BooleanSupplier hasDetails, Consumer<List<AgentView>> send) {
+      Context context, BooleanSupplier hasDetails, String contentType, ViewWriter writer) {
     String id = context.pathParam("id");
     var history =
         new LedgerAccess(ledger)
@@ -84,10 +88,18 @@ record AgentRoutes(Ledger ledger, InstantSource clock) {
     Requests.sendResult(
         context,
         history,
-        runs -> send.accept(listAgents(id, runs, parseQuery(context), hasDetails.getAsBoolean())));
+        runs -> {
+          Stream<AgentView> agents =
+              streamAgents(id, runs, parseQuery(context), hasDetails.getAsBoolean());
+          try {
+            writer.writeViews(agents::iterator, context.contentType(contentType).outputStream());
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        });
   }
 
-  private List<AgentView> listAgents(
+  private Stream<AgentView> streamAgents(
       String runId, List<RunAttendance> history, AgentQuery query, boolean hasDetails) {
     if (history.isEmpty()) {
       throw new RefusedException(
@@ -99,45 +111,51 @@ record AgentRoutes(Ledger ledger, InstantSource clock) {
     RunAttendance run = history.get(0);
     long nowMillis = clock.millis();
     List<SoftwareReport.HostGroup> hostGroups = ledger.getSoftware().listHostGroups(nowMillis);
-    Stream<Row> rows =
+    IntFunction<String> getId =
+        agent -> state.readRegistry(registry -> registry.getAgentId(run.getAgentNumber(agent)));
+    IntFunction<String> getVersion =
+        agent ->
+            SoftwareInventory.findGroup(hostGroups, run.getHost(agent))
+                .map(SoftwareReport.HostGroup::version)
+                .orElse(run.getVersion(agent));
+    IntUnaryOperator countMissedDays =
+        agent -> RunAttendance.countMissedRuns(history, run.getAgentNumber(agent));
+    IntStream agents =
         IntStream.range(0, run.getSize())
             .filter(agent -> query.statuses().contains(run.getStatus(agent)))
-            .mapToObj(
-                agent -> {
-                  int number = run.getAgentNumber(agent);
-                  AgentRecord record = state.readRegistry(registry -> registry.getAgent(number));
-                  return new Row(
-                      agent,
-                      record.id(),
-                      SoftwareInventory.findGroup(hostGroups, record.host())
-                          .map(SoftwareReport.HostGroup::version)
-                          .orElse(run.getVersion(agent)),
-                      RunAttendance.countMissedRuns(history, number));
-                })
-            .filter(query::matchesRow);
-    return (query.sortsByMissedDays()
-            ? rows.sorted(Comparator.comparingInt(Row::missedDays).reversed())
-            : rows)
+            .filter(
+                agent ->
+                    query.minMissedDays() == 0
+                        || countMissedDays.applyAsInt(agent) >= query.minMissedDays())
+            .filter(
+                agent ->
+                    query.search().isEmpty()
+                        || getId.apply(agent).toLowerCase(Locale.ROOT).contains(query.search())
+                        || getVersion.apply(agent).equalsIgnoreCase(query.search()));
+    return (query.sortsByMissedDays() ? sortDescending(agents, countMissedDays) : agents)
         .limit(query.limit())
-        .map(
-            row ->
-                createView(
-                    row, run, run.getLastSeenSeconds(row.agent(), nowMillis), zone, hasDetails))
-        .toList();
+        .mapToObj(
+            agent -> {
+              long lastSeenSeconds = run.getLastSeenSeconds(agent, nowMillis);
+              String version = getVersion.apply(agent);
+              return new AgentView(
+                  getId.apply(agent),
+                  run.getStatus(agent).getName(),
+                  lastSeenSeconds == 0
+                      ? null
+                      : OffsetDateTime.ofInstant(Instant.ofEpochSecond(lastSeenSeconds), zone),
+                  version.isEmpty() ? null : version,
+                  hasDetails ? countMissedDays.applyAsInt(agent) : null,
+                  hasDetails ? describeReason(run, agent) : null);
+            });
   }
 
-  private static AgentView createView(
-      Row row, RunAttendance run, long lastSeenSeconds, ZoneId zone, boolean hasDetails) {
-    int agent = row.agent();
-    return new AgentView(
-        row.agentId(),
-        run.getStatus(agent).getName(),
-        lastSeenSeconds == 0
-            ? null
-            : OffsetDateTime.ofInstant(Instant.ofEpochSecond(lastSeenSeconds), zone),
-        row.version().isEmpty() ? null : row.version(),
-        hasDetails ? row.missedDays() : null,
-        hasDetails ? describeReason(run, agent) : null);
+  /** Agents with equal keys stay in ascending order. */
+  private static IntStream sortDescending(IntStream agents, IntUnaryOperator getKey) {
+    return agents
+        .mapToLong(agent -> (long) -getKey.applyAsInt(agent) << Integer.SIZE | agent)
+        .sorted()
+        .mapToInt(packed -> (int) packed);
   }
 
   private static String describeReason(RunAttendance run, int agent) {
@@ -165,25 +183,25 @@ record AgentRoutes(Ledger ledger, InstantSource clock) {
     };
   }
 
-  private static String formatCsv(List<AgentView> agents) {
+  private static void writeCsv(Iterable<AgentView> agents, OutputStream output) throws IOException {
     StringBuilder csv = new StringBuilder("agent_id,status,last_seen,version,missed_days,reason\n");
-    try {
-      for (AgentView agent : agents) {
-        CsvText.FORMAT.printRecord(
-            csv,
-            CsvText.escapeText(agent.agentId()),
-            agent.status(),
-            agent.lastSeen() == null
-                ? ""
-                : DateTimeFormatter.ISO_OFFSET_DATE_TIME.format(agent.lastSeen()),
-            CsvText.escapeText(Objects.requireNonNullElse(agent.version(), "")),
-            agent.missedDays(),
-            agent.reason());
+    for (AgentView agent : agents) {
+      CsvText.FORMAT.printRecord(
+          csv,
+          CsvText.escapeText(agent.agentId()),
+          agent.status(),
+          agent.lastSeen() == null
+              ? ""
+              : DateTimeFormatter.ISO_OFFSET_DATE_TIME.format(agent.lastSeen()),
+          CsvText.escapeText(Objects.requireNonNullElse(agent.version(), "")),
+          agent.missedDays(),
+          agent.reason());
+      if (csv.length() >= CSV_BUFFER_LENGTH) {
+        output.write(csv.toString().getBytes(StandardCharsets.UTF_8));
+        csv.setLength(0);
       }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
     }
-    return csv.toString();
+    output.write(csv.toString().getBytes(StandardCharsets.UTF_8));
   }
 
   private static AgentQuery parseQuery(Context context) {

@@ -64,6 +64,10 @@ public final class RunAttendance {
     return roster.getAgentNumber(agent);
   }
 
+  public int getHost(int agent) {
+    return roster.getHost(agent);
+  }
+
   /** Returns whether the latest round counts {@code agent} at one of its plans. */
   public boolean isJoined(int agent) {
     return joinedAgents.get(agent);
