@@ -86,6 +86,11 @@ public final class MigratingStateMachine implements ReplicatedLog.StateMachine {
   }
 
   @Override
+  public long getBulkBytes() {
+    return current.getBulkBytes();
+  }
+
+  @Override
   public void readSnapshot(InputStream stream) throws IOException {
     var input = new PushbackInputStream(stream);
     int version = input.read();

@@ -329,7 +329,9 @@ public final class RatisLog implements ReplicatedLog, Closeable {
         replica.requireAlive();
         if (policy.isSnapshotDue(
                 stateMachine.getBytesSinceSnapshot(),
-                stateMachine.getStateMachineStorage().getSnapshotBytes())
+                Math.max(
+                    stateMachine.getStateMachineStorage().getSnapshotBytes(),
+                    stateMachine.getBulkBytes()))
             && isLeader()) {
           requestSnapshot().handle((receipt, error) -> true).get();
         }

@@ -15,7 +15,8 @@ final class SnapshotPolicy {
   private long idleSeconds;
 
   /**
-   * {@code logBytes} counts the entries after the latest snapshot, of size {@code snapshotBytes}.
+   * {@code logBytes} counts the entries after the latest snapshot, and {@code snapshotBytes}
+   * estimates the next.
    */
   boolean isSnapshotDue(long logBytes, long snapshotBytes) {
     idleSeconds = logBytes - previousLogBytes <= IDLE_BYTES_PER_SECOND ? idleSeconds + 1 : 0;

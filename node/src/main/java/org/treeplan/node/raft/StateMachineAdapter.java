@@ -79,6 +79,10 @@ final class StateMachineAdapter extends BaseStateMachine {
     return getLastAppliedTermIndex().getIndex();
   }
 
+  long getBulkBytes() {
+    return delegate.getBulkBytes();
+  }
+
   long getBytesSinceSnapshot() {
     return bytesSinceSnapshot.get();
   }

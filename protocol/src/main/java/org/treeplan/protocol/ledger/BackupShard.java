@@ -87,6 +87,10 @@ final class BackupShard {
     return compacted;
   }
 
+  long getLiveByteCount() {
+    return liveByteCount;
+  }
+
   boolean hasBackup(int agent) {
     int row = agent % AGENT_COUNT;
     return row < lengths.length && lengths[row] > 0;

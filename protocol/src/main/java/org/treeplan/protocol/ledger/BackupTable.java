@@ -74,6 +74,10 @@ final class BackupTable {
     }
   }
 
+  long getLiveByteCount() {
+    return shards.stream().mapToLong(BackupShard::getLiveByteCount).sum();
+  }
+
   boolean hasBackup(int agent) {
     int index = agent / BackupShard.AGENT_COUNT;
     return index < shards.size() && shards.get(index).hasBackup(agent);

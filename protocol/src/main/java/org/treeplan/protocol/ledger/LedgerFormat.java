@@ -12,10 +12,12 @@ import java.util.function.Supplier;
 import org.treeplan.protocol.grid.GridDefinition;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.Reply;
+import org.treeplan.protocol.registry.Invitation;
 import org.treeplan.protocol.registry.Registry;
 import org.treeplan.protocol.runtime.ReplicatedLog;
 import org.treeplan.protocol.schema.Codec;
 import org.treeplan.protocol.schema.MalformedDataException;
+import org.treeplan.protocol.schema.WireWriter;
 
 /**
  * The stored form of log entries and snapshots. Integers are big-endian, and blocks use {@link
@@ -23,7 +25,8 @@ import org.treeplan.protocol.schema.MalformedDataException;
  *
  * <pre>
  * entry:    | version (1 byte) | Command |
- * snapshot: | version (1 byte) | length, Head | run count | run | run | ...
+ * snapshot: | version (1 byte) | length, Head without tables | 4 tables | run count | run | run | ...
+ * table:    | row count | length, row | ...    hosts, pending and closed invitations, histories
  * run:      | length, run without backups | shard count | {@link BackupShard} | ...
  * </pre>
  */
@@ -37,7 +40,20 @@ public final class LedgerFormat {
       WriteOutcomes.Snapshot writeOutcomes,
       ClockReadings clocks,
       List<RunCatalog.StoredHistory> histories,
-      long restoredAtMillis) {}
+      long restoredAtMillis) {
+    Head withTables(
+        Registry.Snapshot otherRegistry, List<RunCatalog.StoredHistory> otherHistories) {
+      return new Head(
+          otherRegistry,
+          settings,
+          isRestored,
+          grid,
+          writeOutcomes,
+          clocks,
+          otherHistories,
+          restoredAtMillis);
+    }
+  }
 
   /** A snapshot as it was read, with the registry that its runs refer to. */
   record Loaded(Head head, Registry registry, List<RunRecord> runs) {}
@@ -50,6 +66,12 @@ public final class LedgerFormat {
   private static final Codec<Command> COMMAND = Codec.createStrict(Command.class);
   private static final Codec<Head> HEAD = Codec.createStrict(Head.class);
   private static final Codec<RunRecord.Snapshot> RUN = Codec.createStrict(RunRecord.Snapshot.class);
+
+  private static final Codec<Registry.HostEntry> HOST =
+      Codec.createStrict(Registry.HostEntry.class);
+  private static final Codec<Invitation> INVITATION = Codec.createStrict(Invitation.class);
+  private static final Codec<RunCatalog.StoredHistory> HISTORY =
+      Codec.createStrict(RunCatalog.StoredHistory.class);
 
   private LedgerFormat() {}
 
@@ -70,10 +92,11 @@ public final class LedgerFormat {
     return stream -> {
       DataOutputStream output = new DataOutputStream(stream);
       output.writeByte(VERSION);
-      writeBlock(output, HEAD.encode(head));
+      writeHead(output, head);
       output.writeInt(runs.size());
+      var writer = new WireWriter();
       for (int index = 0; index < runs.size(); index++) {
-        writeBlock(output, RUN.encode(runs.get(index)));
+        writeBlock(output, writer, RUN, runs.get(index));
         backups.get(index).writeTo(output);
       }
       output.flush();
@@ -85,7 +108,7 @@ public final class LedgerFormat {
     DataInputStream input = new DataInputStream(stream);
 
     requireVersion(input.readByte());
-    Head head = readBlock(input, HEAD);
+    Head head = readHead(input);
     Registry registry = new Registry(head.registry());
     List<RunRecord> runs = new ArrayList<>();
     for (int remaining = input.readInt(); remaining > 0; remaining--) {
@@ -96,6 +119,46 @@ public final class LedgerFormat {
       runs.add(new RunRecord(run, backups, registry));
     }
     return new Loaded(head, registry, runs);
+  }
+
+  /** The tables are written by row, so that no array has the size of the state. */
+  private static void writeHead(DataOutputStream output, Head head) throws IOException {
+    Registry.Snapshot registry = head.registry();
+    writeBlock(
+        output,
+        new WireWriter(),
+        HEAD,
+        head.withTables(registry.withTables(List.of(), List.of(), List.of()), List.of()));
+    writeTable(output, HOST, registry.hosts());
+    writeTable(output, INVITATION, registry.pendingInvitations());
+    writeTable(output, INVITATION, registry.closedInvitations());
+    writeTable(output, HISTORY, head.histories());
+  }
+
+  private static Head readHead(DataInputStream input) throws IOException {
+    Head head = readBlock(input, HEAD);
+    return head.withTables(
+        head.registry()
+            .withTables(
+                readTable(input, HOST), readTable(input, INVITATION), readTable(input, INVITATION)),
+        readTable(input, HISTORY));
+  }
+
+  private static <T> void writeTable(DataOutputStream output, Codec<T> codec, List<T> rows)
+      throws IOException {
+    output.writeInt(rows.size());
+    var writer = new WireWriter();
+    for (T row : rows) {
+      writeBlock(output, writer, codec, row);
+    }
+  }
+
+  private static <T> List<T> readTable(DataInputStream input, Codec<T> codec) throws IOException {
+    List<T> rows = new ArrayList<>();
+    for (int remaining = input.readInt(); remaining > 0; remaining--) {
+      rows.add(readBlock(input, codec));
+    }
+    return rows;
   }
 
   /** Reads a length and a block. */
@@ -110,9 +173,11 @@ public final class LedgerFormat {
     return codec.decode(block);
   }
 
-  private static void writeBlock(DataOutputStream output, byte[] block) throws IOException {
-    output.writeInt(block.length);
-    output.write(block);
+  private static <T> void writeBlock(
+      DataOutputStream output, WireWriter writer, Codec<T> codec, T value) throws IOException {
+    codec.write(writer, value);
+    output.writeInt(writer.getLength());
+    output.write(writer.getArray(), 0, writer.getLength());
   }
 
   private static void requireVersion(byte version) {

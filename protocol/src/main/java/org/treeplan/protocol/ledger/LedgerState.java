@@ -117,6 +117,11 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
     replaceContent(LedgerFormat.readSnapshot(input, bufferFactory));
   }
 
+  @Override
+  public synchronized long getBulkBytes() {
+    return runs.getAll().stream().mapToLong(run -> run.getBackupTable().getLiveByteCount()).sum();
+  }
+
   BackupTable createBackupTable() {
     return new BackupTable(bufferFactory);
   }

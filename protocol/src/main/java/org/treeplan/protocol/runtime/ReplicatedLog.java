@@ -21,6 +21,13 @@ public interface ReplicatedLog {
     /** Returns the current state without copying its bulk data. */
     Snapshot captureSnapshot();
 
+    /**
+     * Returns the size of the data that a snapshot would copy unchanged from the log. Thread-safe.
+     */
+    default long getBulkBytes() {
+      return 0;
+    }
+
     /** Replaces the whole state. */
     void readSnapshot(InputStream input) throws IOException;
   }

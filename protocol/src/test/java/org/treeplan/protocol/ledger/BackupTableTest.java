@@ -9,6 +9,7 @@ import java.io.DataInputStream;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.treeplan.protocol.message.Command;
 
@@ -60,6 +61,27 @@ class BackupTableTest {
         .containsExactlyInAnyOrder(createBackups(1).get(0), own);
     assertThat(base.hasBackup(1)).isFalse();
     assertThat(referenceCount).isOne();
+  }
+
+  @Test
+  void inheritsInEitherDirectionAcrossShards() throws IOException {
+    int far = 3 * BackupShard.AGENT_COUNT + 1;
+    for (int[] own : new int[][] {{1}, {1, 4, 5, far + 4}}) {
+      BackupTable base = new BackupTable(FakeBuffer::new);
+      base.addBackups(createBackups(1, 2, 3, far, far + 1));
+      table.clear();
+      table.addBackups(createBackups(own));
+      table.inheritBackups(base, agent -> agent == 3);
+      BackupTable loaded = new BackupTable(HeapBuffer::new);
+      loaded.readBlocks(new DataInputStream(new ByteArrayInputStream(writeBlocks())));
+
+      assertThat(loaded.getBackups(IntStream.range(0, far + 9).toArray()))
+          .usingRecursiveFieldByFieldElementComparator()
+          .containsExactlyInAnyOrderElementsOf(
+              createBackups(
+                  IntStream.concat(IntStream.of(own), IntStream.of(2, far, far + 1)).toArray()));
+      assertThat(referenceCount).isEqualTo(2);
+    }
   }
 
   @Test
