@@ -18,7 +18,7 @@ import org.treeplan.node.http.HttpApi;
 import org.treeplan.node.tls.Credentials;
 import org.treeplan.node.transport.EventLoopScheduler;
 import org.treeplan.node.transport.GatewayDirectory;
-import org.treeplan.node.transport.GatewayTransport;
+import org.treeplan.node.transport.ShardedTransport;
 import org.treeplan.node.transport.Transport;
 import org.treeplan.node.transport.TransportSettings;
 import org.treeplan.protocol.authority.DropCounter;
@@ -44,7 +44,7 @@ public final class GatewayProcess implements HttpApi {
   private final GatewayConfig config;
   private final Credentials credentials;
   private final Transport<Message> transport;
-  private final GatewayTransport<Message> gatewayTransport;
+  private final ShardedTransport<Message> hostTransport;
   private final StandaloneGateway node;
 
   private GatewayProcess(NodeProcess process, ProcessSettings settings) throws IOException {
@@ -64,19 +64,21 @@ public final class GatewayProcess implements HttpApi {
             directory,
             TransportSettings.createForGateway(2 * MAX_HTTP_CONNECTIONS),
             linkFaults);
-    gatewayTransport = process.addGatewayTransport(transport, scheduler);
+    hostTransport =
+        process.addService(new ShardedTransport<>(transport, scheduler, Shardings.HOSTS));
     node =
         new StandaloneGateway(
             credentials.getPeer(),
-            gatewayTransport,
-            gatewayTransport,
+            hostTransport,
+            hostTransport,
             drops,
             new SecureRandom(),
             () -> {
               directory.invalidateKeys();
               transport.reauthorizePeers();
-              gatewayTransport.reauthorizeHosts();
-            });
+              hostTransport.reauthorizePeers();
+            },
+            hostTransport::reauthorizeKeys);
     node.watchGateways(
         new Reply.Gateways(List.of(), directory.getReplicaRecords()), directory::replaceReplicas);
   }
@@ -120,8 +122,10 @@ public final class GatewayProcess implements HttpApi {
   private void startServices(NodeProcess process, ProcessSettings settings) throws IOException {
     transport.setDisconnectListener(node::onDisconnected);
     transport.start(node::receive);
-    gatewayTransport.start(node::receive, node::onDisconnected);
-    gatewayTransport.listen(settings.getTransportBindAddress(config.transportAddress()));
+    hostTransport.start(node::receive, node::onDisconnected);
+    transport.listen(
+        settings.getTransportBindAddress(config.transportAddress()),
+        Shardings.HANDSHAKE_THREAD_COUNT);
     node.start();
     process.startHttpServer(
         settings.getApiBindAddress(config.apiAddress()),

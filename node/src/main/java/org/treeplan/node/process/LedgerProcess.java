@@ -20,9 +20,9 @@ import org.treeplan.node.tls.CertificateAuthority;
 import org.treeplan.node.tls.Certificates;
 import org.treeplan.node.tls.Credentials;
 import org.treeplan.node.transport.EventLoopScheduler;
-import org.treeplan.node.transport.GatewayTransport;
 import org.treeplan.node.transport.PeerDirectory;
 import org.treeplan.node.transport.RegistryDirectory;
+import org.treeplan.node.transport.ShardedTransport;
 import org.treeplan.node.transport.Transport;
 import org.treeplan.node.transport.TransportSettings;
 import org.treeplan.node.upgrade.LedgerUpgrade;
@@ -86,19 +86,31 @@ public final class LedgerProcess {
     Transport<Message> transport =
         process.addTransport(
             credentials, scheduler, directory, TransportSettings.createForReplica(), linkFaults);
-    GatewayTransport<Message> gatewayTransport =
-        process.addGatewayTransport(transport, new EventLoopScheduler("treeplan-relay"));
-    var gateway = new GatewayNode(gatewayTransport, gatewayTransport, drops);
+    ShardedTransport<Message> hostTransport =
+        process.addService(
+            new ShardedTransport<>(
+                transport, new EventLoopScheduler("treeplan-relay"), Shardings.HOSTS));
+    var gateway = new GatewayNode(hostTransport, hostTransport, drops);
+    ShardedTransport<Message> gatewayTransport =
+        process.addService(new ShardedTransport<>(transport, scheduler, Shardings.GATEWAYS));
     ReplicaNode node =
         new ReplicaNode(
             new ReplicaEnvironment(
-                ledger, authority.toLedgerKey(), scheduler, transport, clock::millis, drops),
-            Gateway.createProxy(gateway, gatewayTransport));
+                ledger,
+                authority.toLedgerKey(),
+                gatewayTransport,
+                gatewayTransport,
+                clock::millis,
+                drops),
+            Gateway.createProxy(gateway, hostTransport));
     ClusterConfig.Replica replica = config.getReplica();
     transport.setDisconnectListener(node::onDisconnected);
     transport.start(node::receive);
-    gatewayTransport.start(gateway::receive, gateway::onDisconnected);
-    gatewayTransport.listen(settings.getTransportBindAddress(replica.transportAddress()));
+    gatewayTransport.start(node::receive, node::onDisconnected);
+    hostTransport.start(gateway::receive, gateway::onDisconnected);
+    transport.listen(
+        settings.getTransportBindAddress(replica.transportAddress()),
+        Shardings.HANDSHAKE_THREAD_COUNT);
     node.start();
 
     LedgerApi api =

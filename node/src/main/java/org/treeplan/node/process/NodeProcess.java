@@ -21,7 +21,6 @@ import org.treeplan.node.tls.Certificates;
 import org.treeplan.node.tls.Credentials;
 import org.treeplan.node.tls.Tls;
 import org.treeplan.node.transport.EventLoopScheduler;
-import org.treeplan.node.transport.GatewayTransport;
 import org.treeplan.node.transport.LinkFaults;
 import org.treeplan.node.transport.PeerDirectory;
 import org.treeplan.node.transport.Transport;
@@ -144,14 +143,6 @@ public final class NodeProcess implements AutoCloseable {
       throws IOException {
     return addService(
         new Transport<>(MESSAGE_CODEC, credentials, scheduler, directory, settings, faults));
-  }
-
-  /** Adds the loops for the hosts' connections, with {@code relayLoop} for the protocol code. */
-  GatewayTransport<Message> addGatewayTransport(
-      Transport<Message> operatorTransport, EventLoopScheduler relayLoop) {
-    return addService(
-        new GatewayTransport<>(
-            operatorTransport, relayLoop, Runtime.getRuntime().availableProcessors()));
   }
 
   void reportFailure(IOException failure) {

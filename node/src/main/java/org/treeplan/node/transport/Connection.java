@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -169,6 +170,15 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
   /** Checks the peer's key again if a key has been revoked since the last check. */
   void reauthorizeIfStale() {
     if (isHelloSent && !isClosed && keyVersion != context.directory().getKeyVersion()) {
+      checkAuthorization();
+    }
+  }
+
+  /**
+   * Checks the peer's key again if {@code isSuspect} accepts its fingerprint, even during a lookup.
+   */
+  void reauthorizeKey(Predicate<String> isSuspect) {
+    if (!isClosed && isSuspect.test(keyFingerprint)) {
       checkAuthorization();
     }
   }

@@ -16,7 +16,9 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.function.ObjIntConsumer;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -70,6 +72,7 @@ public final class Transport<M> implements Network<M>, AutoCloseable {
 
   private @Nullable LengthReceiver<M> receiver;
   private @Nullable Listener listener;
+  private IntFunction<Transport<M>> transportsByPeer = peer -> this;
   private IntConsumer disconnectListener = peer -> {};
   private volatile UnaryOperator<M> outputFault = UnaryOperator.identity();
   private ObjIntConsumer<M> sendObserver = (message, bytes) -> {};
@@ -121,6 +124,16 @@ public final class Transport<M> implements Network<M>, AutoCloseable {
     Transport<M> sibling = new Transport<>(this, loop, loopCount);
     family.add(sibling);
     return sibling;
+  }
+
+  /** Lets the siblings of {@code getSibling} serve the peers of {@code includesPeer} that dial. */
+  void routeConnections(IntPredicate includesPeer, IntFunction<Transport<M>> getSibling) {
+    IntFunction<Transport<M>> previous = transportsByPeer;
+    transportsByPeer = peer -> (includesPeer.test(peer) ? getSibling : previous).apply(peer);
+  }
+
+  void reauthorizeKeys(Predicate<String> isSuspect) {
+    connector.getConnections().forEach(connection -> connection.reauthorizeKey(isSuspect));
   }
 
   EventLoopScheduler getScheduler() {
@@ -191,14 +204,11 @@ public final class Transport<M> implements Network<M>, AutoCloseable {
 
   /** Accepts connections and returns the bound address. A host does not call this. */
   public InetSocketAddress listen(InetSocketAddress address) throws IOException {
-    return listen(address, 1, peer -> this);
+    return listen(address, 1);
   }
 
-  /** Passes each accepted connection to the transport that {@code transportsByPeer} returns. */
-  InetSocketAddress listen(
-      InetSocketAddress address,
-      int handshakeThreadCount,
-      IntFunction<Transport<M>> transportsByPeer)
+  /** Like {@link #listen(InetSocketAddress)}, for a node that many peers may dial at once. */
+  public InetSocketAddress listen(InetSocketAddress address, int handshakeThreadCount)
       throws IOException {
     listener =
         new Listener(

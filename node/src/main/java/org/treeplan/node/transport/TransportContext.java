@@ -26,7 +26,10 @@ record TransportContext(
     return kind == PeerKind.HOME ? homeInputBudget : operatorInputBudget;
   }
 
-  /** Returns the context of another loop, with {@code 1 / loopCount} of the buffer memory. */
+  /**
+   * Returns the context of another loop, with {@code 1 / loopCount} of the buffer memory. A message
+   * of the operator may be as large as on one loop.
+   */
   TransportContext createSibling(
       EventLoopScheduler loop, int loopCount, Transport.Receiver<ByteBuffer> loopReceiver) {
     long bufferBytes = settings.bufferBytes() / loopCount;
@@ -41,7 +44,7 @@ record TransportContext(
         versions,
         refusal,
         new InputBudget(bufferBytes),
-        new InputBudget(bufferBytes),
+        new InputBudget(settings.bufferBytes()),
         new ByteBudget(bufferBytes),
         loopReceiver);
   }

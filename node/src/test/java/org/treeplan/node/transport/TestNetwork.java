@@ -40,6 +40,7 @@ final class TestNetwork implements PeerDirectory, AutoCloseable {
   final Map<Integer, InetSocketAddress> addresses = new ConcurrentHashMap<>();
   final Set<Integer> revokedPeers = ConcurrentHashMap.newKeySet();
   final Set<Integer> pendingPeers = ConcurrentHashMap.newKeySet();
+  final Set<Integer> lookedUpPeers = ConcurrentHashMap.newKeySet();
   final Set<Integer> homes = ConcurrentHashMap.newKeySet();
   volatile Runnable onKeyVersionRead = () -> {};
   TransportSettings settings = TransportSettings.createDefault();
@@ -145,6 +146,7 @@ final class TestNetwork implements PeerDirectory, AutoCloseable {
 
   @Override
   public CompletableFuture<Authorization> authorizePeer(int peer, String keyFingerprint) {
+    lookedUpPeers.add(peer);
     if (pendingPeers.contains(peer)) {
       return new CompletableFuture<>();
     }

@@ -3,6 +3,7 @@ package org.treeplan.protocol.gateway;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.treeplan.protocol.agent.GatewayListWatcher;
 import org.treeplan.protocol.agent.LedgerClient;
@@ -23,20 +24,27 @@ public final class StandaloneGateway {
   private final int localPeer;
   private final GatewayNode gateway;
   private final LedgerClient ledger;
-  private final Runnable onKeysChanged;
+  private final Runnable checkAllKeys;
+  private final Consumer<Predicate<String>> checkKeys;
   private Optional<GatewayListWatcher> watcher = Optional.empty();
   private int revocationHash;
 
-  /** {@code onKeysChanged} runs whenever the key of a connected host may have become invalid. */
+  /**
+   * Creates a gateway that has its hosts' keys checked whenever they may have become invalid.
+   *
+   * @param checkKeys gets a thread-safe filter of the fingerprints to check
+   */
   public StandaloneGateway(
       int localPeer,
       Scheduler scheduler,
       Network<Message> network,
       DropCounter drops,
       RandomGenerator random,
-      Runnable onKeysChanged) {
+      Runnable checkAllKeys,
+      Consumer<Predicate<String>> checkKeys) {
     this.localPeer = localPeer;
-    this.onKeysChanged = onKeysChanged;
+    this.checkAllKeys = checkAllKeys;
+    this.checkKeys = checkKeys;
     gateway = new GatewayNode(scheduler, network, drops);
     ledger =
         new LedgerClient(
@@ -70,11 +78,8 @@ public final class StandaloneGateway {
         && forwarded.call() instanceof Call.LedgerResponse response) {
       ledger.receive(peer, response);
     } else {
-      // While there was no leader, a restore may have replaced the registry.
-      if (message instanceof Message.RunList list
-          && (list.revocationHash() != revocationHash || !hasLeader())) {
-        revocationHash = list.revocationHash();
-        onKeysChanged.run();
+      if (message instanceof Message.RunList list) {
+        compareRevocationHash(list.revocationHash());
       }
       gateway.receiveFromReplica(peer, message);
       if (message instanceof Message.RunList list) {
@@ -96,5 +101,24 @@ public final class StandaloneGateway {
   /** Reads the records of at most {@link Query#MAX_LOOKUP_COUNT} {@code hosts}, linearizably. */
   public CompletableFuture<Reply.Hosts> fetchHosts(int[] hosts) {
     return ledger.fetch(new Query.GetHosts(hosts), Reply.Hosts.class);
+  }
+
+  private void compareRevocationHash(int hash) {
+    if (!hasLeader()) {
+      // While there was no leader, a restore may have replaced the registry.
+      checkAllKeys.run();
+    } else if (hash != revocationHash) {
+      ledger.call(new Query.GetRevokedKeys(), this::checkRevokedKeys);
+    }
+    revocationHash = hash;
+  }
+
+  /** Saves the ledger a lookup of every connected host for each revocation. */
+  private void checkRevokedKeys(Reply reply) {
+    if (reply instanceof Reply.RevokedKeys revoked) {
+      checkKeys.accept(revoked::mayContain);
+    } else {
+      checkAllKeys.run();
+    }
   }
 }

@@ -209,6 +209,10 @@ final class HostRequests {
                     .toList());
           }
 
+          if (query instanceof Query.GetRevokedKeys) {
+            FORBIDDEN.require(!Peers.isHost(host), "only a gateway may list the revoked keys");
+            return state.readRegistry(Reply.RevokedKeys::read);
+          }
           if (query instanceof Query.GetHosts hosts) {
             FORBIDDEN.require(!Peers.isHost(host), "only a gateway may look up hosts");
             return new Reply.Hosts(

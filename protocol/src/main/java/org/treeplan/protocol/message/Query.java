@@ -25,6 +25,9 @@ public sealed interface Query extends Request {
   /** Only a standalone gateway may ask this, to check the keys of its hosts. */
   record GetHosts(int[] hosts) implements Linearizable {}
 
+  /** Only a standalone gateway may ask this. */
+  record GetRevokedKeys() implements Linearizable {}
+
   record GetGateways() implements Linearizable {}
 
   /**

@@ -81,6 +81,18 @@ public sealed interface Reply {
 
   record Hosts(List<HostRecord> hosts, int firstEnrolledHost) implements Reply {}
 
+  /** The ascending hash codes of the fingerprints of all revoked TLS keys. */
+  record RevokedKeys(int[] hashes) implements Reply {
+    public static RevokedKeys read(Registry registry) {
+      return new RevokedKeys(
+          registry.streamRevokedKeys().mapToInt(String::hashCode).sorted().toArray());
+    }
+
+    public boolean mayContain(String keyFingerprint) {
+      return Arrays.binarySearch(hashes, keyFingerprint.hashCode()) >= 0;
+    }
+  }
+
   /**
    * The peers at which a host may connect.
    *

@@ -313,6 +313,10 @@ public final class Registry {
     return revokedKeys.contains(keyFingerprint);
   }
 
+  public Stream<String> streamRevokedKeys() {
+    return revokedKeys.stream();
+  }
+
   public boolean isRemoved(int agentNumber) {
     return removedAgents.get(agentNumber);
   }

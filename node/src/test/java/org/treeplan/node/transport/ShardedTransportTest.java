@@ -15,24 +15,32 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.treeplan.node.tls.Credentials;
 import org.treeplan.node.transport.TestNetwork.Peer;
+import org.treeplan.protocol.registry.Fingerprints;
+import org.treeplan.protocol.runtime.Peers;
 
-/** A gateway with two host loops, whose relay loop is not that of its operator transport. */
-class GatewayTransportTest {
+/** A gateway with two shards, whose relay loop is not that of its operator transport. */
+class ShardedTransportTest {
   private static final int GATEWAY = -1;
   private static final int REPLICA = -2;
 
   private final TestNetwork network = new TestNetwork();
   private final Peer operator = network.startDialOnlyPeer(network.issueCredentials(GATEWAY));
-  private final GatewayTransport<Packet> gateway =
-      new GatewayTransport<>(operator.transport, new EventLoopScheduler(), 2);
+  private final ShardedTransport<Packet> gateway =
+      new ShardedTransport<>(
+          operator.transport,
+          new EventLoopScheduler(),
+          new ShardedTransport.Sharding<>(
+              "treeplan-hosts", 2, Peers::isHost, packet -> packet.sequence() % 2 == 0));
   private final List<Integer> disconnectedHosts = new CopyOnWriteArrayList<>();
   private volatile Transport.Receiver<Packet> receiver = gateway::send;
 
-  GatewayTransportTest() throws IOException {
+  ShardedTransportTest() throws IOException {
     gateway.start((host, packet) -> receiver.receive(host, packet), disconnectedHosts::add);
     network.addresses.put(
-        GATEWAY, gateway.listen(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0)));
+        GATEWAY,
+        operator.transport.listen(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0)));
   }
 
   @AfterEach
@@ -79,12 +87,35 @@ class GatewayTransportTest {
     host.expectPacket(GATEWAY, 1);
 
     network.revokedPeers.add(1);
-    gateway.execute(gateway::reauthorizeHosts);
+    gateway.execute(gateway::reauthorizePeers);
     waitUntil(() -> disconnectedHosts.contains(1));
   }
 
   @Test
-  void runsATimerAfterTheInputOfABusyHostLoop() throws Exception {
+  void looksUpOnlyTheSuspectKeys() throws Exception {
+    List<Credentials> credentials =
+        List.of(network.issueCredentials(0), network.issueCredentials(2));
+    for (Credentials each : credentials) {
+      Peer host = network.startDialOnlyPeer(each);
+      host.sendPacket(GATEWAY, 1);
+      host.expectPacket(GATEWAY, 1);
+    }
+    network.lookedUpPeers.clear();
+
+    String suspectKey =
+        Fingerprints.hashBytes(credentials.get(1).certificate().getPublicKey().getEncoded());
+    var finished = new CompletableFuture<Void>();
+    gateway.execute(
+        () -> {
+          gateway.reauthorizeKeys(suspectKey::equals);
+          gateway.schedule(1, () -> finished.complete(null));
+        });
+    finished.get(TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    assertThat(network.lookedUpPeers).containsExactly(2);
+  }
+
+  @Test
+  void runsATimerAfterTheInputOfABusyShard() throws Exception {
     Peer host = startHost(0);
     host.sendPacket(GATEWAY, 1);
     host.expectPacket(GATEWAY, 1);
