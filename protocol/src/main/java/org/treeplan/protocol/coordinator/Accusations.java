@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Disagreements between two agents about a sealed message or a mask. Either may be the faulty
@@ -31,9 +32,9 @@ final class Accusations {
    * names an agent that has sent it nothing, or fails on the input of many agents alike.
    */
   boolean checkEvidence(
-      int accuser, Set<Integer> senders, Set<Integer> accused, boolean hasDeclined) {
+      int accuser, Set<Integer> senders, Set<Integer> accused, boolean hasDroppedInput) {
     boolean failsOnAll = accused.equals(senders) && senders.size() >= CONFIRMING_ACCUSER_COUNT;
-    boolean isEvidence = hasDeclined && senders.containsAll(accused) && !failsOnAll;
+    boolean isEvidence = hasDroppedInput && senders.containsAll(accused) && !failsOnAll;
     if (!isEvidence) {
       implausibleAccusers.add(accuser);
     }
@@ -65,9 +66,25 @@ final class Accusations {
     disputingHoldersByMember.values().forEach(holders -> holders.remove(faultyAgent));
   }
 
+  /** Returns the agents that {@code accuser} has accused, and that nobody has confirmed. */
+  Set<Integer> findAccused(int accuser) {
+    return accusersByAccused.entrySet().stream()
+        .filter(entry -> entry.getValue().contains(accuser))
+        .map(Map.Entry::getKey)
+        .collect(Collectors.toSet());
+  }
+
+  /**
+   * A new root loses the uncommitted search, so a root outlasts one unconfirmed accusation. Other
+   * agents meanwhile receive the output of the accused.
+   */
+  boolean permitsRoot(int root) {
+    return !implausibleAccusers.contains(root) && findAccused(root).size() <= 1;
+  }
+
   /** Returns whether {@code agent} has made an accusation that nobody has confirmed. */
   boolean isAccuser(int agent) {
     return implausibleAccusers.contains(agent)
-        || accusersByAccused.values().stream().anyMatch(accusers -> accusers.contains(agent));
+        || (!accusersByAccused.isEmpty() && !findAccused(agent).isEmpty());
   }
 }

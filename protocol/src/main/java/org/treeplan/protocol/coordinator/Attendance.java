@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -205,8 +206,8 @@ final class Attendance {
 
   /** Records that {@code accuser} has found the sealed input of some of its senders damaged. */
   void recordAccusations(
-      int accuser, Set<Integer> senders, Set<Integer> accused, boolean hasDeclined) {
-    if (accusations.checkEvidence(accuser, senders, accused, hasDeclined)) {
+      int accuser, Set<Integer> senders, Set<Integer> accused, boolean hasDroppedInput) {
+    if (accusations.checkEvidence(accuser, senders, accused, hasDroppedInput)) {
       accused.forEach(agent -> recordAccusation(accuser, agent));
     }
   }
@@ -235,6 +236,17 @@ final class Attendance {
 
   boolean isBarredFromRoles(int agent) {
     return isFaulty(agent) || accusations.isAccuser(agent);
+  }
+
+  boolean canRemainRoot(int root) {
+    return !isFaulty(root) && accusations.permitsRoot(root);
+  }
+
+  /** Returns the agents that the root has accused, and that are not excluded yet. */
+  Set<Integer> findAccusedByRoot() {
+    return accusations.findAccused(run.root).stream()
+        .filter(agent -> !isFaulty(agent))
+        .collect(Collectors.toSet());
   }
 
   boolean isFaulty(int agent) {

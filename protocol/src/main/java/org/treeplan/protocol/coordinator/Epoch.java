@@ -205,7 +205,7 @@ final class Epoch {
 
   private void handleResult(RoleTask.Decide task, RoleResult result) {
     if (!(result instanceof RoleResult.Decision decision)
-        || run.attendance.isBarredFromRoles(root.agent())) {
+        || !run.attendance.canRemainRoot(root.agent())) {
       end("it has restarted, is faulty, or reports damaged input");
       return;
     }

@@ -194,9 +194,13 @@ final class Iteration {
     if (isWholeUpdate()) {
       return new int[pools.size()];
     }
-    return awaitsSubtrees
-        ? pools.stream().mapToInt(pool -> pool.get(0).sum().cohort()).toArray()
-        : tree.assignPools(pools.size());
+    if (awaitsSubtrees) {
+      return pools.stream().mapToInt(pool -> pool.get(0).sum().cohort()).toArray();
+    }
+    // Only other agents can confirm the root's accusation of a holder.
+    return run.attendance.findAccusedByRoot().isEmpty()
+        ? tree.assignPools(pools.size())
+        : tree.assignPools(pools.size(), tree.getChildren(0).stream().toArray());
   }
 
   private Optional<Pool> planPool(List<CheckedSum> cohorts, int node) {

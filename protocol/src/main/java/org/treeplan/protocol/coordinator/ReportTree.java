@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -100,6 +101,46 @@ final class ReportTree {
 
   /** Passes the reports of the collectors at {@code height} to their parents. */
   void requestReports(int height, Runnable onFinished) {
+    consultWitnesses(height, () -> reportToParents(height, onFinished));
+  }
+
+  /**
+   * Has each collector that the root has accused report to another candidate of its node, which
+   * then takes over. That witness accuses it too, or passes the report on.
+   */
+  private void consultWitnesses(int height, Runnable onFinished) {
+    Set<Integer> accused = context.run().attendance.findAccusedByRoot();
+    IntFunction<Optional<Party>> findWitness =
+        cohort -> context.layout().chooseCollector(cohort, agent -> !accused.contains(agent));
+    Map<Integer, Party> witnesses = new TreeMap<>();
+    streamNodes(height)
+        .filter(cohort -> cohort != 0)
+        .filter(cohort -> accused.contains(findCollector(cohort).orElseThrow().agent()))
+        .forEach(
+            cohort -> findWitness.apply(cohort).ifPresent(party -> witnesses.put(cohort, party)));
+    Map<Integer, Node> witnessed = new HashMap<>();
+    callCollectors(
+        List.copyOf(witnesses.keySet()),
+        cohort -> Optional.ofNullable(witnesses.get(cohort)),
+        RoleResult.SealedOutput.class,
+        (cohort, output) ->
+            witnessed.put(
+                cohort,
+                new Node(
+                    List.of(), List.of(labelReport(cohort, output)), getNode(cohort).checksums())),
+        () -> {
+          nodes.keySet().removeAll(witnesses.keySet());
+          nodes.putAll(witnessed);
+          witnesses.forEach((cohort, witness) -> collectors.put(cohort, Optional.of(witness)));
+          onFinished.run();
+        });
+  }
+
+  private Sealed labelReport(int cohort, RoleResult.SealedOutput output) {
+    return new Sealed(findCollector(cohort).orElseThrow().agent(), cohort, output.ciphertext());
+  }
+
+  private void reportToParents(int height, Runnable onFinished) {
     IntFunction<Optional<Party>> findParent = cohort -> findCollector(tree.getParent(cohort));
     callCollectors(
         streamNodes(height)
@@ -109,11 +150,7 @@ final class ReportTree {
         RoleResult.SealedOutput.class,
         (cohort, output) -> {
           Node parent = getNode(tree.getParent(cohort));
-          parent
-              .reports()
-              .add(
-                  new Sealed(
-                      findCollector(cohort).orElseThrow().agent(), cohort, output.ciphertext()));
+          parent.reports().add(labelReport(cohort, output));
           parent.checksums().addAll(getNode(cohort).checksums());
         },
         onFinished);

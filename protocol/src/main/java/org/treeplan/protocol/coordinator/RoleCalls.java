@@ -120,7 +120,8 @@ final class RoleCalls {
           pending.agent(),
           Arrays.stream(pending.senders()).boxed().collect(Collectors.toSet()),
           accused,
-          response.result() instanceof RoleResult.Declined);
+          response.result() instanceof RoleResult.Declined
+              || response.result() instanceof RoleResult.Decision);
     }
   }
 

@@ -30,7 +30,7 @@ final class RootElection {
   private static final int SHORTLIST_SIZE = 8;
 
   /** Bounds the work per invitation while few of many hosts are connected. */
-  private static final int MAX_DRAW_COUNT = 50_000;
+  private static final int MAX_DRAW_COUNT = 10_000;
 
   record Result(SignedGrant grant, Party root, RunHead head) {}
 

@@ -58,7 +58,9 @@ final class AgentRoles {
                 request.run(),
                 request.id(),
                 context.getKey().getParty(),
-                faultyAgents.isEmpty() ? result : new RoleResult.Declined(),
+                faultyAgents.isEmpty() || result instanceof RoleResult.Decision
+                    ? result
+                    : new RoleResult.Declined(),
                 faultyAgents.stream().mapToInt(Integer::intValue).toArray());
     Optional<Call.RoleResponse> known = responsesById.get(request.id());
     if (known != null) {

@@ -23,7 +23,7 @@ public sealed interface Call {
    * Agent to coordinator.
    *
    * @param faultyAgents senders of sealed input that failed its checks, or the agent itself. With
-   *     any, the result is {@link RoleResult.Declined}
+   *     any, the result is {@link RoleResult.Declined}, or a decision without that input
    */
   record RoleResponse(long run, long id, Party sender, RoleResult result, int[] faultyAgents)
       implements Call {}

@@ -8,6 +8,9 @@ package org.treeplan.protocol.timing;
 public final class RootLease {
   private static final long RELAXED_NANOS = 2_000_000_000;
 
+  /** A root with a long uncommitted search is awaited for this share of it. */
+  private static final double LONG_SEARCH_SHARE = 0.25;
+
   /** The time for one answer. */
   public record Term(AdaptiveTimeout timeout, long extraNanos) {
     public long getNanos() {
@@ -29,7 +32,10 @@ public final class RootLease {
 
   private static Term createTerm(
       AdaptiveTimeout timeout, boolean isSearching, long uncommittedNanos) {
-    return new Term(
-        timeout, isSearching ? Math.min(RELAXED_NANOS, uncommittedNanos) : RELAXED_NANOS);
+    long searchNanos =
+        Math.max(
+            Math.min(RELAXED_NANOS, uncommittedNanos),
+            Math.min(Timeouts.MAX_LATENCY_NANOS, (long) (LONG_SEARCH_SHARE * uncommittedNanos)));
+    return new Term(timeout, isSearching ? searchNanos : RELAXED_NANOS);
   }
 }

@@ -71,7 +71,12 @@ public final class CohortTree {
    * they are spread evenly over the highest one whose nodes get at most {@code fanout} pools each.
    */
   public int[] assignPools(int poolCount) {
-    int[] nodes = {0};
+    return assignPools(poolCount, new int[] {0});
+  }
+
+  /** Like {@link #assignPools(int)}, but from the level {@code highestNodes} downwards. */
+  public int[] assignPools(int poolCount, int[] highestNodes) {
+    int[] nodes = highestNodes;
     while ((long) nodes.length * fanout < poolCount) {
       int[] children = Arrays.stream(nodes).flatMap(node -> getChildren(node).stream()).toArray();
       if (children.length <= nodes.length) {

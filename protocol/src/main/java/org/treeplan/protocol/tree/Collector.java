@@ -91,8 +91,12 @@ public final class Collector {
         task.parent()
             .map(
                 parent ->
-                    authority.permitsRole(
-                        Role.COLLECTOR, scope.layout(), parentCohort, parent.agent()))
+                    // Another candidate of this cohort is a witness in a dispute with the root.
+                    IntStream.of(parentCohort, scope.cohort())
+                        .anyMatch(
+                            cohort ->
+                                authority.permitsRole(
+                                    Role.COLLECTOR, scope.layout(), cohort, parent.agent())))
             .orElse(context.getRequest().search().isClassic());
     if (!context.getDrops().check(isPermitted, DropReason.OUT_OF_ROLE)) {
       return new RoleResult.Declined();

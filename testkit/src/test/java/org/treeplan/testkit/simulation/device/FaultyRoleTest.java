@@ -2,7 +2,10 @@ package org.treeplan.testkit.simulation.device;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.Optional;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -10,6 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.treeplan.core.optimize.Certificate;
 import org.treeplan.core.plan.Aggregate;
+import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.RoleResult;
 import org.treeplan.protocol.message.RoleTask;
@@ -53,6 +57,46 @@ class FaultyRoleTest {
     }
 
     assertThat(completeRun().health().faultyAgents()).doesNotContain(holder[0]);
+  }
+
+  @Test
+  void aCollectorWhoseReportsAreDamagedIsExcludedUnderTheSameRoot() {
+    int[] collector = {-1};
+    Set<Integer> roots = new HashSet<>();
+    steps.addTrigger(
+        1,
+        step ->
+            step.type() == RoleTask.Collect.class
+                && step.cohort() == COHORT
+                && step.poll().kind() == IterationKind.MOVE,
+        step -> {
+          collector[0] = step.agent();
+          faults.damageOutput(step.agent(), FaultyRoleTest::damageReport);
+        });
+    steps.addTrigger(Long.MAX_VALUE, step -> roots.add(step.getRoot()), step -> {});
+
+    assertThat(completeRun().health().faultyAgents()).containsExactly(collector[0]);
+    assertThat(roots).hasSize(1);
+  }
+
+  @Test
+  void aRootAloneConvictsNoCollector() {
+    int[] collector = {-1};
+    steps.addTrigger(
+        1,
+        step ->
+            step.type() == RoleTask.Collect.class
+                && step.cohort() == COHORT
+                && step.poll().kind() == IterationKind.MOVE,
+        step -> {
+          collector[0] = step.agent();
+          // Otherwise the containment checker would end the run with its own exception.
+          faults.markFaulty(collector[0]);
+          faults.damageOutput(step.getRoot(), message -> addAccusation(message, collector[0]));
+        });
+
+    assertThat(completeRun().health().faultyAgents()).doesNotContain(collector[0]);
+    assertThat(collector[0]).isNotNegative();
   }
 
   @Test
@@ -126,6 +170,18 @@ class FaultyRoleTest {
     return homes.cluster.getRounds().getRuns().stream()
         .flatMap(run -> run.getRounds().stream())
         .anyMatch(committed -> committed.round().certificate().isPresent());
+  }
+
+  private static Message damageReport(Message message) {
+    return DeviceOutputs.findResult(message, RoleResult.SealedOutput.class)
+        .map(
+            output ->
+                (Message)
+                    RecordField.replaceField(
+                        message,
+                        ".call.result.ciphertext",
+                        Arrays.copyOf(output.ciphertext(), output.ciphertext().length - 1)))
+        .orElse(message);
   }
 
   private static Message addAccusation(Message message, int accused) {

@@ -234,21 +234,28 @@ class RareFaultTest {
             simulation
                 .getMachine(simulation.getShape().getHost(step.agent()))
                 .pauseFor(40 * MILLISECOND));
-    List<Integer> poolCounts = new ArrayList<>();
+    Set<Long> moves = new HashSet<>();
+    Set<Long> movesWithFirstCohort = new HashSet<>();
     observeMessages(
         message -> {
           if (message instanceof Message.Forwarded forwarded
-              && forwarded.call() instanceof Call.RoleRequest request
-              && request.task() instanceof RoleTask.Decide task) {
-            task.sums()
-                .filter(sums -> sums.kind() == IterationKind.MOVE)
-                .ifPresent(sums -> poolCounts.add(sums.pools().size()));
+              && forwarded.call() instanceof Call.RoleRequest request) {
+            RoleTask task =
+                request.task() instanceof RoleTask.Decide decide && decide.sums().isPresent()
+                    ? decide.sums().get()
+                    : request.task();
+            if (task instanceof RoleTask.Collect sums && sums.kind() == IterationKind.MOVE) {
+              moves.add(sums.scope().iteration());
+              if (sums.pools().stream().anyMatch(pool -> pool.pool() == 0)) {
+                movesWithFirstCohort.add(sums.scope().iteration());
+              }
+            }
           }
         });
 
     executeRun(createRequest(3));
 
-    assertThat(poolCounts).isNotEmpty().doesNotContain(0);
+    assertThat(movesWithFirstCohort).isNotEmpty().isEqualTo(moves);
   }
 
   /**

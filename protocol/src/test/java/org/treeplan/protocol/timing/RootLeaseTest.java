@@ -1,0 +1,18 @@
+package org.treeplan.protocol.timing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class RootLeaseTest {
+  @ParameterizedTest
+  @CsvSource({"0, 0", "1, 1", "5, 2", "20, 5", "100, 8"})
+  void aTermGrowsWithTheSearchThatANewRootWouldRepeat(long searchSeconds, long expectedSeconds) {
+    RootLease.Term term =
+        new RootLease().getProbeTerm(true, TimeUnit.SECONDS.toNanos(searchSeconds));
+
+    assertThat(term.extraNanos()).isEqualTo(TimeUnit.SECONDS.toNanos(expectedSeconds));
+  }
+}
