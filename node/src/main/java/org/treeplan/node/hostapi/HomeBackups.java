@@ -188,7 +188,14 @@ final class HomeBackups {
               .map(terms::withCarryOver)
               .orElse(terms)
               .withSource(
-                  backedUp.source().withRestoredIndex(Optional.empty()), terms.continuation());
+                  backedUp
+                      .source()
+                      .withRestoredIndex(Optional.empty())
+                      .withTaskDigest(
+                          isOwnLater
+                              ? terms.source().taskDigest()
+                              : backedUp.source().taskDigest()),
+                  terms.continuation());
     }
     if (!isOwnLater || isUnrevokedOptOut(own.getTerms(), backedUp)) {
       terms =

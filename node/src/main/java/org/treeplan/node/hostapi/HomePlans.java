@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.stream.Collectors;
@@ -19,6 +20,7 @@ import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.node.config.AgentConfig;
 import org.treeplan.node.config.HostConfig;
+import org.treeplan.node.devices.DeviceStore;
 import org.treeplan.node.plans.Eligibility;
 import org.treeplan.node.plans.HomeBackup;
 import org.treeplan.node.plans.HomeStates;
@@ -41,7 +43,8 @@ import org.treeplan.protocol.runtime.RefusedException;
 public final class HomePlans implements PlanSource, HomeStates {
   private static final Logger LOG = LoggerFactory.getLogger(HomePlans.class);
 
-  private record Services(HomeSchedule schedule, PlanEditor editor, HomeBackups backups) {}
+  private record Services(
+      HomeSchedule schedule, PlanEditor editor, HomeBackups backups, DevicePlanner planner) {}
 
   private interface Update {
     void applyUpdate() throws IOException;
@@ -51,13 +54,16 @@ public final class HomePlans implements PlanSource, HomeStates {
   private final Map<Integer, AgentConfig> agentsByNumber;
   private final PlanStore store;
   private final RoundFiles rounds;
+  private final DeviceStore devices;
 
   private volatile @Nullable Services services;
   private boolean hasLedgerTime;
+  private boolean hasReadBackups;
   private boolean hasCorrectedPlans;
   private long storedSlot = -1;
 
-  public HomePlans(HostConfig config, PlanStore store, RoundFiles rounds) {
+  public HomePlans(HostConfig config, PlanStore store, RoundFiles rounds, DeviceStore devices) {
+    this.devices = devices;
     this.config = config;
     this.store = store;
     this.rounds = rounds;
@@ -69,7 +75,12 @@ public final class HomePlans implements PlanSource, HomeStates {
   PlanEditor connectHost(HostQueries host) {
     var schedule = new HomeSchedule(config.cluster(), host, store, rounds);
     var editor = new PlanEditor(schedule, host, store);
-    services = new Services(schedule, editor, new HomeBackups(editor));
+    services =
+        new Services(
+            schedule,
+            editor,
+            new HomeBackups(editor),
+            new DevicePlanner(editor, schedule, devices));
     store.setElapsedSlotCounter(
         date ->
             Math.floorDiv(
@@ -90,6 +101,10 @@ public final class HomePlans implements PlanSource, HomeStates {
     }
     schedule.recordPlans(config.agents(), date);
     getServices().editor().updateCarryOvers(config.agents(), date.plusDays(1));
+  }
+
+  DevicePlanner getDevicePlanner() {
+    return getServices().planner();
   }
 
   PlanStore getStore() {
@@ -165,7 +180,12 @@ public final class HomePlans implements PlanSource, HomeStates {
   public CompletableFuture<?> prepareRun(
       RunRequest request, long openedAtMillis, Executor scheduler) {
     return store
-        .runOnLoader(() -> activateReservedPlans(request, openedAtMillis), Runnable::run)
+        .runOnLoader(
+            () -> {
+              activateReservedPlans(request, openedAtMillis);
+              updateDevicePlans(Optional.of(LocalDate.parse(request.date())));
+            },
+            Runnable::run)
         .thenComposeAsync(activated -> store.loadDate(request.date(), scheduler), scheduler);
   }
 
@@ -174,6 +194,21 @@ public final class HomePlans implements PlanSource, HomeStates {
     for (AgentConfig agent : config.agents()) {
       applyUpdate(
           request.date(), () -> editor.activateReservedPlans(agent, request, openedAtMillis));
+    }
+  }
+
+  private void updateDevicePlans(Optional<LocalDate> laterDate) {
+    Services connected = getServices();
+    for (int number :
+        connected.schedule().host().isRevoked() ? Set.<Integer>of() : devices.listAgents()) {
+      AgentConfig agent = agentsByNumber.get(number);
+      try {
+        if (agent != null) {
+          connected.planner().updatePlans(agent, laterDate);
+        }
+      } catch (IOException | RefusedException e) {
+        LOG.error("Cannot plan the devices of agent number {}: {}", number, e.toString());
+      }
     }
   }
 
@@ -227,8 +262,8 @@ public final class HomePlans implements PlanSource, HomeStates {
   }
 
   /**
-   * Stores the ledger's time once per slot, and corrects the requests of a host that had not
-   * learned that time. Call it every second, on one thread.
+   * Stores the ledger's time and updates the devices' plans once per slot, and corrects the
+   * requests of a host that had not learned that time. Call it every second, on one thread.
    */
   void checkTime() {
     HomeSchedule schedule = getServices().schedule();
@@ -242,10 +277,13 @@ public final class HomePlans implements PlanSource, HomeStates {
                 .toLocalDateTime()
                 .toEpochSecond(ZoneOffset.UTC)
             / config.cluster().slotSeconds();
-    if (slot != storedSlot || isFirstLedgerTime) {
+    boolean hasJustReadBackups = !hasReadBackups && schedule.host().hasReadBackups();
+    hasReadBackups |= hasJustReadBackups;
+    if (slot != storedSlot || isFirstLedgerTime || hasJustReadBackups) {
       storedSlot = slot;
       rounds.getClock().storeTime(ledgerMillis);
       hasCorrectedPlans = hasCorrectedPlans || (hasLedgerTime && correctFastClock(schedule));
+      updateDevicePlans(Optional.empty());
     }
   }
 

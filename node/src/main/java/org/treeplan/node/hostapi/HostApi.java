@@ -43,6 +43,7 @@ public final class HostApi implements HttpApi {
   private final PlanRoutes plans;
   private final OptOutRoutes optOuts;
   private final SelectionRoutes selections;
+  private final DeviceRoutes devices;
   private final InstructionReader instructions;
 
   public HostApi(HostConfig config, HostQueries host, HomePlans homePlans, SignInRoute signIn) {
@@ -52,14 +53,23 @@ public final class HostApi implements HttpApi {
     store = homePlans.getStore();
     rounds = homePlans.getRounds();
     access = new HostAccess(config);
-    health = new HostHealth(config.agents(), host, store, rounds);
     PlanEditor editor = homePlans.connectHost(host);
+    health =
+        new HostHealth(
+            config.agents(), host, store, rounds, homePlans.getDevicePlanner().devices());
     HomeSchedule schedule = editor.schedule();
     var writes = new PlanWrites(schedule);
-    plans = new PlanRoutes(schedule, editor, writes);
+    var parser = new SubmissionParser(host);
+    plans = new PlanRoutes(schedule, editor, writes, parser);
     optOuts = new OptOutRoutes(schedule, editor, writes);
     selections = new SelectionRoutes(config.agents(), host, store);
     instructions = new InstructionReader(schedule);
+    devices =
+        new DeviceRoutes(
+            new DeviceControl(homePlans.getDevicePlanner(), instructions),
+            schedule,
+            writes,
+            parser);
     planning = new PlanningViews(schedule);
 
     store.verifyDates(instructions.getCurrentTime().toLocalDate().minusDays(1));
@@ -69,8 +79,13 @@ public final class HostApi implements HttpApi {
     return instructions;
   }
 
+  public DeviceControl getDeviceControl() {
+    return devices.control();
+  }
+
   @Override
   public void registerRoutes(RoutesConfig routes) {
+    devices.registerRoutes(routes, access, health);
     routes.get("/", context -> Pages.sendPage(context, Pages.renderHousehold()));
     routes.post("/v1/sign-in", signIn::signIn);
     routes.get(

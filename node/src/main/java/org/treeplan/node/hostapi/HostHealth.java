@@ -11,6 +11,7 @@ import java.util.Locale;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.node.config.AgentConfig;
+import org.treeplan.node.devices.DeviceStore;
 import org.treeplan.node.plans.PlanStore;
 import org.treeplan.node.plans.RoundFiles;
 import org.treeplan.protocol.host.HostQueries;
@@ -43,8 +44,15 @@ final class HostHealth {
   private final HostQueries host;
   private final PlanStore store;
   private final RoundFiles rounds;
+  private final DeviceStore devices;
 
-  HostHealth(List<AgentConfig> agents, HostQueries host, PlanStore store, RoundFiles rounds) {
+  HostHealth(
+      List<AgentConfig> agents,
+      HostQueries host,
+      PlanStore store,
+      RoundFiles rounds,
+      DeviceStore devices) {
+    this.devices = devices;
     this.agents = agents;
     this.host = host;
     this.store = store;
@@ -114,6 +122,9 @@ final class HostHealth {
     if (!store.getDamagedFiles().isEmpty()) {
       warnings.add(
           "stored plans are damaged; submit the plans again for the dates that the log names");
+    }
+    if (devices.hasDamagedFiles()) {
+      warnings.add("a home's descriptions are damaged; describe its devices again");
     }
     if (!agents.stream().allMatch(agent -> host.hasEnrolledSecret(agent.number()))) {
       warnings.add(SelectionRoutes.WRONG_SECRET_MESSAGE);

@@ -70,7 +70,7 @@ public final class InstructionReader {
         .toList();
   }
 
-  private Stream<Slot> streamSlots(AgentConfig agent, LocalDate first, LocalDate last) {
+  Stream<Slot> streamSlots(AgentConfig agent, LocalDate first, LocalDate last) {
     first.minusDays(1).datesUntil(last.plusDays(1)).forEach(date -> checkSecret(agent, date));
     return schedule.listSlots(agent, first, last).stream();
   }

@@ -61,11 +61,16 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
    * The query parameters of a submission.
    *
    * @param reservedAfterMillis ignored if the agent would have no plans for the current run
+   * @param taskDigest see {@link VersionTerms.Source}
    */
   record Options(
-      boolean ignoresElapsed, Overlap overlap, IncludedNight night, long reservedAfterMillis) {
+      boolean ignoresElapsed,
+      Overlap overlap,
+      IncludedNight night,
+      long reservedAfterMillis,
+      long taskDigest) {
     Options withReservation(long afterMillis) {
-      return new Options(ignoresElapsed, overlap, night, afterMillis);
+      return new Options(ignoresElapsed, overlap, night, afterMillis, taskDigest);
     }
   }
 
@@ -309,7 +314,8 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
             false,
             Optional.empty(),
             schedule.findAdjacentDates(agent, day).previousNightSeconds(),
-            options.night() == IncludedNight.SERVED);
+            options.night() == IncludedNight.SERVED,
+            options.taskDigest());
     var draft =
         new PlanVersion(
             filled,
@@ -327,7 +333,15 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
     if (counted.isEmpty()
         && known.filter(same -> isReplacedByNextDate(agent, day, same)).isEmpty()
         && known.filter(same -> isRepetition(same, options, isReserved)).isPresent()) {
-      return known.orElseThrow().withTerms(terms -> terms.withPlanRequest(requestMillis, optOut));
+      return known
+          .orElseThrow()
+          .withTerms(
+              terms ->
+                  terms
+                      .withPlanRequest(requestMillis, optOut)
+                      .withSource(
+                          terms.source().withTaskDigest(options.taskDigest()),
+                          terms.continuation()));
     }
     PlanVersion carried =
         counted

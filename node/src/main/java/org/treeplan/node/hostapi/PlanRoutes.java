@@ -33,11 +33,11 @@ final class PlanRoutes {
   private final SubmissionParser parser;
   private final Semaphore pendingBytes = new Semaphore(MAX_PENDING_BYTES);
 
-  PlanRoutes(HomeSchedule schedule, PlanEditor editor, PlanWrites writes) {
+  PlanRoutes(HomeSchedule schedule, PlanEditor editor, PlanWrites writes, SubmissionParser parser) {
     this.schedule = schedule;
     this.editor = editor;
     this.writes = writes;
-    parser = new SubmissionParser(schedule.host());
+    this.parser = parser;
   }
 
   void putPlans(Context context, AgentConfig agent) {
@@ -55,6 +55,7 @@ final class PlanRoutes {
             QueryParameters.parseChoice(context, "night", List.of("served", "backup"))
                 .map(name -> PlanEditor.IncludedNight.valueOf(name.toUpperCase(Locale.ROOT)))
                 .orElse(PlanEditor.IncludedNight.UNSTATED),
+            0,
             0);
     Submission submission =
         parser.parseSubmission(

@@ -111,7 +111,7 @@ final class PlanWrites {
         agent.number(), day.date(), sequence, targets, () -> storePlans(day, writer));
   }
 
-  private static <T> T storePlans(DeliveryDay day, PlanWriter<T> writer) {
+  static <T> T storePlans(DeliveryDay day, PlanWriter<T> writer) {
     try {
       return writer.writePlans();
     } catch (IOException | RefusedException e) {

@@ -97,7 +97,8 @@ public record Acceptance(
                     continuesPower,
                     source.restoredIndex(),
                     source.previousNightSeconds(),
-                    source.includesServedNight()),
+                    source.includesServedNight(),
+                    source.taskDigest()),
                 new Continuation(
                     nowMillis,
                     Math.max(0, fixedSecond),

@@ -51,7 +51,7 @@ public record PlanCurve(StepSeries power, List<Setpoint> setpoints) {
   }
 
   /** Returns the part of {@code power} that the setpoints account for. */
-  StepSeries sumLoads() {
+  public StepSeries sumLoads() {
     StepSeries sum = StepSeries.EMPTY;
     for (Setpoint setpoint : setpoints) {
       String name = setpoint.name();

@@ -109,7 +109,7 @@ public final class PlanVersion {
   public static PlanVersion ofInstruction(PlanCurve curve, int slotSeconds, int submittedIndex) {
     var source =
         new VersionTerms.Source(
-            0, 0, slotSeconds, Overlap.UNSTATED, false, Optional.of(submittedIndex), 0, false);
+            0, 0, slotSeconds, Overlap.UNSTATED, false, Optional.of(submittedIndex), 0, false, 0);
     return new PlanVersion(
         new Submission(
             new PlanSet(new int[][] {curve.power().computeSlotMeans(slotSeconds)}, new long[1], 0),

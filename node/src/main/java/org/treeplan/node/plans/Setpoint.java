@@ -15,7 +15,7 @@ public record Setpoint(String name, StepSeries series) {
     return name.regionMatches(/* ignoreCase= */ true, 0, "P_", 0, 2);
   }
 
-  static boolean isDeferrable(String name) {
+  public static boolean isDeferrable(String name) {
     return DEFERRABLE.matcher(name).matches();
   }
 

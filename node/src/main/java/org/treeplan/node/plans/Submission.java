@@ -63,6 +63,32 @@ public record Submission(PlanSet plans, List<Annotation> annotations) {
     }
   }
 
+  /**
+   * Returns {@code curves} of equal length and cost, whose first is the default plan.
+   *
+   * @param startSecond the plans omit the time before it
+   */
+  public static Submission ofCurves(
+      List<PlanCurve> curves, int startSecond, int stepSeconds, int slotSeconds) {
+    var annotation =
+        new Annotation(
+            Optional.empty(),
+            Optional.empty(),
+            List.of(),
+            Optional.empty(),
+            startSecond,
+            PlanCurve.computeGcd(stepSeconds, slotSeconds),
+            Optional.empty());
+    return new Submission(
+        new PlanSet(
+            curves.stream()
+                .map(curve -> curve.power().computeSlotMeans(slotSeconds))
+                .toArray(int[][]::new),
+            new long[curves.size()],
+            0),
+        curves.stream().map(curve -> annotation.withCurve(curve, slotSeconds)).toList());
+  }
+
   public Annotation getAnnotation(int planIndex) {
     return annotations.isEmpty() ? Annotation.NONE : annotations.get(planIndex);
   }

@@ -22,7 +22,7 @@ public record VersionTerms(
   /** The terms of imported plans. */
   public static final VersionTerms NONE =
       new VersionTerms(
-          new Source(0, 0, 0, Overlap.UNSTATED, false, Optional.empty(), 0, false),
+          new Source(0, 0, 0, Overlap.UNSTATED, false, Optional.empty(), 0, false, 0),
           Continuation.NONE,
           0,
           0,
@@ -51,6 +51,8 @@ public record VersionTerms(
    *     plans fix; 0 if they have not
    * @param includesServedNight whether the power has the previous date's night as this disk served
    *     it, even if a backup with another one is read later
+   * @param taskDigest of the device tasks from which the host has generated the plans; 0 if the
+   *     member has submitted them
    */
   public record Source(
       long submittedMillis,
@@ -60,7 +62,21 @@ public record VersionTerms(
       boolean continuesPower,
       Optional<Integer> restoredIndex,
       int previousNightSeconds,
-      boolean includesServedNight) {
+      boolean includesServedNight,
+      long taskDigest) {
+    public Source withTaskDigest(long other) {
+      return new Source(
+          submittedMillis,
+          digest,
+          slotSeconds,
+          overlap,
+          continuesPower,
+          restoredIndex,
+          previousNightSeconds,
+          includesServedNight,
+          other);
+    }
+
     public Source withRestoredIndex(Optional<Integer> index) {
       return new Source(
           submittedMillis,
@@ -70,7 +86,8 @@ public record VersionTerms(
           continuesPower,
           index,
           previousNightSeconds,
-          includesServedNight);
+          includesServedNight,
+          taskDigest);
     }
   }
 

@@ -12,6 +12,7 @@ import org.treeplan.node.config.AgentConfig;
 import org.treeplan.node.config.HostConfig;
 import org.treeplan.node.config.ReplicaStore;
 import org.treeplan.node.crypto.NativeCryptography;
+import org.treeplan.node.devices.DeviceStore;
 import org.treeplan.node.fault.AgentFaultInjector;
 import org.treeplan.node.fault.AgentTrafficMeter;
 import org.treeplan.node.fault.LinkFaultInjector;
@@ -87,7 +88,8 @@ public final class HostRuntime {
     transport =
         process.addTransport(
             credentials, scheduler, directory, TransportSettings.createDefault(), linkFaults);
-    var homePlans = new HomePlans(config, store, rounds);
+    var homePlans =
+        new HomePlans(config, store, rounds, new DeviceStore(dataDirectory.resolve("devices")));
     HostEnvironment environment =
         new HostEnvironment(
             scheduler,

@@ -208,7 +208,8 @@ final class HomeConverter {
             false,
             Optional.empty(),
             0,
-            false);
+            false,
+            0);
     return new PlanVersion(
         submission,
         new VersionTerms(

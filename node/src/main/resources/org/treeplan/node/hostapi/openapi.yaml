@@ -137,6 +137,120 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/SelectedPlan"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/agents/{agent}/devices:
+    get:
+      operationId: listDevices
+      summary: List an agent's devices, with what each does
+      parameters:
+        - $ref: "#/components/parameters/Agent"
+      responses:
+        "200":
+          description: The devices.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Devices"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/agents/{agent}/devices/{name}:
+    get:
+      operationId: getDevice
+      summary: Read a device, with what it does
+      parameters:
+        - $ref: "#/components/parameters/Agent"
+        - $ref: "#/components/parameters/DeviceName"
+      responses:
+        "200":
+          description: The device.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Device"}
+        default: {$ref: "#/components/responses/Problem"}
+    put:
+      operationId: putDevice
+      summary: Describe a device, so that the host plans it every day
+      description: Idempotent. Bad input keeps the earlier description. Plans that the member submits for a date take precedence.
+      parameters:
+        - $ref: "#/components/parameters/Agent"
+        - $ref: "#/components/parameters/DeviceName"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/DeviceDescription"}
+      responses:
+        "200":
+          description: The change and the revised plans are synced to the host's disk.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Device"}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: deleteDevice
+      summary: Remove a device, and switch its setpoint off
+      parameters:
+        - $ref: "#/components/parameters/Agent"
+        - $ref: "#/components/parameters/DeviceName"
+      responses:
+        "200":
+          description: The change and the revised plans are synced to the host's disk.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Devices"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/agents/{agent}/devices/{name}/events:
+    post:
+      operationId: postDeviceEvent
+      summary: Report an event, which revises the plans from the next minute
+      description: 409 while today has plans that the member has submitted.
+      parameters:
+        - $ref: "#/components/parameters/Agent"
+        - $ref: "#/components/parameters/DeviceName"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/DeviceEvent"}
+      responses:
+        "200":
+          description: The change and the revised plans are synced to the host's disk.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Device"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/agents/{agent}/forecast/{date}:
+    put:
+      operationId: putForecast
+      summary: Replace the standard profile by a forecast of the power that no setpoint controls
+      description: One curve for the whole day, in any format of a plan, from today to 7 days ahead. Solar power is negative.
+      parameters:
+        - $ref: "#/components/parameters/Agent"
+        - $ref: "#/components/parameters/Date"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Plan"}
+          text/csv:
+            schema: {type: string}
+      responses:
+        "200":
+          description: The change and the revised plans are synced to the host's disk.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Devices"}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: deleteForecast
+      summary: Return to the standard profile
+      parameters:
+        - $ref: "#/components/parameters/Agent"
+        - $ref: "#/components/parameters/Date"
+      responses:
+        "200":
+          description: The change and the revised plans are synced to the host's disk.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Devices"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/agents/{agent}/opt-out/{date}:
     get:
       operationId: getOptOut
@@ -328,6 +442,7 @@ components:
       description: An agent's api_token covers that agent; the host's api_token covers all its agents.
   parameters:
     Agent: {name: agent, in: path, required: true, schema: {type: string}}
+    DeviceName: {name: name, in: path, required: true, schema: {type: string, pattern: "^[a-z0-9][a-z0-9_-]{0,31}$"}}
     Date: {name: date, in: path, required: true, schema: {type: string, format: date}}
   responses:
     Problem:
@@ -353,6 +468,91 @@ components:
         time: {type: string, format: date-time, description: "The ledger's, or the host's until the ledger has answered."}
         time_zone: {type: string}
         warnings: {type: array, items: {type: string}}
+    Weekdays:
+      type: array
+      description: The days on which the window opens, from 1 for Monday. All by default.
+      items: {type: integer, minimum: 1, maximum: 7}
+    TimeOfDay: {type: string, example: "18:00", description: Local time. An until that does not follow its from is on the next day.}
+    DeviceDescription:
+      oneOf:
+        - type: object
+          required: [type, max_power_watts]
+          properties:
+            type: {type: string, enum: [ev]}
+            max_power_watts: {type: integer}
+            min_power_watts: {type: integer, description: The lowest power at which it charges. By default max_power_watts.}
+            sessions:
+              type: array
+              items:
+                type: object
+                required: [from, until, energy_kwh]
+                properties:
+                  weekdays: {$ref: "#/components/schemas/Weekdays"}
+                  from: {$ref: "#/components/schemas/TimeOfDay"}
+                  until: {$ref: "#/components/schemas/TimeOfDay"}
+                  energy_kwh: {type: number}
+        - type: object
+          required: [type, power_watts, duration, from, until]
+          properties:
+            type: {type: string, enum: [shiftable]}
+            power_watts: {type: integer}
+            duration: {type: string, example: PT2H}
+            weekdays: {$ref: "#/components/schemas/Weekdays"}
+            from: {$ref: "#/components/schemas/TimeOfDay"}
+            until: {$ref: "#/components/schemas/TimeOfDay"}
+        - type: object
+          required: [type, power_watts, max_power_watts, max_pause]
+          properties:
+            type: {type: string, enum: [heat_pump]}
+            power_watts: {type: integer, description: The mean power without a pause.}
+            max_power_watts: {type: integer, description: The highest power at which it makes up a pause.}
+            max_pause: {type: string, example: PT2H}
+            max_pauses_per_day: {type: integer, default: 2}
+            months: {type: array, items: {type: integer, minimum: 1, maximum: 12}, description: All by default.}
+        - type: object
+          required: [type, daily_kwh]
+          properties:
+            type: {type: string, enum: [base_load]}
+            daily_kwh: {type: number, description: Scales the standard profile. A home without a base_load has 8.}
+    DeviceEventType: {type: string, enum: [plugged_in, unplugged, finished, charge_now]}
+    DeviceEvent:
+      type: object
+      required: [type]
+      properties:
+        type: {$ref: "#/components/schemas/DeviceEventType"}
+        energy_kwh: {type: number, description: "What the car still needs, for plugged_in and charge_now. By default that of its session."}
+        departure: {type: string, format: date-time, description: "For plugged_in, within 7 days. By default the end of the session."}
+    Devices:
+      type: object
+      properties:
+        devices: {type: array, items: {$ref: "#/components/schemas/Device"}}
+    Device:
+      type: object
+      properties:
+        name: {type: string}
+        description: {$ref: "#/components/schemas/DeviceDescription"}
+        setpoint: {type: string, nullable: true, description: "Its name in plans and in the schedule, such as P_deferrable0."}
+        power_watts: {type: integer, nullable: true, description: The setpoint now. Null while no plan has one.}
+        planned_dispatches:
+          type: array
+          description: The periods with a setpoint other than 0, from now through tomorrow's plans.
+          items:
+            type: object
+            properties:
+              start: {type: string, format: date-time}
+              end: {type: string, format: date-time}
+              watts: {type: integer}
+        session:
+          type: object
+          nullable: true
+          description: The current one, or the next by the end of tomorrow.
+          properties:
+            start: {type: string, format: date-time}
+            end: {type: string, format: date-time}
+            energy_kwh: {type: number}
+            remaining_kwh: {type: number, description: What the instruction has yet to deliver.}
+            shortfall_kwh: {type: number, description: The part of that which is not planned.}
+            event: {type: string, nullable: true, description: The type of the event that has created the session.}
     Schedule:
       type: object
       properties:

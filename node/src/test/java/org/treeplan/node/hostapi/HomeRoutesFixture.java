@@ -28,6 +28,7 @@ import org.treeplan.node.config.AgentConfig;
 import org.treeplan.node.config.ClusterConfig;
 import org.treeplan.node.config.Endpoint;
 import org.treeplan.node.config.HostConfig;
+import org.treeplan.node.devices.DeviceStore;
 import org.treeplan.node.http.Json;
 import org.treeplan.node.http.TestServer;
 import org.treeplan.node.plans.PlanStore;
@@ -86,7 +87,7 @@ abstract class HomeRoutesFixture {
         new RoundFiles(
             directory.resolve("rounds"),
             () -> Instant.now().plus(host.ledgerClockOffset).plus(localClockError));
-    homePlans = new HomePlans(config, store, rounds);
+    homePlans = new HomePlans(config, store, rounds, new DeviceStore(directory.resolve("devices")));
     api = new HostApi(config, host, homePlans, new SignInRoute("", directory));
     server = new TestServer(api);
   }
@@ -145,13 +146,14 @@ abstract class HomeRoutesFixture {
     stopServer();
     DurableFiles.deleteRecursively(directory.resolve("plans"));
     DurableFiles.deleteRecursively(directory.resolve("rounds"));
+    DurableFiles.deleteRecursively(directory.resolve("devices"));
     copyStores(disk, directory);
     host.hasQuorum = false;
     startHost();
   }
 
   private static void copyStores(Path source, Path target) throws IOException {
-    for (String name : List.of("plans", "rounds")) {
+    for (String name : List.of("plans", "rounds", "devices")) {
       if (Files.exists(source.resolve(name))) {
         try (Stream<Path> files = Files.walk(source.resolve(name))) {
           for (Path file : files.toList()) {

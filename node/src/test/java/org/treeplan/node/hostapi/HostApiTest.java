@@ -41,6 +41,7 @@ import org.treeplan.node.config.AgentConfig;
 import org.treeplan.node.config.ClusterConfig;
 import org.treeplan.node.config.Endpoint;
 import org.treeplan.node.config.HostConfig;
+import org.treeplan.node.devices.DeviceStore;
 import org.treeplan.node.http.Json;
 import org.treeplan.node.http.TestServer;
 import org.treeplan.node.plans.PlanStore;
@@ -201,7 +202,7 @@ class HostApiTest {
             new HostApi(
                 config,
                 host,
-                new HomePlans(config, store, rounds),
+                new HomePlans(config, store, rounds, new DeviceStore(directory.resolve("devices"))),
                 new SignInRoute("", directory)));
   }
 

@@ -94,6 +94,11 @@ public final class AgentIdentity {
     return ByteBuffer.wrap(deriveDateKey("night", date)).getLong();
   }
 
+  /** Returns a secret seed for the candidates that a host generates for the ISO {@code date}. */
+  public long deriveCandidateSeed(String date) {
+    return ByteBuffer.wrap(deriveDateKey("candidates", date)).getLong();
+  }
+
   /** Returns a secret constant from 0 to 1 that determines on which days this agent rests. */
   public double deriveRestPhase() {
     return new SplittableRandom(ByteBuffer.wrap(deriveKey("rest")).getLong()).nextDouble();

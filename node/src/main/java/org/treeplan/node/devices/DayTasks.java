@@ -1,0 +1,128 @@
+package org.treeplan.node.devices;
+
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.treeplan.core.calendar.DeliveryDay;
+import org.treeplan.core.calendar.Horizon;
+import org.treeplan.core.devices.EnergyTask;
+import org.treeplan.core.devices.PausableTask;
+import org.treeplan.core.devices.Task;
+
+/**
+ * What a home's devices must do in the plans of one date. A date owns the sessions that start on
+ * it, until the end of its lookahead. Energy that does not fit by then goes to the next date.
+ *
+ * @param setpointNames by the device index of a task
+ * @param baseWatts the other load in each minute of the plans
+ */
+public record DayTasks(
+    DeliveryDay day, List<String> setpointNames, List<Task> tasks, int[] baseWatts) {
+  public static DayTasks create(HomeDevices home, DeliveryDay day) {
+    Horizon horizon = createHorizon(day);
+    int[] slotWatts = Horizon.fitValues(home.computeBaseWatts(day), horizon.mapToDaySlots());
+    int[] baseWatts =
+        IntStream.range(0, toMinute(day, horizon.getEnd()))
+            .map(minute -> slotWatts[60 * minute / day.slotSeconds()])
+            .toArray();
+    var names = new ArrayList<String>();
+    var tasks = new ArrayList<Task>();
+    int midnight = toMinute(day, new Horizon(day, 0).getEnd());
+    for (Device device : home.devices()) {
+      if (device.description() instanceof HeatPump pump) {
+        int start = Math.max(0, toMinute(day, device.describedAt()));
+        if (start < midnight && pump.months().contains(day.date().getMonthValue())) {
+          tasks.add(
+              new PausableTask(
+                  names.size(),
+                  start,
+                  midnight,
+                  pump.powerWatts(),
+                  pump.maxPowerWatts(),
+                  (int) pump.maxPause().toMinutes(),
+                  pump.maxPausesPerDay()));
+        }
+        // The next date plans the pauses after midnight.
+        if (pump.months().contains(day.date().plusDays(1).getMonthValue())) {
+          IntStream.range(midnight, baseWatts.length)
+              .forEach(minute -> baseWatts[minute] += pump.powerWatts());
+        }
+      }
+      for (Session session : device.listSessions(day.date(), day.timeZone())) {
+        createTask(names.size(), device.description(), session, horizon).ifPresent(tasks::add);
+      }
+      device.findSetpointName().ifPresent(names::add);
+    }
+    return new DayTasks(day, names, tasks, baseWatts);
+  }
+
+  /** Identifies the inputs of the candidates, and is never 0. */
+  public long computeDigest() {
+    String text = setpointNames + " " + tasks + " " + Arrays.toString(baseWatts);
+    return UUID.nameUUIDFromBytes(text.getBytes(StandardCharsets.UTF_8)).getLeastSignificantBits();
+  }
+
+  /** Returns the setpoint in the middle of each minute of the plans. */
+  public int[] toSchedule(List<Dispatch> dispatches) {
+    int[] schedule = new int[baseWatts.length];
+    for (Dispatch dispatch : dispatches) {
+      Arrays.fill(schedule, toIndex(dispatch.start()), toIndex(dispatch.end()), dispatch.watts());
+    }
+    return schedule;
+  }
+
+  /** Returns the minute of {@code time}, or the nearest bound of the plans. */
+  public int toIndex(Instant time) {
+    return Math.max(0, Math.min(baseWatts.length, toMinute(day, time.plusSeconds(29))));
+  }
+
+  private static Optional<Task> createTask(
+      int index, DeviceDescription description, Session session, Horizon horizon) {
+    DeliveryDay day = horizon.day();
+    int maxWatts = description.computeMaxWatts();
+    int start = toMinute(day, session.start());
+    int end = Math.min(toMinute(day, session.end()), toMinute(day, horizon.getEnd()));
+    long wattMinutes = session.wattMinutes();
+    if (start < 0) {
+      var previous = new DeliveryDay(day.date().minusDays(1), day.timeZone(), day.slotSeconds());
+      int nightEnd = toMinute(day, createHorizon(previous).getEnd());
+      wattMinutes -= (long) maxWatts * (nightEnd - start);
+      start = nightEnd;
+    }
+    if (wattMinutes <= 0
+        || start >= end
+        || LocalDate.ofInstant(session.start(), day.timeZone()).isAfter(day.date())) {
+      return Optional.empty();
+    }
+    int minWatts = description instanceof Car car ? car.minPowerWatts() : maxWatts;
+    EnergyTask.Mode mode =
+        description instanceof Car
+            ? EnergyTask.Mode.INTERRUPTIBLE
+            : EnergyTask.Mode.UNINTERRUPTIBLE;
+    return Optional.of(
+        new EnergyTask(
+            index,
+            start,
+            end,
+            wattMinutes,
+            minWatts,
+            maxWatts,
+            session.event() == DeviceEvent.Type.CHARGE_NOW ? EnergyTask.Mode.IMMEDIATE : mode));
+  }
+
+  private static Horizon createHorizon(DeliveryDay day) {
+    return Horizon.ofHours(day, Horizon.DEFAULT_LOOKAHEAD_HOURS);
+  }
+
+  private static int toMinute(DeliveryDay day, Instant time) {
+    long minutes = Math.floorDiv(Duration.between(day.getStart(), time).toSeconds(), 60);
+    return (int) Math.max(Integer.MIN_VALUE / 2, Math.min(Integer.MAX_VALUE / 2, minutes));
+  }
+}

@@ -1,0 +1,202 @@
+package org.treeplan.node.devices;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneId;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.treeplan.node.devices.DeviceEvent.Type;
+
+/**
+ * A described device and its recent events. Each event ends the session of the one before, and adds
+ * its own, which replaces the regular sessions that it overlaps. Immutable.
+ *
+ * <pre>
+ * event        its session lasts                              and needs
+ * plugged_in   until the departure                            the stated or regular energy
+ * charge_now   until it has run, or the current one's end     the stated or lacking energy, at once
+ * finished     until the current one's end                    nothing
+ * unplugged    one minute, so that later ones stay            nothing
+ * </pre>
+ *
+ * @param number is in the name of its setpoint, and is never reused
+ * @param describedAt when the description last changed
+ */
+public record Device(
+    String name,
+    int number,
+    DeviceDescription description,
+    Instant describedAt,
+    List<Session> eventSessions) {
+  private static final Duration MAX_SESSION_LENGTH = Duration.ofDays(7);
+
+  /** No plan in force has a regular session that an older event has replaced. */
+  private static final Duration EVENT_RETENTION = Duration.ofDays(2);
+
+  /** Returns the name of the load in plans and in the schedule. A base load has none. */
+  public Optional<String> findSetpointName() {
+    return description instanceof BaseLoad
+        ? Optional.empty()
+        : Optional.of("P_deferrable" + number);
+  }
+
+  /**
+   * Returns the sessions of all events, and the regular ones from two days before {@code date}
+   * through the day after.
+   */
+  List<Session> listSessions(LocalDate date, ZoneId zone) {
+    return Stream.concat(
+            eventSessions.stream(),
+            listRegularSessions(date, zone).stream()
+                .filter(regular -> eventSessions.stream().noneMatch(regular::overlaps)))
+        .sorted(Comparator.comparing(Session::start))
+        .toList();
+  }
+
+  /** Returns the session that contains {@code now}, or else the next by the end of tomorrow. */
+  public Optional<Session> findSession(Instant now, ZoneId zone) {
+    return findUnended(listSessions(LocalDate.ofInstant(now, zone), zone), now);
+  }
+
+  /**
+   * Returns the device after {@code event}, or throws an {@link IllegalArgumentException}.
+   *
+   * @param now the whole minute from which plans can change
+   * @param dispatches what the device has been told
+   */
+  public Device applyEvent(DeviceEvent event, Instant now, ZoneId zone, List<Dispatch> dispatches) {
+    boolean isApplicable =
+        description instanceof Car
+            || (description instanceof Appliance
+                && (event.type() == Type.FINISHED
+                    || event.equals(DeviceEvent.of(Type.CHARGE_NOW))));
+    if (!isApplicable) {
+      throw new IllegalArgumentException(
+          "%s takes no such event; an ev takes all, and a shiftable device finished and charge_now without energy_kwh"
+              .formatted(name));
+    }
+    Optional<Session> current = findSession(now, zone).filter(session -> session.contains(now));
+    Optional<Session> added =
+        switch (event.type()) {
+          case PLUGGED_IN -> createPluggedSession(event, now, zone, current);
+          case CHARGE_NOW ->
+              Optional.of(createImmediateSession(event, now, zone, current, dispatches));
+          case FINISHED ->
+              current.map(session -> new Session(now, session.end(), 0, Type.FINISHED));
+          case UNPLUGGED -> Optional.of(new Session(now, now.plusSeconds(60), 0, Type.UNPLUGGED));
+        };
+    return added.map(session -> addSession(session, now)).orElse(this);
+  }
+
+  /** Empty if a bare event only repeats what is known, as after a charger has reconnected. */
+  private Optional<Session> createPluggedSession(
+      DeviceEvent event, Instant now, ZoneId zone, Optional<Session> current) {
+    if (event.equals(DeviceEvent.of(Type.PLUGGED_IN))
+        && current.map(Session::event).filter(type -> type != Type.UNPLUGGED).isPresent()) {
+      return Optional.empty();
+    }
+    Optional<Session> stated =
+        current
+            .filter(session -> session.event() == Type.PLUGGED_IN)
+            .or(() -> findRegularSession(now, zone));
+    Instant start =
+        event.departure() == null
+            ? stated.map(Session::start).filter(now::isBefore).orElse(now)
+            : now;
+    Instant end =
+        event.departure() == null
+            ? requireSession(stated, "departure").end()
+            : event.departure().toInstant().truncatedTo(ChronoUnit.MINUTES);
+    if (!end.isAfter(now) || end.isAfter(now.plus(MAX_SESSION_LENGTH))) {
+      throw new IllegalArgumentException(
+          "departure is %s, expected a time within %s days after %s"
+              .formatted(
+                  event.departure(),
+                  MAX_SESSION_LENGTH.toDays(),
+                  now.atZone(zone).toOffsetDateTime()));
+    }
+    long wattMinutes =
+        event.energyKwh() == null
+            ? requireSession(stated, "energy_kwh").wattMinutes()
+            : Session.toWattMinutes(event.energyKwh());
+    return Optional.of(new Session(start, end, wattMinutes, Type.PLUGGED_IN));
+  }
+
+  private Session createImmediateSession(
+      DeviceEvent event,
+      Instant now,
+      ZoneId zone,
+      Optional<Session> current,
+      List<Dispatch> dispatches) {
+    long lacking =
+        current
+            .map(
+                session ->
+                    session.wattMinutes()
+                        - Dispatch.sumWattMinutes(dispatches, session.start(), now))
+            .orElse(0L);
+    long wattMinutes;
+    if (event.energyKwh() != null) {
+      wattMinutes = Session.toWattMinutes(event.energyKwh());
+      Session.requireCapacity(
+          event.energyKwh(), description.computeMaxWatts(), MAX_SESSION_LENGTH.toMinutes());
+    } else if (lacking > 0) {
+      wattMinutes = lacking;
+    } else if (description instanceof Appliance appliance) {
+      wattMinutes = appliance.computeWattMinutes();
+    } else {
+      wattMinutes = requireSession(findRegularSession(now, zone), "energy_kwh").wattMinutes();
+    }
+    var session =
+        new Session(now, current.map(Session::end).orElse(now), wattMinutes, Type.CHARGE_NOW);
+    return session.withEnd(
+        Collections.max(
+            List.of(session.end(), session.computeEarliestEnd(description.computeMaxWatts()))));
+  }
+
+  private Device addSession(Session added, Instant now) {
+    Stream<Session> earlier =
+        eventSessions.stream()
+            .filter(session -> session.start().isBefore(now))
+            .filter(session -> session.end().isAfter(now.minus(EVENT_RETENTION)))
+            .map(session -> session.end().isAfter(now) ? session.withEnd(now) : session);
+    return new Device(
+        name, number, description, describedAt, Stream.concat(earlier, Stream.of(added)).toList());
+  }
+
+  private Optional<Session> findRegularSession(Instant now, ZoneId zone) {
+    return findUnended(listRegularSessions(LocalDate.ofInstant(now, zone), zone), now);
+  }
+
+  /** A clock change can make two windows overlap. The earlier one then ends sooner. */
+  private List<Session> listRegularSessions(LocalDate date, ZoneId zone) {
+    var sessions = new ArrayList<Session>();
+    date.minusDays(2)
+        .datesUntil(date.plusDays(2))
+        .forEach(day -> sessions.addAll(description.listSessions(day, zone)));
+    for (int index = 1; index < sessions.size(); index++) {
+      if (sessions.get(index - 1).end().isAfter(sessions.get(index).start())) {
+        sessions.set(index - 1, sessions.get(index - 1).withEnd(sessions.get(index).start()));
+      }
+    }
+    return sessions;
+  }
+
+  private static Optional<Session> findUnended(List<Session> sessions, Instant now) {
+    return sessions.stream().filter(session -> session.end().isAfter(now)).findFirst();
+  }
+
+  private Session requireSession(Optional<Session> session, String fieldName) {
+    return session.orElseThrow(
+        () ->
+            new IllegalArgumentException(
+                "%s is missing, and %s has no session by the end of tomorrow to take it from"
+                    .formatted(fieldName, name)));
+  }
+}

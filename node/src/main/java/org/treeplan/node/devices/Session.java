@@ -1,0 +1,60 @@
+package org.treeplan.node.devices;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Energy that a device needs between two whole minutes.
+ *
+ * @param event that has created it; null for a regular session of the description
+ */
+public record Session(
+    Instant start, Instant end, long wattMinutes, DeviceEvent.@Nullable Type event) {
+  private static final double WATT_MINUTES_PER_KWH = 60_000;
+  private static final int MAX_KWH = 100_000;
+
+  static long toWattMinutes(double energyKwh) {
+    if (!(energyKwh > 0 && energyKwh <= MAX_KWH)) {
+      throw new IllegalArgumentException(
+          "energy_kwh is %s, expected more than 0 and at most %s".formatted(energyKwh, MAX_KWH));
+    }
+    return Math.max(1, Math.round(energyKwh * WATT_MINUTES_PER_KWH));
+  }
+
+  /** Rounds to watt-hours. */
+  public static double toKwh(long wattMinutes) {
+    return Math.rint(wattMinutes / 60.0) / 1000;
+  }
+
+  static void requireCapacity(double energyKwh, int watts, long minutes) {
+    if (toWattMinutes(energyKwh) > watts * minutes) {
+      throw new IllegalArgumentException(
+          String.format(
+              Locale.ROOT,
+              "energy_kwh is %s, but %s W deliver at most %s kWh in the %s minutes of the window",
+              energyKwh,
+              watts,
+              toKwh(watts * minutes),
+              minutes));
+    }
+  }
+
+  boolean overlaps(Session other) {
+    return start.isBefore(other.end) && other.start.isBefore(end);
+  }
+
+  boolean contains(Instant time) {
+    return !time.isBefore(start) && time.isBefore(end);
+  }
+
+  Session withEnd(Instant other) {
+    return new Session(start, other, wattMinutes, event);
+  }
+
+  /** Returns when {@code watts} from the start have delivered the energy. */
+  Instant computeEarliestEnd(int watts) {
+    return start.plus(Duration.ofMinutes((wattMinutes + watts - 1) / watts));
+  }
+}

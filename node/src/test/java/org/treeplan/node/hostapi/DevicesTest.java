@@ -1,0 +1,284 @@
+package org.treeplan.node.hostapi;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.treeplan.node.devices.Dispatch;
+import org.treeplan.node.http.Json;
+
+/** The host plans described devices by itself, and revises the plans after an event. */
+class DevicesTest extends HomeRoutesFixture {
+  private static final String CAR =
+      "{'type':'ev','max_power_watts':7400,'min_power_watts':1400,"
+          + "'sessions':[{'from':'18:00','until':'07:00','energy_kwh':22.2}]}";
+  private static final String BOILER =
+      "{'type':'shiftable','power_watts':2000,'duration':'PT2H','from':'10:00','until':'22:00'}";
+
+  @Test
+  void aDescriptionGivesEachDaySixteenCandidatesWhoseDefaultStartsEarliest() throws IOException {
+    setHour(-1);
+    putDevice("car", CAR);
+    JsonNode boiler = putDevice("boiler", BOILER);
+    setHour(1);
+    restartHost();
+    api.checkTime();
+
+    assertThat(boiler.get("setpoint").asText()).isEqualTo("P_deferrable1");
+    assertThat(listDispatches(1, 0, 48))
+        .containsExactly(createDispatch(10, 12, 2000), createDispatch(34, 36, 2000));
+    assertThat(listDispatches(0, 8, 48))
+        .containsExactly(createDispatch(18, 21, 7400), createDispatch(42, 45, 7400));
+    assertThat(nextLedger.openRun().getCandidates().eligibleIndexes()).hasSize(16);
+    assertThat(sendRequest("GET", "devices", "").findValuesAsText("name"))
+        .containsExactly("car", "boiler");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          22.2                   | 97                          | at most 96.2 kWh
+          22.2                   | -1                          | energy_kwh is -1.0
+          'ev'                   | 'bus'                       | type: expected one of
+          'max_power_watts':7400, | ``                         | max_power_watts is missing
+          7400                   | 100000                      | power_limit_watts
+          1400                   | 7401                        | min_power_watts is 7401
+          '18:00'                | '18:00:30'                  | sessions[0].from: expected a time of day
+          'from':'18:00',        | ``                          | from is missing
+          'from'                 | 'weekdays':[0],'from'       | weekdays is 0
+          'from'                 | 'weekday':1,'from'          | unknown field
+          [{                     | [null,{                     | sessions is missing
+          [{                     | [{'weekdays':[1],'from':'06:00','until':'08:00','energy_kwh':1},{ | overlap on weekday 1 at 06:00
+          """)
+  void badInputKeepsTheEarlierDescription(String text, String replacement, String cause)
+      throws IOException {
+    JsonNode before = putDevice("car", CAR).get("description");
+
+    assertThat(sendRefused(400, "PUT", "devices/car", CAR.replace(text, replacement)))
+        .contains(cause);
+
+    assertThat(sendRequest("GET", "devices/car", "").get("description")).isEqualTo(before);
+  }
+
+  @Test
+  void requestsNeedAValidNameADeviceAndTheAgentsToken() throws IOException {
+    putDevice("boiler", BOILER);
+
+    assertThat(sendRefused(400, "PUT", "devices/My%20car", CAR)).contains("a-z");
+    assertThat(sendRefused(400, "PUT", "devices/boiler", BOILER.replace("22:00", "11:00")))
+        .contains("60 minutes");
+    assertThat(sendRefused(400, "POST", "devices/boiler/events", "{'type':'unplugged'}"))
+        .contains("no such event");
+    sendRefused(404, "POST", "devices/car/events", "{'type':'unplugged'}");
+    for (String method : List.of("GET", "PUT", "DELETE")) {
+      assertThat(
+              server.sendRequest(method, "/v1/agents/a/devices/boiler", "wrong", "").statusCode())
+          .isEqualTo(401);
+    }
+  }
+
+  @Test
+  void aPunctualPlugInKeepsTheSelection() throws IOException {
+    List<Dispatch> selected = selectNight();
+    setHour(18.5);
+
+    postEvent("{'type':'plugged_in'}");
+
+    assertThat(listDispatches(0, 0, 36)).isEqualTo(selected);
+    assertThat(getSource(TODAY)).isEqualTo("selection");
+    assertThat(getSource(TOMORROW)).isEqualTo("selection");
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {12, 21, 23.75, 26})
+  void aPlugInGetsItsEnergyByItsDeparture(double hour) throws IOException {
+    selectNight();
+    setHour(hour);
+
+    JsonNode car =
+        postEvent(
+            "{'type':'plugged_in','energy_kwh':11,'departure':'%s'}".formatted(toInstant(29)));
+
+    assertThat(sumKwh(hour + 2 / 60.0, 29)).isBetween(11.0, 11.13);
+    assertThat(sumKwh(29, 40)).isZero();
+    assertThat(car.at("/session/shortfall_kwh").asDouble()).isZero();
+  }
+
+  @Test
+  void aDepartureThatIsTooEarlyGetsAllThatFitsAndReportsTheRest() throws IOException {
+    selectNight();
+    setTime(toInstant(19).minusSeconds(30));
+
+    JsonNode car = postEvent("{'type':'plugged_in','departure':'%s'}".formatted(toInstant(20)));
+
+    assertThat(listDispatches(0, 0, 36)).containsExactly(createDispatch(19, 20, 7400));
+    assertThat(car.at("/session/shortfall_kwh").asDouble()).isEqualTo(14.8);
+  }
+
+  @Test
+  void energyThatDoesNotFitInOneDatesPlansGoesOnInTheNext() throws IOException {
+    selectNight();
+    setTime(toInstant(23).minusSeconds(30));
+
+    postEvent("{'type':'plugged_in','energy_kwh':111,'departure':'%s'}".formatted(toInstant(40)));
+
+    assertThat(sumKwh(23, 40)).isBetween(111.0, 111.13);
+  }
+
+  @Test
+  void chargeNowRunsTheRestAtOnceAndUnpluggingEndsIt() throws IOException {
+    selectNight();
+    setTime(toInstant(19).minusSeconds(30));
+    postEvent("{'type':'charge_now'}");
+    assertThat(listDispatches(0, 0, 36)).containsExactly(createDispatch(19, 22, 7400));
+
+    setTime(toInstant(20).minusSeconds(30));
+    restartHost();
+    assertThat(postEvent("{'type':'plugged_in'}").get("power_watts").asInt()).isEqualTo(7400);
+    postEvent("{'type':'unplugged'}");
+
+    assertThat(listDispatches(0, 0, 36)).containsExactly(createDispatch(19, 20, 7400));
+    assertThat(sumKwh(42, 56)).isCloseTo(22.2, within(0.13));
+  }
+
+  @Test
+  void explicitPlansTakePrecedenceOnTheirDateOnly() throws IOException {
+    setHour(-1);
+    putDevice("boiler", BOILER);
+    putPlans(TODAY, -1, 5);
+    setHour(1);
+    api.checkTime();
+    putDevice("boiler", BOILER.replace("2000", "1000"));
+
+    assertThat(sendRefused(409, "POST", "devices/boiler/events", "{'type':'charge_now'}"))
+        .contains("precedence");
+    assertThat(listDispatches(0, 0, 48))
+        .containsExactly(createDispatch(5, 6, CAR_WATTS), createDispatch(34, 36, 1000));
+  }
+
+  @Test
+  void aRemovedDeviceIsSwitchedOffAndItsSetpointIsNotReused() throws IOException {
+    selectNight();
+
+    sendRequest("DELETE", "devices/car", "");
+
+    assertThat(listDispatches(0, 13, 60)).isEmpty();
+    assertThat(fetchSlots(TOMORROW).findValues("watts")).allMatch(watts -> watts.asInt() < 500);
+    assertThat(putDevice("boiler", BOILER).get("setpoint").asText()).isEqualTo("P_deferrable1");
+  }
+
+  @Test
+  void aForecastReplacesTheScaledProfile() throws IOException {
+    setHour(-1);
+    putDevice("house", "{'type':'base_load','daily_kwh':24}");
+    putDevice("boiler", BOILER);
+    assertThat(
+            fetchSlots(TODAY).valueStream().mapToInt(slot -> slot.get("watts").asInt()).sum()
+                / 4000.0)
+        .isCloseTo(28, within(0.05));
+
+    sendRequest(
+        "PUT",
+        "forecast/" + TODAY.date(),
+        Json.format(planToday(0, 24).addPower(9, 15, -3300).toSchedule()));
+
+    assertThat(fetchSlots(TODAY).at("/0/watts").asInt()).isEqualTo(300);
+    assertThat(fetchSlots(TODAY).at("/40/watts").asInt()).isEqualTo(-1000);
+    sendRequest("DELETE", "forecast/" + TODAY.date(), "");
+    assertThat(fetchSlots(TODAY).at("/0/watts").asInt()).isGreaterThan(700);
+  }
+
+  @Test
+  void aDamagedDescriptionKeepsTheInstructionAndIsReported() throws IOException {
+    List<Dispatch> selected = selectNight();
+    Files.writeString(directory.resolve("devices/0.json"), "{");
+
+    restartHost();
+    api.checkTime();
+
+    assertThat(listDispatches(0, 0, 36)).isEqualTo(selected);
+    assertThat(server.sendRequest("GET", "/health", "none", "").body())
+        .contains("describe its devices again");
+  }
+
+  @Test
+  void aHostWithoutDescriptionsStoresNothing() throws IOException {
+    api.checkTime();
+
+    assertThat(sendRequest("GET", "devices", "").get("devices")).isEmpty();
+    assertThat(store.listDates()).isEmpty();
+    assertThat(directory.resolve("devices")).doesNotExist();
+  }
+
+  /** Runs both dates, and selects a candidate of today that charges after 02:30. */
+  private List<Dispatch> selectNight() throws IOException {
+    setHour(-16);
+    putDevice("car", CAR);
+    setHour(-2);
+    for (int index = 1; sumKwh(26.5, 31) < 22; index++) {
+      commitPlan(index);
+    }
+    setHour(11);
+    api.checkTime();
+    commitNextPlan(1);
+    return listDispatches(0, 0, 36);
+  }
+
+  private JsonNode putDevice(String name, String description) throws IOException {
+    return sendRequest("PUT", "devices/" + name, description.replace('\'', '"'));
+  }
+
+  private JsonNode postEvent(String event) throws IOException {
+    return sendRequest("POST", "devices/car/events", event.replace('\'', '"'));
+  }
+
+  private String sendRefused(int status, String method, String route, String body)
+      throws IOException {
+    return HostApiTest.parseResponse(
+            server.sendRequest(method, "/v1/agents/a/" + route, "a-token", body.replace('\'', '"')),
+            status)
+        .get("detail")
+        .asText();
+  }
+
+  /** Returns the dispatches that start within the hours. */
+  private List<Dispatch> listDispatches(int device, double fromHour, double toHour) {
+    return listDispatches(device).stream()
+        .filter(
+            run ->
+                !run.start().isBefore(toInstant(fromHour))
+                    && run.start().isBefore(toInstant(toHour)))
+        .toList();
+  }
+
+  private List<Dispatch> listDispatches(int device) {
+    return DevicePlanner.listDispatches(
+        api.getInstructions().streamSlots(AGENT, TODAY.date(), TOMORROW.date()).toList(),
+        "P_deferrable" + device);
+  }
+
+  private double sumKwh(double fromHour, double toHour) {
+    return Dispatch.sumWattMinutes(listDispatches(0), toInstant(fromHour), toInstant(toHour))
+        / 60_000.0;
+  }
+
+  private static Dispatch createDispatch(double fromHour, double toHour, int watts) {
+    return new Dispatch(toInstant(fromHour), toInstant(toHour), watts);
+  }
+
+  private static Instant toInstant(double hour) {
+    return TODAY.getStart().plus(Duration.ofMinutes(Math.round(60 * hour)));
+  }
+}
