@@ -90,7 +90,9 @@ final class Attendance {
   boolean beginPoll(int agent, int gateway, IterationKind kind, long nowNanos) {
 
     boolean isSettled = settledAgents.get(agent) && pollingGateways[agent] == gateway;
-    if (isSettled && (kind == IterationKind.ROLL_CALL || isFaulty(agent))) {
+    boolean isAsked =
+        !kind.isRollCall() || (kind.asksForUpdate() && run.waitingMembers.isUnopened(agent));
+    if (isSettled && (!isAsked || isFaulty(agent))) {
       return false;
     }
     pollingGateways[agent] = gateway;

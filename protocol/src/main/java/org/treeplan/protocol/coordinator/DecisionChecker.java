@@ -66,7 +66,7 @@ final class DecisionChecker {
           case UPDATE ->
               hasRounds
                   || spec.canStart(task.millisUntilStart(), task.memberCounts().waitingCount());
-          case MOVE -> hasRounds;
+          case MOVE, UPDATE_ROLL_CALL -> hasRounds;
         };
     RunRequest request = spec.request();
     return isDue

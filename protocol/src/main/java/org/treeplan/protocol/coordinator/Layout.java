@@ -174,6 +174,7 @@ final class Layout {
       // too.
       if (needsThem
           && (keyId == 0
+              || run.getGateway(seat.agent) == Routes.NONE
               || (!run.attendance.isPrompt(seat.agent)
                   && run.hasVerdict(seat.agent, FailureDetector::isSuspected)))) {
         run.getDetector(CoordinatedRun.Step.CHECK)

@@ -23,11 +23,11 @@ final class ReplyValidity {
       RunRequest request, Poll poll, long waitNanos, BitSet skippedCohorts) {
     // An iteration that awaits everyone does so to get all regrets at the same prices.
     // A home that has left an idle run would never learn that its kept move was approved.
-    boolean followsIdle = previous != null && previous.kind() == IterationKind.ROLL_CALL;
+    boolean followsIdle = previous != null && previous.kind().isRollCall();
     boolean needsFreshReplies =
         poll.kind() == IterationKind.MOVE
             ? waitNanos > 0 || followsIdle
-            : poll.kind() == IterationKind.UPDATE;
+            : poll.kind() == IterationKind.UPDATE && !poll.hasRounds();
     // A reply that is held for a skipped cohort answers prices of several iterations ago.
     previousSkippedCohorts.andNot(skippedCohorts);
     needsFreshReplies |= !previousSkippedCohorts.isEmpty();

@@ -39,7 +39,7 @@ final class RoundZeroPreparation {
     switch (kind) {
       case DRY_RUN -> settleHorizon(onReady);
       case UPDATE -> settleHorizon(() -> freezePreviousDate(onReady));
-      case ROLL_CALL, MOVE -> onReady.run();
+      case ROLL_CALL, UPDATE_ROLL_CALL, MOVE -> onReady.run();
     }
   }
 

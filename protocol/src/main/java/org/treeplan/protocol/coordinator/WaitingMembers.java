@@ -68,6 +68,13 @@ final class WaitingMembers {
     }
   }
 
+  /** Returns whether {@code agent} waits, and this root has not opened its change. */
+  boolean isUnopened(int agent) {
+    return reportedAgents.get(agent)
+        && !openedAgents.get(agent)
+        && run.attendance.getStatus(agent).canUpdate();
+  }
+
   /** Returns the members that an update could count now. */
   IntStream streamCandidates() {
     long nowNanos = run.scheduler.getNanoTime();

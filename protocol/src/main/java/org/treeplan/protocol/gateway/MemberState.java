@@ -36,6 +36,9 @@ final class MemberState {
   /** An answer that has not been reported, or whose move is not in a sum yet. */
   Message.@Nullable MemberAnswer heldAnswer;
 
+  /** Whether a roll call has kept {@link #heldAnswer}, and had it in time. */
+  boolean isHeldAnswerPrompt;
+
   /** The member's row in the open poll, if that includes it. */
   RelayIteration.@Nullable Row row;
 
@@ -77,6 +80,7 @@ final class MemberState {
             ? nowNanos - firstPolledNanos
             : Math.max(latencyNanos, nowNanos - silentSinceNanos);
     heldAnswer = answer;
+    isHeldAnswerPrompt = false;
     answeredIteration = answer.iteration();
     status = answer.status();
     isSilent = false;

@@ -78,6 +78,7 @@ final class Relay {
       if (member != null) {
         // A held reply may come from plans or from a key that has been replaced.
         member.heldAnswer = null;
+
         requestingAgents.set(agent);
       }
     }
@@ -85,6 +86,11 @@ final class Relay {
 
   int[] takeRequestingAgents() {
     return takeAgents(requestingAgents);
+  }
+
+  /** An answer that a poll reports needs no further one. */
+  void clearLateAgent(int agent) {
+    lateAgents.clear(agent);
   }
 
   int[] takeLateAgents() {

@@ -10,7 +10,6 @@ import org.treeplan.protocol.authority.DropReason;
 import org.treeplan.protocol.crypto.Keys;
 import org.treeplan.protocol.crypto.SplitMix;
 import org.treeplan.protocol.message.CohortPoll;
-import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.message.LookaheadMode;
 import org.treeplan.protocol.message.MaskedReply;
 import org.treeplan.protocol.message.MemberReport;
@@ -171,7 +170,7 @@ final class RelayIteration {
   }
 
   /**
-   * Reports the member's held answer, and returns whether it has a valid reply for this poll. A
+   * Reports the member's held answer, and returns whether it has all that this poll asks for. A
    * stale reply could not be taken out of a masked sum again, so this is the only way into one.
    */
   private boolean useHeldAnswer(Row row, boolean isPrompt) {
@@ -180,18 +179,23 @@ final class RelayIteration {
     if (answer == null) {
       return false;
     }
+    relay.clearLateAgent(row.getAgent());
     if (!relay.drops.check(isWellFormed(answer), DropReason.MALFORMED)) {
       reportFaulty(row);
       return false;
     }
     MaskedReply masked = answer.reply().orElse(null);
-    if (!reportAnswer(row, answer, isPrompt)
-        || masked == null
-        || !relay.drops.check(hasCurrentBasis(row, answer, masked), DropReason.STALE_BASIS)) {
+    if (!reportAnswer(row, answer, isPrompt || row.member.isHeldAnswerPrompt)) {
       return false;
     }
-    if (poll.kind() == IterationKind.ROLL_CALL) {
+    if (masked == null
+        || !relay.drops.check(hasCurrentBasis(row, answer, masked), DropReason.STALE_BASIS)) {
+      boolean owesReply = poll.kind().asksForUpdate() && answer.status().canUpdate();
+      return poll.kind().isRollCall() && !owesReply;
+    }
+    if (poll.kind().isRollCall()) {
       row.member.heldAnswer = answer;
+      row.member.isHeldAnswerPrompt = row.isPrompt;
       return true;
     }
     row.isSummed = relay.drops.check(row.sum.isIntact(row.baseToken, masked), DropReason.CHECKSUM);
@@ -228,7 +232,7 @@ final class RelayIteration {
 
   private boolean hasCurrentBasis(Row row, Message.MemberAnswer answer, MaskedReply masked) {
     long basis =
-        poll.kind() == IterationKind.UPDATE
+        poll.kind().asksForUpdate()
             ? MaskedReply.bindChange(row.basis, answer.update())
             : row.basis;
     return masked.basis() == basis && answer.iteration() >= rules.firstValidIteration();

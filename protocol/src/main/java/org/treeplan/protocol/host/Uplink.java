@@ -46,6 +46,7 @@ final class Uplink {
   private int gateway;
   private volatile boolean isAttached;
   private boolean hasBeenAttached;
+  private boolean hasRunList;
   private boolean isUrgent;
   private boolean isSearching;
   private long chosenNanos;
@@ -129,6 +130,7 @@ final class Uplink {
       isSearching =
           !(message instanceof Message.RunList list)
               || list.runs().stream().anyMatch(run -> run.isUrgent() && !run.isClosed());
+      hasRunList |= message instanceof Message.RunList;
       isAttached = true;
       silenceNanos = 0;
       timeoutNanos = FIRST_TIMEOUT_NANOS;
@@ -169,6 +171,9 @@ final class Uplink {
       if (probingNanos / TICK_NANOS % (1 + queueingNanos / 2 / TICK_NANOS) == 0) {
         send(new Message.Watch(!isAttached));
       }
+    } else if (!hasRunList) {
+      // A poll has attached this host, and the answer to its first watch is lost.
+      send(new Message.Watch(false));
     } else if (isUrgent && ownSilenceNanos >= getProbeDelayNanos()) {
       // Polls of offline agents get no answer, and the ledger takes a silent host for offline.
       send(new Message.Watch(false));
@@ -218,6 +223,7 @@ final class Uplink {
       onDetached.run();
     }
     isAttached = false;
+    hasRunList = false;
     silenceNanos = 0;
     chosenNanos = scheduler.getNanoTime();
     send(new Message.Watch(true));

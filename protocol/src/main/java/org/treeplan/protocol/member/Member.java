@@ -158,7 +158,7 @@ public final class Member {
     return switch (poll.poll().kind()) {
       case ROLL_CALL -> Optional.empty();
       case DRY_RUN -> Optional.of(createDryRun(poll, base));
-      case UPDATE ->
+      case UPDATE, UPDATE_ROLL_CALL ->
           status.canUpdate() && plans.pinCandidates()
               ? Optional.of(maskDelta(poll, base, plans.getUpdateTarget(), NO_STATISTICS, update))
               : Optional.empty();
@@ -270,7 +270,7 @@ public final class Member {
       long[] statistics,
       Change change) {
     long blindingChange = context.getRandom().nextLong();
-    if (poll.poll().kind() == IterationKind.UPDATE) {
+    if (poll.poll().kind().asksForUpdate()) {
       ReplyLayout.completeUpdate(words, blindingChange, change);
     } else {
       ReplyLayout.complete(words, blindingChange, statistics, change, masker.getMinMovers());

@@ -15,5 +15,21 @@ public enum IterationKind {
   UPDATE,
 
   /** Members choose a plan. */
-  MOVE
+  MOVE,
+
+  /**
+   * A roll call in which waiting members send their replies to the next {@link #UPDATE}. Relays
+   * keep them, so that update need not await slow members.
+   */
+  UPDATE_ROLL_CALL;
+
+  /** Returns whether no sum is formed. */
+  public boolean isRollCall() {
+    return this == ROLL_CALL || this == UPDATE_ROLL_CALL;
+  }
+
+  /** Returns whether a member's reply is its update. */
+  public boolean asksForUpdate() {
+    return this == UPDATE || this == UPDATE_ROLL_CALL;
+  }
 }

@@ -22,7 +22,7 @@ public record MaskedReply(
       Poll poll, long holderSetId, LookaheadMode mode, int agent, Token baseToken) {
     long rules =
         4L * poll.seenCount()
-            + (poll.kind() == IterationKind.UPDATE ? 2 : 0)
+            + (poll.kind().asksForUpdate() ? 2 : 0)
             + (mode == LookaheadMode.DAY_ONLY ? 1 : 0);
     return SplitMix.mix(SplitMix.mix(holderSetId + rules, agent), baseToken.nonce())
         + baseToken.tag();

@@ -1,8 +1,10 @@
 package org.treeplan.protocol.root;
 
+import java.util.concurrent.TimeUnit;
 import org.treeplan.protocol.message.RoleTask;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunSpec;
+import org.treeplan.protocol.timing.Timeouts;
 
 /**
  * Decides when the search begins. A round of the search leaves little room for a later rise, so the
@@ -36,6 +38,12 @@ final class Gate {
             && agentCount - task.memberCounts().presentCount() > MAX_DISCONNECTED_SHARE * agentCount
             && leavesTimeToWait(task);
     return isReached && !isPostponed;
+  }
+
+  /** Returns whether there is just the time left to hear from a slow home, and to poll it again. */
+  static boolean isNear(RoleTask.Decide task) {
+    long untilGateNanos = TimeUnit.MILLISECONDS.toNanos(task.millisUntilGate());
+    return untilGateNanos > 0 && untilGateNanos <= 2 * Timeouts.MAX_LATENCY_NANOS;
   }
 
   /** Returns whether a search would still fit after a further wait. */

@@ -44,10 +44,10 @@ public final class Root {
     /** The update of round 0. */
     JOINING,
 
-    /** A roll call before gate closure. */
+    /** A roll call before gate closure. The last ones collect the replies of its update. */
     AWAITING_GATE,
 
-    /** A roll call that awaits every connected member, so that an update has all that wait. */
+    /** A roll call that awaits every connected member, and the replies of all that wait. */
     PREPARING_UPDATE,
     UPDATING,
     SEARCHING,
@@ -218,9 +218,7 @@ public final class Root {
     if (isAwaitingUpdate(task)) {
       return updates.isBackingOff(task) ? State.IDLE : selectUpdateState();
     }
-    if (state == State.PREPARING_UPDATE
-        && search.hasSearchRound()
-        && memberCounts.updateCount() > 0) {
+    if (state == State.PREPARING_UPDATE && memberCounts.updateCount() > 0) {
       return State.UPDATING;
     }
     if (resumption.shouldResume(task, loop)) {
@@ -230,16 +228,24 @@ public final class Root {
       loop.awaitAllReplies();
     }
     boolean isBlocked = isBlocked(memberCounts);
-    notice = search.proposeRound(task.millisUntilFinal(), isBlocked, withheld);
+    boolean isInterrupted = isUpdateRequired(task, false) && !updates.isBackingOff(task);
+    notice = search.proposeRound(task.millisUntilFinal(), isBlocked || isInterrupted, withheld);
     boolean isStopped = isBlocked || loop.isStopped();
-    boolean needsUpdate = updates.isRequired(task, search.getIterationCount(), isStopped);
+    boolean needsUpdate = isUpdateRequired(task, isStopped);
     if (needsUpdate && !updates.isBackingOff(task)) {
-      return selectUpdateState();
+      // An update starts from the last round, so it is judged apart from any other.
+      return search.getRounds().isAtLastRound() ? State.PREPARING_UPDATE : State.IDLE;
     }
     if (!isStopped) {
       return loop.needsAllReplies() ? State.CERTIFYING : State.SEARCHING;
     }
     return spec.request().finalizeWhenConverged() && !needsUpdate ? State.FINISHED : State.IDLE;
+  }
+
+  private boolean isUpdateRequired(RoleTask.Decide task, boolean isSearchStopped) {
+    RoundSelector rounds = search.getRounds();
+    return updates.isRequired(
+        task, search.getIterationCount(), isSearchStopped, rounds.hasUpdate() && !rounds.hasBest());
   }
 
   private State selectUpdateState() {
@@ -294,7 +300,11 @@ public final class Root {
     }
     return switch (state) {
       case LOADING, FINISHED -> Optional.empty();
-      case WAITING -> createOrder(IterationKind.ROLL_CALL, Optional.empty(), 0);
+      case WAITING ->
+          createOrder(
+              IterationKind.ROLL_CALL,
+              Optional.empty(),
+              task.baseline().isPresent() ? Math.min(fullWaitNanos, untilStartNanos / 4) : 0);
       case WARMING_UP ->
           createOrder(IterationKind.DRY_RUN, Math.min(fullWaitNanos, untilStartNanos / 4));
       case JOINING ->
@@ -302,8 +312,10 @@ public final class Root {
               IterationKind.UPDATE,
               SearchLoop.createJoinSignal(spec.request().search(), spec.request().getSlotCount()),
               Math.max(waitNanos, Math.min(fullWaitNanos, StartPolicy.getJoinWaitNanos(task))));
-      case AWAITING_GATE -> createOrder(IterationKind.ROLL_CALL, 0);
-      case PREPARING_UPDATE -> createOrder(IterationKind.ROLL_CALL, fullWaitNanos);
+      case AWAITING_GATE ->
+          createOrder(
+              Gate.isNear(task) ? IterationKind.UPDATE_ROLL_CALL : IterationKind.ROLL_CALL, 0);
+      case PREPARING_UPDATE -> createOrder(IterationKind.UPDATE_ROLL_CALL, fullWaitNanos);
       case UPDATING -> createOrder(IterationKind.UPDATE, fullWaitNanos);
       case SEARCHING -> createOrder(IterationKind.MOVE, waitNanos);
       case CERTIFYING -> createOrder(IterationKind.MOVE, fullWaitNanos);

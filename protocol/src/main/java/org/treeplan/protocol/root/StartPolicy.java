@@ -8,7 +8,7 @@ import org.treeplan.protocol.timing.Timeouts;
 
 /** Decides when a run without round 0 warms up, and when it opens the joins. */
 final class StartPolicy {
-  /** The first sets up keys, and the others replace slow and faulty roles before any data flows. */
+  /** The first sets up keys, and the others replace slow and faulty roles. None delays a start. */
   private static final int DRY_RUN_COUNT = 3;
 
   private final RunSpec spec;
@@ -35,7 +35,8 @@ final class StartPolicy {
     }
     if (dryRunCount < DRY_RUN_COUNT
         && task.millisUntilStart() > lastDryRunMillis / 2
-        && (canStart || task.millisUntilStart() <= Timeouts.WARM_UP_MILLIS)
+        && !canStart
+        && task.millisUntilStart() <= Timeouts.WARM_UP_MILLIS
         && isMajority(memberCounts.presentCount())) {
       dryRunCount++;
       dryRunMillisUntilStart = task.millisUntilStart();

@@ -70,8 +70,14 @@ final class UpdatePolicy {
         && isAwaited();
   }
 
-  /** Returns whether an update is due now or after a backoff. */
-  boolean isRequired(RoleTask.Decide task, int iterationCount, boolean isSearchStopped) {
+  /**
+   * Returns whether an update is due now or after a backoff.
+   *
+   * @param hasUnfitUpdate whether the search is still trying to fit an earlier update, which
+   *     another one would revert
+   */
+  boolean isRequired(
+      RoleTask.Decide task, int iterationCount, boolean isSearchStopped, boolean hasUnfitUpdate) {
     int updateCount = task.memberCounts().updateCount();
     if (updateCount == 0) {
       return false;
@@ -80,11 +86,13 @@ final class UpdatePolicy {
       return isSearchStopped && openedCount < MAX_CONVERGING_UPDATE_COUNT && isAwaited();
     }
     long nowMillis = task.millisUntilFinal();
-    boolean isLast = nowMillis <= closingMillis && closingMillis < lastUpdateMillis;
+    boolean isLast =
+        nowMillis <= closingMillis / (hasUnfitUpdate ? 2 : 1) && closingMillis < lastUpdateMillis;
     boolean isSignificant =
         updateCount >= significantCount
             && (isSearchStopped
-                || iterationCount - lastUpdateIteration >= MIN_SEARCH_ITERATION_COUNT);
+                || (!hasUnfitUpdate
+                    && iterationCount - lastUpdateIteration >= MIN_SEARCH_ITERATION_COUNT));
     boolean isSpaced = openedCount < PROMPT_UPDATE_COUNT || nowMillis <= lastUpdateMillis / 2;
     return isLast || isSignificant || (isSearchStopped && isSpaced);
   }

@@ -54,7 +54,7 @@ class UpdatePolicyTest {
     List<Integer> times = new ArrayList<>();
     for (int seconds = 400; seconds > 0; seconds--) {
       RoleTask.Decide task = createTask(updateCount, seconds);
-      if (policy.isRequired(task, 400 - seconds, isStopped)) {
+      if (policy.isRequired(task, 400 - seconds, isStopped, false)) {
         policy.recordAttempt(task, true, 400 - seconds);
         times.add(seconds);
       }

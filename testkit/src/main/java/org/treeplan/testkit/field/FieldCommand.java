@@ -30,6 +30,9 @@ public final class FieldCommand implements Runnable {
   @Option(names = "--zones", description = "The number of feeders, whose limits never bind.")
   private int zoneCount = 1;
 
+  @Option(names = "--gate", description = "The seconds from the start to gate closure.")
+  private double gateSeconds = FieldConditions.GATE_SECONDS;
+
   @Override
   public void run() {
     System.getProperties().putIfAbsent("org.slf4j.simpleLogger.log.org.treeplan.protocol", "error");
@@ -39,7 +42,8 @@ public final class FieldCommand implements Runnable {
         Map<String, Object> line = new LinkedHashMap<>();
         line.put("workload", String.valueOf(directory.getFileName()));
         line.put("seed", seed);
-        line.putAll(new SimulatedField(seed, plans).withZones(zoneCount).execute());
+        line.putAll(
+            new SimulatedField(seed, plans).withZones(zoneCount).withGate(gateSeconds).execute());
         System.out.println(Json.format(line));
       }
     }

@@ -188,12 +188,12 @@ public record FieldConditions(
    * Returns the time of the last return, submission or gate closure, unless homes revise until the
    * cutoff.
    */
-  OptionalDouble findLastArrivalSeconds() {
+  OptionalDouble findLastArrivalSeconds(double gateSeconds) {
     return revisesUntilCutoff
         ? OptionalDouble.empty()
         : OptionalDouble.of(
             Math.max(
-                Math.max(GATE_SECONDS, outage.map(Outage::endSeconds).orElse(0.0)),
+                Math.max(gateSeconds, outage.map(Outage::endSeconds).orElse(0.0)),
                 homes.stream().mapToDouble(Home::submitSeconds).max().orElse(0)));
   }
 
@@ -216,7 +216,7 @@ public record FieldConditions(
         homes.stream()
             .filter(home -> !home.draftSeconds().isEmpty() && home.submitSeconds() > 0)
             .count());
-    findLastArrivalSeconds()
+    findLastArrivalSeconds(0)
         .ifPresent(seconds -> figures.put("last_arrival_s", Math.round(seconds)));
     return figures;
   }

@@ -104,7 +104,7 @@ final class FleetField {
         computeFigures(
             run,
             status,
-            conditions.findLastArrivalSeconds().stream()
+            conditions.findLastArrivalSeconds(FieldConditions.GATE_SECONDS).stream()
                 .map(seconds -> Math.max(seconds, lastSubmissionSeconds))
                 .findAny(),
             instructions);

@@ -41,8 +41,10 @@ public final class SimulatedField {
   private final FieldConditions conditions;
   private final CheckedCluster cluster;
   private final Simulation simulation;
-  private final RunRequest request;
+
   private final int[] pollCounts;
+  private RunRequest request;
+  private double gateSeconds = FieldConditions.GATE_SECONDS;
 
   public SimulatedField(long seed, List<PlanSet> plans) {
     this(
@@ -70,12 +72,14 @@ public final class SimulatedField {
                     agent -> conditions.homes().get(agent).declareWattHours(plans.get(agent)))));
     simulation = cluster.getSimulation();
     simulation.getNetwork().setJitterNanos(FieldConditions.JITTER_MILLIS * MILLISECOND);
-    RunRequest gateless =
+    request =
         cluster.createRequest(
             tree, SearchSettings.create(Objective.of("peak")), toNanos(0), CUTOFF_NANOS, false);
-    request =
-        gateless.withGateClosure(
-            gateless.startAtMillis() + (long) (1000 * FieldConditions.GATE_SECONDS));
+  }
+
+  SimulatedField withGate(double secondsAfterStart) {
+    gateSeconds = secondsAfterStart;
+    return this;
   }
 
   /** Spreads the homes over {@code zoneCount} feeders whose limits never bind. */
@@ -114,6 +118,7 @@ public final class SimulatedField {
 
   /** Returns the conditions and the score, or throws the first {@link Violation}. */
   public Map<String, Number> execute() {
+    request = request.withGateClosure(request.startAtMillis() + (long) (1000 * gateSeconds));
     cluster.openRun(request, 0);
     IntStream.range(0, plans.size()).forEach(this::scheduleHome);
     NamedScenarios.addRoleFaults(cluster, request);
@@ -161,7 +166,7 @@ public final class SimulatedField {
                 IntStream.range(0, plans.size())
                     .mapToObj(this::getInstructedWatts)
                     .toArray(int[][]::new)),
-            conditions.findLastArrivalSeconds());
+            conditions.findLastArrivalSeconds(gateSeconds));
     figures.putAll(score.summarizePolls(pollCounts));
     run.getLatestRound()
         .certificate()

@@ -105,7 +105,7 @@ class FieldTest {
             .toList();
     assertThat(revising)
         .hasSizeBetween(80, 120)
-        .allMatch(conditions -> conditions.findLastArrivalSeconds().isEmpty());
+        .allMatch(conditions -> conditions.findLastArrivalSeconds(0).isEmpty());
     assertThat(revising)
         .flatExtracting(FieldConditions::homes)
         .anyMatch(home -> home.submitSeconds() > FieldConditions.WINDOW_SECONDS);

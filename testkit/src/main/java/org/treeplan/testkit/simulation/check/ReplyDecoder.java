@@ -196,7 +196,7 @@ public final class ReplyDecoder implements Observer {
                   watts,
                   lookahead,
                   new CountedPlan.Candidate(plans, index),
-                  polled.poll().kind() == IterationKind.UPDATE);
+                  polled.poll().kind().asksForUpdate());
           if (Arrays.equals(
               next.toAggregate(), slotCount, sum.length, sum, slotCount, sum.length)) {
             require(
@@ -227,7 +227,7 @@ public final class ReplyDecoder implements Observer {
     long[] lookahead =
         new long[Aggregate.getSlotCount(delta) > daySlotCount ? Aggregate.getSlotCount(delta) : 0];
     boolean repeatsMorning =
-        poll.kind() == IterationKind.UPDATE || !run.getRequest().search().objective().isPrice();
+        poll.kind().asksForUpdate() || !run.getRequest().search().objective().isPrice();
     for (int slot = daySlotCount; slot < lookahead.length; slot++) {
       // Simulated days have no DST transition.
       long extension = repeatsMorning && !freeze.isFrozen(slot) ? delta[slot - daySlotCount] : 0;

@@ -1,7 +1,6 @@
 package org.treeplan.testkit.simulation.check;
 
 import java.util.List;
-import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.message.Party;
 import org.treeplan.protocol.message.Poll;
 import org.treeplan.protocol.token.Token;
@@ -21,6 +20,6 @@ public record UnmaskedReply(
     CountedPlan previous,
     CountedPlan next) {
   public boolean isUpdate() {
-    return poll.kind() == IterationKind.UPDATE;
+    return poll.kind().asksForUpdate();
   }
 }

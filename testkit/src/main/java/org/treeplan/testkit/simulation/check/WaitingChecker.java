@@ -109,11 +109,16 @@ final class WaitingChecker implements Observer {
     for (int row = 0; row < cohort.agents().length && !updates.sent.isEmpty(); row++) {
       int agent = cohort.agents()[row];
       Update sent = updates.sent.get(agent);
-      if (sent != null && sent.token().equals(cohort.tokens().get(row))) {
+      if (sent != null && namesSamePlan(sent.token(), cohort.tokens().get(row))) {
         updates.sent.remove(agent);
         updates.opened.put(agent, new Update(updates.attempt, sent.token(), sent.plan()));
       }
     }
+  }
+
+  /** The coordinator adds the frozen slots of a standard profile to the tag. */
+  private static boolean namesSamePlan(Token sent, Token polled) {
+    return sent.nonce() == polled.nonce() && sent.ciphertext() == polled.ciphertext();
   }
 
   /** Checks the agents that {@code isAvailable} selects. Each of them has plans. */
