@@ -64,8 +64,7 @@ final class LookaheadPolicy {
     BitSet zones = new BitSet();
     if (isOffered()) {
       int[] agents =
-          run.waitingMembers
-              .streamCandidates()
+          run.waitingMembers.selectCandidates().stream()
               .filter(agent -> hasLongPlans(agent) && !isExposed(agent))
               .toArray();
       int[] longCounts = countByZone(Arrays.stream(agents));

@@ -24,10 +24,12 @@ final class ReplyValidity {
     // An iteration that awaits everyone does so to get all regrets at the same prices.
     // A home that has left an idle run would never learn that its kept move was approved.
     boolean followsIdle = previous != null && previous.kind().isRollCall();
+    boolean followsUpdateRollCall =
+        previous != null && previous.kind() == IterationKind.UPDATE_ROLL_CALL;
     boolean needsFreshReplies =
         poll.kind() == IterationKind.MOVE
             ? waitNanos > 0 || followsIdle
-            : poll.kind() == IterationKind.UPDATE && !poll.hasRounds();
+            : poll.kind() == IterationKind.UPDATE && !followsUpdateRollCall;
     // A reply that is held for a skipped cohort answers prices of several iterations ago.
     previousSkippedCohorts.andNot(skippedCohorts);
     needsFreshReplies |= !previousSkippedCohorts.isEmpty();

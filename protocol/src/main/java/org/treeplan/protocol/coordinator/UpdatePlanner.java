@@ -87,12 +87,11 @@ final class UpdatePlanner {
   private boolean strandsMembers(List<Pool> pools) {
     BitSet omitted = findOmittedAgents(pools);
     int[] countsByZone = new int[run.zones.getZoneCount()];
-    run.waitingMembers
-        .streamCandidates()
-        .filter(omitted::get)
-        .forEach(agent -> countsByZone[run.zones.getZone(agent)]++);
+    int repliedCount = polledAgents.cardinality() - omitted.cardinality();
+    omitted.and(run.waitingMembers.selectCandidates());
+    omitted.stream().forEach(agent -> countsByZone[run.zones.getZone(agent)]++);
     int omittedCount = Arrays.stream(countsByZone).sum();
-    long repliedCount = pools.stream().flatMapToInt(Pool::streamAgents).count();
+
     return omittedCount > MAX_OMITTED_SHARE * (omittedCount + repliedCount)
         || IntStream.range(0, countsByZone.length)
             .anyMatch(
@@ -123,8 +122,7 @@ final class UpdatePlanner {
     RandomGenerator random = new SplittableRandom(SplitMix.mix(run.spec.key(), iteration));
     List<IntStream.Builder> agentsByZone =
         Stream.generate(IntStream::builder).limit(run.zones.getZoneCount()).toList();
-    run.waitingMembers
-        .streamCandidates()
+    run.waitingMembers.selectCandidates().stream()
         .forEach(agent -> agentsByZone.get(run.zones.getZone(agent)).add(agent));
     return IntStream.range(0, agentsByZone.size())
         .mapToObj(zone -> selectZone(zone, agentsByZone.get(zone).build().toArray(), random))
@@ -137,7 +135,9 @@ final class UpdatePlanner {
             new UpdateSelection(
                 run.spec.getMinMovers(zone), agents, run.waitingMembers::getChange, random);
     int[] responsive =
-        Arrays.stream(candidates).filter(agent -> !missedAgents.get(agent)).toArray();
+        missedAgents.isEmpty()
+            ? candidates
+            : Arrays.stream(candidates).filter(agent -> !missedAgents.get(agent)).toArray();
     UpdateSelection selection = select.apply(responsive);
     return selection.getMembers().length > 0 || responsive.length == candidates.length
         ? selection

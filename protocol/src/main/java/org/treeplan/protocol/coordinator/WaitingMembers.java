@@ -2,7 +2,6 @@ package org.treeplan.protocol.coordinator;
 
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.stream.IntStream;
 import org.treeplan.protocol.message.MemberReport;
 import org.treeplan.protocol.message.MemberStatus;
 import org.treeplan.protocol.message.Message;
@@ -14,7 +13,6 @@ import org.treeplan.protocol.token.TokenTable;
  * committed round counts one of their latest plans. A report is about the tokens of its poll.
  */
 final class WaitingMembers {
-  private static final int ALL_PARTS = -1;
 
   private final CoordinatedRun run;
 
@@ -76,14 +74,11 @@ final class WaitingMembers {
   }
 
   /** Returns the members that an update could count now. */
-  IntStream streamCandidates() {
-    long nowNanos = run.scheduler.getNanoTime();
-    return reportedAgents.stream()
-        .filter(
-            agent ->
-                run.attendance.getStatus(agent).canUpdate()
-                    && !openedAgents.get(agent)
-                    && run.attendance.isReachable(agent, nowNanos));
+  BitSet selectCandidates() {
+    BitSet candidates = run.attendance.selectAgents(MemberStatus::canUpdate);
+    candidates.and(reportedAgents);
+    candidates.andNot(openedAgents);
+    return run.attendance.selectReachable(candidates);
   }
 
   /** Returns how many members wait because their update has not fitted. */
@@ -102,7 +97,7 @@ final class WaitingMembers {
       return new Change(change.changedParts(), 0, change.isExposed());
     }
     return run.seenTotals.isLagging(agent)
-        ? new Change(change.changedParts(), ALL_PARTS, change.isExposed())
+        ? new Change(change.changedParts(), Change.ALL_PARTS, change.isExposed())
         : change;
   }
 

@@ -14,6 +14,8 @@ package org.treeplan.protocol.privacy;
 public record Change(int changedParts, int anonymousParts, boolean isExposed) {
   public static final Change NONE = new Change(0, 0, false);
 
+  public static final int ALL_PARTS = (1 << Part.values().length) - 1;
+
   public static int getBit(Part part) {
     return 1 << part.ordinal();
   }

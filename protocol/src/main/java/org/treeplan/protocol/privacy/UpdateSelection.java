@@ -59,25 +59,46 @@ public final class UpdateSelection {
 
   /** A member that changes no part changes its local cost. */
   private boolean hidesLocalCosts(int[] agents) {
-    long count = Arrays.stream(agents).filter(agent -> !changes.apply(agent).isExposed()).count();
+    long count =
+        Arrays.stream(agents)
+            .filter(agent -> !changes.apply(agent).isExposed())
+            .limit(minMovers)
+            .count();
     return count == 0 || count >= minMovers;
   }
 
+  /** Reads each statement once, since round 0 has those of the whole zone. */
   private Optional<Part> findUnhiddenPart(int[] agents) {
-    return Arrays.stream(Part.values()).filter(part -> !isHidden(part, agents)).findFirst();
+    int[] countsByChangedParts = new int[Change.ALL_PARTS + 1];
+    int[] countsByNovelParts = new int[Change.ALL_PARTS + 1];
+    for (int agent : agents) {
+      Change change = changes.apply(agent);
+      int changedParts = change.isExposed() ? 0 : change.changedParts() & Change.ALL_PARTS;
+      countsByChangedParts[changedParts]++;
+      countsByNovelParts[changedParts & change.anonymousParts()]++;
+    }
+    return Arrays.stream(Part.values())
+        .filter(
+            part -> {
+              int moverCount = sumCounts(countsByChangedParts, part);
+              int hidingCount =
+                  isSplit(part, agents) ? moverCount : sumCounts(countsByNovelParts, part);
+              return moverCount > 0 && minMovers > 1 && hidingCount < minMovers;
+            })
+        .findFirst();
   }
 
-  private boolean isHidden(Part part, int[] agents) {
-    int[] movers = filterMovers(part, agents);
-    if (movers.length == 0 || minMovers == 1) {
-      return true;
-    }
+  private static int sumCounts(int[] countsByParts, Part part) {
+    return IntStream.range(0, countsByParts.length)
+        .filter(parts -> (parts & Change.getBit(part)) != 0)
+        .map(parts -> countsByParts[parts])
+        .sum();
+  }
+
+  private boolean isSplit(Part part, int[] agents) {
     int[] leftOut = leftOutByPart.get(part);
-    boolean isSplit = leftOut != null && Arrays.stream(movers).noneMatch(toPredicate(leftOut));
-    return Arrays.stream(movers)
-            .filter(agent -> isSplit || changes.apply(agent).isAnonymous(part))
-            .count()
-        >= minMovers;
+    return leftOut != null
+        && Arrays.stream(filterMovers(part, agents)).noneMatch(toPredicate(leftOut));
   }
 
   /**

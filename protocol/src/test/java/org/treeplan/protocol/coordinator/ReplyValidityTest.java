@@ -44,6 +44,14 @@ class ReplyValidityTest {
   }
 
   @Test
+  void anUpdateHasTheRepliesOfItsRollCalls() {
+    acceptsLateReplies(1, IterationKind.UPDATE_ROLL_CALL);
+
+    assertThat(acceptsLateReplies(1, IterationKind.UPDATE_ROLL_CALL)).isTrue();
+    assertThat(acceptsLateReplies(1, IterationKind.UPDATE)).isTrue();
+  }
+
+  @Test
   void lateRepliesDoNotOutliveTheSkippingOfTheirCohort() {
     acceptsLateReplies(1, IterationKind.MOVE);
     skippedCohorts.set(3);

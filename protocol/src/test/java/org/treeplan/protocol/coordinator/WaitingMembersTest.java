@@ -20,7 +20,7 @@ class WaitingMembersTest {
   WaitingMembersTest() {
     coordinator.deliverAnnouncement(0, 1, 0);
     coordinator.deliverReport(0, MemberStatus.WAITING, true, committed);
-    assertThat(members.streamCandidates()).containsExactly(0);
+    assertThat(members.selectCandidates().stream()).containsExactly(0);
     updated.set(0, new Token(-1, 1, 1));
     members.recordUpdate(0);
   }
@@ -60,11 +60,11 @@ class WaitingMembersTest {
   void aRevertedChangeIsOfferedAgainOnlyWithNewPlans() {
     members.recordReset(committed);
     coordinator.deliverAnnouncement(0, 2, 0);
-    assertThat(members.streamCandidates()).as("after a restart").isEmpty();
+    assertThat(members.selectCandidates().stream()).as("after a restart").isEmpty();
 
     coordinator.deliverAnnouncement(0, 2, 1);
 
-    assertThat(members.streamCandidates()).containsExactly(0);
+    assertThat(members.selectCandidates().stream()).containsExactly(0);
   }
 
   @ParameterizedTest
@@ -90,6 +90,6 @@ class WaitingMembersTest {
 
     members.recordNewRoot();
 
-    assertThat(members.streamCandidates()).containsExactly(0);
+    assertThat(members.selectCandidates().stream()).containsExactly(0);
   }
 }

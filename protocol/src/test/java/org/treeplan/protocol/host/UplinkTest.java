@@ -8,7 +8,11 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.treeplan.protocol.authority.Grant;
+import org.treeplan.protocol.authority.SignedGrant;
+import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.message.Message;
+import org.treeplan.protocol.message.Poll;
 import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.runtime.ManualScheduler;
 import org.treeplan.protocol.runtime.Network;
@@ -127,6 +131,21 @@ class UplinkTest {
       delaySeconds.add(seconds);
     }
     assertThat(delaySeconds).containsExactly(3, 6, 12, 24, 30, 30);
+  }
+
+  @Test
+  void asksAgainForARunListThatWasLostBeforeTheFirstPoll() {
+    Uplink uplink = startUplink(0);
+    var grant = new SignedGrant(new Grant(1, 1, 0, new byte[0], 0, false), new byte[0]);
+    var poll = new Poll(grant, 1, IterationKind.ROLL_CALL, 0, true, Optional.empty(), 1, 0);
+    uplink.accept(uplink.getGateway(), new Message.HostPoll(poll, List.of()));
+    sentMessageCount = 0;
+
+    scheduler.runFor(Duration.ofMillis(600));
+    assertThat(sentMessageCount).isOne();
+
+    answerForOneSecond(List.of(uplink), true);
+    assertThat(sentMessageCount).isOne();
   }
 
   private Uplink startUplink(int host) {

@@ -41,9 +41,18 @@ class RootTest {
   @Test
   void waitsAndWarmsUpBeforeItOpensTheJoins() {
     assertThat(decideKind(createLoadTask(false, ABSENT))).isEqualTo(IterationKind.ROLL_CALL);
+    var nearlyReady = new MemberCounts(AGENT_COUNT, 0, 0, 0, AGENT_COUNT - 1, 0, 0, 0, 0);
     for (int dryRun = 0; dryRun < 3; dryRun++) {
-      assertThat(decideKind(createTask(READY, 1_000))).isEqualTo(IterationKind.DRY_RUN);
+      assertThat(decideKind(createTask(nearlyReady, 1_000))).isEqualTo(IterationKind.DRY_RUN);
     }
+    assertThat(decideKind(createTask(nearlyReady, 1_000))).isEqualTo(IterationKind.ROLL_CALL);
+    assertThat(decideKind(createTask(READY, 1_000))).isEqualTo(IterationKind.UPDATE);
+  }
+
+  @Test
+  void noDryRunDelaysAnEarlyStart() {
+    assertThat(decideKind(createLoadTask(false, ABSENT))).isEqualTo(IterationKind.ROLL_CALL);
+
     assertThat(decideKind(createTask(READY, 1_000))).isEqualTo(IterationKind.UPDATE);
   }
 
@@ -76,7 +85,7 @@ class RootTest {
     Order rollCall =
         root.decide(createLoadTask(true, JOINED), Optional.empty()).order().orElseThrow();
 
-    assertThat(rollCall.kind()).isEqualTo(IterationKind.ROLL_CALL);
+    assertThat(rollCall.kind()).isEqualTo(IterationKind.UPDATE_ROLL_CALL);
     assertThat(rollCall.waitNanos()).isEqualTo(Timeouts.MAX_LATENCY_NANOS);
     assertThat(decideKind(createTask(REVISED, 0))).isEqualTo(IterationKind.UPDATE);
   }
@@ -143,7 +152,7 @@ class RootTest {
   }
 
   private void assertSearchStartsAfterARollCall() {
-    assertThat(decideKind(createLoadTask(true, JOINED))).isEqualTo(IterationKind.ROLL_CALL);
+    assertThat(decideKind(createLoadTask(true, JOINED))).isEqualTo(IterationKind.UPDATE_ROLL_CALL);
     assertThat(decideKind(createTask(JOINED, 0))).isEqualTo(IterationKind.MOVE);
   }
 

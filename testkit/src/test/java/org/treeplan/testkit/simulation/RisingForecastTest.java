@@ -20,7 +20,7 @@ import org.treeplan.protocol.run.RunRequest;
 /** Nine homes in ten revise upward between round 0 and gate closure, 120 s later. */
 @Execution(ExecutionMode.CONCURRENT)
 class RisingForecastTest {
-  private static final int AGENT_COUNT = 2000;
+  private static final int AGENT_COUNT = Integer.getInteger("treeplan.agentCount", 2000);
   private static final int REVISING_COUNT = AGENT_COUNT * 9 / 10;
 
   private final SimulatedDate date = new SimulatedDate(WorkloadRun.generateHomes(AGENT_COUNT), 0);

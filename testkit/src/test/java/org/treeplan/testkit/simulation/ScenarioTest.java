@@ -10,7 +10,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.testkit.simulation.check.CheckedCluster;
 import org.treeplan.testkit.simulation.check.RunTruth;
@@ -54,22 +53,15 @@ class ScenarioTest {
     assertFinalRun(name, seed);
   }
 
-  @Test
-  @ExpectedToFail(value = "the cause is unknown", withExceptions = Violation.class)
-  void enoughReturningHomesAreCounted() {
-    assertFinalRun(Name.RANDOM_ENROLLED, 500742);
-  }
-
-  @Test
-  @ExpectedToFail(value = "the cause is unknown", withExceptions = Violation.class)
-  void anUpdateThatLowersTheCostIsCounted() {
-    assertFinalRun(Name.RANDOM_GRID, 500813);
-  }
-
-  @Test
-  @ExpectedToFail(value = "the cause is unknown", withExceptions = Violation.class)
-  void aConnectedHomeIsNotListedAsOffline() {
-    assertFinalRun(Name.RANDOM_GRID, 500670);
+  @ParameterizedTest(name = "simulate --scenario {0} --seed {1}")
+  @CsvSource({
+    "RANDOM_ENROLLED, 500742",
+    "RANDOM_GRID, 500813",
+    "RANDOM_GRID, 500670",
+    "RANDOM_DATE, 500103"
+  })
+  void invariantsHoldInSeedsThatOnceFailed(Name name, long seed) {
+    assertFinalRun(name, seed);
   }
 
   private static void assertFinalRun(Name name, long seed) {

@@ -196,7 +196,19 @@ public final class CheckedCluster {
             lastCutoffNanos,
             simulation.getEvents().getNanos()
                 + (request.cutoffMillis() - simulation.getWallClockMillis()) * MILLISECOND);
-    simulation.getEvents().schedule(delayNanos, () -> sendRequest(request));
+    int earlierCount = delayNanos > 0 ? requestCount - 1 : 0;
+    simulation.getEvents().schedule(delayNanos, () -> sendRequestAfter(earlierCount, request));
+  }
+
+  /**
+   * A delayed request that overtook an earlier one could keep it from opening before its cutoff.
+   */
+  private void sendRequestAfter(int runCount, RunRequest request) {
+    if (rounds.getRuns().size() + rounds.getAbandonedRuns().size() >= runCount) {
+      sendRequest(request);
+    } else {
+      simulation.getEvents().schedule(SECOND / 4, () -> sendRequestAfter(runCount, request));
+    }
   }
 
   /** Submits revision 0 of every agent's plans, and sends {@code request} without a delay. */
