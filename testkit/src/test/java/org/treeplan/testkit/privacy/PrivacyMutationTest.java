@@ -33,7 +33,7 @@ import org.treeplan.testkit.simulation.Violation;
 
 /** Injects one privacy defect at a time into a mixed roster, which the audit must report. */
 class PrivacyMutationTest {
-  private final AuditedCluster audited = new AuditedCluster(AuditedCluster.RosterKind.MIXED, 200);
+  private AuditedCluster audited = new AuditedCluster(AuditedCluster.RosterKind.MIXED, 200);
 
   /** In a dry run a member's plaintext is zero, so these words are what zero masks produce. */
   @Test
@@ -162,6 +162,8 @@ class PrivacyMutationTest {
 
   @Test
   void detectsReportSealedToTheOperator() {
+    // The root opens the few pools of a smaller roster itself.
+    audited = new AuditedCluster(AuditedCluster.RosterKind.MIXED, 600);
     assertDetected(
         "the operator can read a proposal",
         rewriteTasks(
@@ -273,7 +275,8 @@ class PrivacyMutationTest {
   }
 
   private void assertDetected(String expectedMessage, Function<Message, Message> rewrite) {
-    audited.submitPlansExcept(0);
+    // A home without plans keeps the run from starting before its dry runs.
+    audited.submitPlansExcept(1);
     audited.simulation.setMutation(
         new Mutation() {
           @Override

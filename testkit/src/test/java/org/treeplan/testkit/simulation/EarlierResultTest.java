@@ -53,10 +53,13 @@ class EarlierResultTest {
       value = "a few homes with tied plans do not return, and far more stay behind to hide them",
       withExceptions = AssertionError.class)
   void mostHomesFollowAlternatingPrices() {
+    LongStream.rangeClosed(1, 4).forEach(EarlierResultTest::assertMostHomesFollow);
+  }
+
+  private static void assertMostHomesFollow(long seed) {
     List<PlanSet> homes = new ArrayList<>(WorkloadRun.generateHomes(150));
     Collections.fill(homes.subList(0, 40), CAR_PLANS);
-    var date = new SimulatedDate(homes, 0);
-
+    var date = new SimulatedDate(seed, homes, 0, LinkModel.DATA_CENTER);
     for (int freeSlot : new int[] {NIGHT, EVENING, NIGHT, EVENING}) {
       date.executeRun(createPrices(freeSlot));
       assertThat(countCharges(date, 40, freeSlot)).isGreaterThanOrEqualTo(26);

@@ -88,7 +88,7 @@ class GridRunTest {
 
   @Test
   void amendmentMeetsLoweredLimits() {
-    executeFirstRun(createRequest(true, 3), 9, agent -> true);
+    executeFirstRun(createRequest(true), 9, agent -> true);
     cluster.setGrid(StressGrid.createDefinition(simulation, HEADROOM));
 
     RunTruth amendment =

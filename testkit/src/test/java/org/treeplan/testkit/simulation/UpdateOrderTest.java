@@ -25,7 +25,7 @@ class UpdateOrderTest {
   @Test
   void aSlowHomeIsNotPolledAgainForTheUpdateAtTheGate() {
     date.simulation.getAgentFaults().setPermanentDelay(SLOW_AGENT, 5 * SECOND);
-    RunRequest request = date.createRequest(PEAK, 120, false);
+    RunRequest request = date.createRequest(PEAK, 200, false);
     long gateMillis = request.startAtMillis() + 60_000;
     date.cluster.openRun(request.withGateClosure(gateMillis), 0);
     date.simulation.getEvents().runFor(25 * SECOND);
