@@ -72,7 +72,8 @@ final class DecisionCall {
               onResult.accept(result);
             });
     if (!scheduler.isCancelled()) {
-      sendUntilAnswered(request, term, resends, SENDS_PER_TERM);
+      int hostCount = run.routes.getHostCount(run.getGateway(root.agent()));
+      sendUntilAnswered(request, term.withQueueing(hostCount), resends, SENDS_PER_TERM);
     }
   }
 

@@ -13,6 +13,8 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.protocol.authority.DropReason;
 import org.treeplan.protocol.message.CohortPoll;
@@ -27,6 +29,7 @@ import org.treeplan.protocol.token.TokenTable;
 
 /** Polls some cohorts through all gateways, and adds up each cohort's partial sums. */
 final class PollStep {
+  private static final Logger LOG = LoggerFactory.getLogger(PollStep.class);
   private static final long TICK_NANOS = 50_000_000;
   private static final long[] NO_FEEDBACK = {};
   private static final long FIRST_RESEND_NANOS = 500_000_000;
@@ -49,6 +52,11 @@ final class PollStep {
   private final Map<Integer, List<Party>> holdersByCohort = new HashMap<>();
   private final Map<Integer, Message.RelayPoll> pendingByGateway = new TreeMap<>();
   private final Map<Integer, List<CohortSum>> partsByCohort = new TreeMap<>();
+
+  /** How long each reply has taken, in ascending order. */
+  private final List<Long> replyNanos = new ArrayList<>();
+
+  private int gatewayCount;
   private long resendAfterNanos = FIRST_RESEND_NANOS;
   private Timeline.@Nullable Step times;
   private boolean isFinished;
@@ -65,6 +73,7 @@ final class PollStep {
   /** Sends the polls. Each member is in that of one gateway, so no reply can count twice. */
   void start(int[] cohorts, Map<Integer, long[]> feedbackByCohort) {
     int[] gateways = run.routes.listGateways();
+    gatewayCount = gateways.length;
     // A poll resets its members' promptness, by which the holders of all cohorts are chosen.
     for (int cohort : cohorts) {
       holdersByCohort.put(cohort, prepareHolders(cohort));
@@ -89,6 +98,7 @@ final class PollStep {
                 && reply.wave() == wave
                 && pendingByGateway.remove(gateway) != null,
             DropReason.OUT_OF_TURN)) {
+      replyNanos.add(context.scheduler().getNanoTime() - startNanos);
       int answerCount = reply.answers().stream().mapToInt(group -> group.agents().length).sum();
       Objects.requireNonNull(times)
           .recordAnswer(() -> "gateway %d, %d homes".formatted(gateway, answerCount));
@@ -199,9 +209,24 @@ final class PollStep {
         run.seenTotals.selectTokens(agents));
   }
 
-  /** A relay bounds its own wait, so it is awaited for as long as it is up. */
+  /**
+   * A relay bounds its own wait, so it is awaited for as long as it is up. A silent one may only be
+   * overloaded, and gets twice the time that most others have needed.
+   */
   private void checkGateways() {
-    pendingByGateway.keySet().removeIf(gateway -> !run.routes.hasHosts(gateway));
+    int medianIndex = (gatewayCount - 1) / 2;
+    boolean isOverdue =
+        replyNanos.size() > medianIndex
+            && context.scheduler().getNanoTime() - startNanos > 2 * replyNanos.get(medianIndex);
+    for (int gateway : List.copyOf(pendingByGateway.keySet())) {
+      if (!run.routes.hasHosts(gateway) || (isOverdue && run.routes.isSilent(gateway))) {
+        pendingByGateway.remove(gateway);
+        LOG.info(
+            "Run {} polls on without gateway {}, which is silent or has no hosts",
+            run.spec.id(),
+            gateway);
+      }
+    }
     finishIfComplete();
     if (!isFinished) {
       if (context.scheduler().getNanoTime() - startNanos >= resendAfterNanos) {

@@ -13,6 +13,9 @@ final class Routes {
   /** No gateway has this peer number. */
   static final int NONE = 0;
 
+  /** A gateway may be this many times slower than expected before it loses its hosts. */
+  private static final int OVERLOAD_FACTOR = 6;
+
   /** This replica's copy of one gateway's hosts. */
   private static final class Report {
     final int gateway;
@@ -75,20 +78,26 @@ final class Routes {
     }
   }
 
-  /**
-   * Must be called every {@code tickNanos}. A gateway sends no report while it writes a poll to
-   * each of its hosts.
-   */
+  /** Must be called every {@code tickNanos}. */
   void removeSilentGateways(long tickNanos) {
     listenedNanos += tickNanos;
     reportsByGateway.values().stream()
-        .filter(
-            report ->
-                listenedNanos - report.receivedNanos
-                    > Timeouts.PRESENCE_EXPIRY_NANOS
-                        + Timeouts.computeQueueingNanos(report.hostCount))
+        .filter(report -> isOverdue(report, OVERLOAD_FACTOR))
         .toList()
         .forEach(report -> removeGateway(report.gateway));
+  }
+
+  /** Returns whether {@code gateway} has failed or is overloaded. It keeps its hosts for now. */
+  boolean isSilent(int gateway) {
+    Report report = reportsByGateway.get(gateway);
+    return report == null || isOverdue(report, 1);
+  }
+
+  /** A gateway's report may be queued behind a poll to each of its hosts. */
+  private boolean isOverdue(Report report, int queueingFactor) {
+    return listenedNanos - report.receivedNanos
+        > Timeouts.PRESENCE_EXPIRY_NANOS
+            + Timeouts.computeQueueingNanos(queueingFactor * report.hostCount);
   }
 
   /** Returns the gateway of {@code host}, or {@link #NONE}. */
@@ -117,8 +126,12 @@ final class Routes {
   }
 
   boolean hasHosts(int gateway) {
+    return getHostCount(gateway) > 0;
+  }
+
+  int getHostCount(int gateway) {
     Report report = reportsByGateway.get(gateway);
-    return report != null && report.hostCount > 0;
+    return report == null ? 0 : report.hostCount;
   }
 
   private void addHost(Report report, int host) {

@@ -423,7 +423,9 @@ public final class HostNode implements HostQueries {
             uplink,
             environment.plans(),
             identities,
-            secretCheck::hasEnrolledSecret);
+            secretCheck::hasEnrolledSecret,
+            TimeUnit.MILLISECONDS.toNanos(
+                getLedgerTimeMillis().orElse(Long.MAX_VALUE) - spec.openedAtMillis()));
 
     runs.put(key, run);
     openRuns.put(key, new OpenRun(spec, policy));

@@ -32,6 +32,7 @@ import org.treeplan.protocol.topology.RosterIndex;
 final class HostedRun {
   private static final Logger LOG = LoggerFactory.getLogger(HostedRun.class);
   private static final long FIRST_REQUEST_NANOS = 20_000_000;
+  private static final long FIRST_RETRY_NANOS = 3 * Timeouts.IDLE_INTERVAL_NANOS;
   private static final long MAX_REQUEST_NANOS = 60_000_000_000L;
 
   private final RunContext run;
@@ -56,7 +57,8 @@ final class HostedRun {
       Uplink uplink,
       PlanSource plans,
       List<AgentIdentity> identities,
-      IntPredicate hasEnrolledSecret) {
+      IntPredicate hasEnrolledSecret,
+      long nanosSinceOpening) {
     this.run = run;
     this.uplink = uplink;
     slots = new RunSlots(run.spec().request());
@@ -82,7 +84,12 @@ final class HostedRun {
         new PolledTokens(run.spec(), listed.stream().mapToInt(AgentIdentity::getNumber).toArray());
     warnOfRefusals(listed);
     unpolledAgents.set(0, agents.size());
-    schedulePollRequest();
+    // The first roll call reaches every host, so a request before it would only delay it.
+    pollRequests.schedule(
+        Math.max(
+            FIRST_REQUEST_NANOS,
+            Timeouts.computeQueueingNanos(roster.getHostCount()) - Math.max(0, nanosSinceOpening)),
+        () -> requestPolls(FIRST_RETRY_NANOS));
   }
 
   PolledTokens getPolledTokens() {
@@ -172,8 +179,7 @@ final class HostedRun {
       isRequestImminent = true;
       pollRequests.cancel();
       pollRequests = new CancellableScheduler(run.scheduler());
-      pollRequests.schedule(
-          FIRST_REQUEST_NANOS, () -> requestPolls(3 * Timeouts.IDLE_INTERVAL_NANOS));
+      pollRequests.schedule(FIRST_REQUEST_NANOS, () -> requestPolls(FIRST_RETRY_NANOS));
     }
   }
 

@@ -16,6 +16,11 @@ public final class RootLease {
     public long getNanos() {
       return timeout.getNanos() + extraNanos;
     }
+
+    /** A request may be queued behind a message to each of the gateway's {@code hostCount}. */
+    public Term withQueueing(int hostCount) {
+      return new Term(timeout, Math.max(extraNanos, Timeouts.computeQueueingNanos(hostCount)));
+    }
   }
 
   private final AdaptiveTimeout searchTimeout = new AdaptiveTimeout(RELAXED_NANOS);

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.treeplan.protocol.authority.DropCounter;
 import org.treeplan.protocol.gateway.GatewayNode;
@@ -14,6 +16,20 @@ import org.treeplan.protocol.runtime.RecordingNetwork;
 import org.treeplan.protocol.timing.Timeouts;
 
 class RoutesTest {
+  @Test
+  void anOverloadedGatewayKeepsItsHostsLongerThanItIsAwaited() {
+    Routes overloaded = new Routes(new ManualScheduler());
+    overloaded.recordPresence(
+        -1, Message.Presence.createComplete(IntStream.range(0, 12_000).toArray(), new int[0]));
+
+    overloaded.removeSilentGateways(TimeUnit.SECONDS.toNanos(4));
+    assertThat(overloaded.isSilent(-1)).isTrue();
+    assertThat(overloaded.getGateway(0)).isEqualTo(-1);
+
+    overloaded.removeSilentGateways(TimeUnit.SECONDS.toNanos(5));
+    assertThat(overloaded.getGateway(0)).isEqualTo(Routes.NONE);
+  }
+
   @Test
   void aStallOfThisReplicaDoesNotExpireAGateway() {
     ManualScheduler scheduler = new ManualScheduler();

@@ -143,7 +143,8 @@ class HostedRunTest {
         new Uplink(scheduler, network, HOST, false, () -> {}),
         (agent, date) -> List.of(),
         List.of(new AgentIdentity(AGENT, new byte[AgentIdentity.SECRET_BYTES], 1, 10_000, true)),
-        agent -> true);
+        agent -> true,
+        /* nanosSinceOpening= */ 0);
   }
 
   private static SignedGrant createGrant(int epoch, byte[] signature) {

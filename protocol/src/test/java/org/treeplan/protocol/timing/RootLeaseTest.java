@@ -8,6 +8,14 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class RootLeaseTest {
   @ParameterizedTest
+  @CsvSource({"120, 312", "16000, 1900"})
+  void theProbeAfterARoundOutlastsTheQueueOfTheGateway(int hostCount, long expectedMillis) {
+    RootLease.Term term = new RootLease().getProbeTerm(true, 0).withQueueing(hostCount);
+
+    assertThat(term.getNanos()).isEqualTo(TimeUnit.MILLISECONDS.toNanos(expectedMillis));
+  }
+
+  @ParameterizedTest
   @CsvSource({"0, 0", "1, 1", "5, 2", "20, 5", "100, 8"})
   void aTermGrowsWithTheSearchThatANewRootWouldRepeat(long searchSeconds, long expectedSeconds) {
     RootLease.Term term =
