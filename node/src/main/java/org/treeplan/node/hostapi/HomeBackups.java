@@ -210,7 +210,13 @@ final class HomeBackups {
         .mapToObj(
             comparedSecond ->
                 new Acceptance(
-                        dates, instruction, PlanCurve.EMPTY, second, comparedSecond, nowMillis)
+                        dates,
+                        instruction,
+                        PlanCurve.EMPTY,
+                        PlanCurve.EMPTY,
+                        second,
+                        comparedSecond,
+                        nowMillis)
                     .checkSubmission(own.getSubmitted(), merged))
         .filter(result -> result.findRefusal().isEmpty())
         .map(Acceptance.Result::version)

@@ -470,10 +470,23 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
     return new Acceptance(
         schedule.findAdjacentDates(agent, day),
         instruction.map(DayPlan::curve),
+        instruction.isEmpty()
+            ? followed.curve().shiftDeferrableLoads(0)
+            : findServedNight(agent, followed),
         instruction.map(DayPlan::getDefaultCurve).orElse(PlanCurve.EMPTY),
         Math.max(followed.nowSecond(), frozenSecond),
         comparedSecond,
         schedule.getNow().toEpochMilli());
+  }
+
+  /** From midnight on, the next date's instruction is what the devices get. */
+  private PlanCurve findServedNight(AgentConfig agent, FollowedPlan followed) {
+    int midnight = FollowedPlan.getDaySeconds(followed.day());
+    return Optional.of(schedule.createDay(followed.day().date().plusDays(1)))
+        .filter(unused -> followed.nowSecond() > midnight)
+        .flatMap(next -> schedule.findPlan(agent, next))
+        .map(next -> next.curve().shiftDeferrableLoads(midnight))
+        .orElse(PlanCurve.EMPTY);
   }
 
   private Optional<PlanVersion> changeOptOut(

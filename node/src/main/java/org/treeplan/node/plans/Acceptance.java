@@ -18,6 +18,8 @@ import org.treeplan.node.plans.VersionTerms.Source;
  * remains, or if its meaning for an adjacent date is ambiguous.
  *
  * @param instruction empty for a date's first plans
+ * @param sharedNights what the adjacent dates have served in the nights that they share with this
+ *     one, where those dates decide
  * @param defaultPlan of the instruction's submission; empty if it is lost
  * @param fixedSecond the instruction stays until the step that contains it
  * @param comparedSecond the candidates need not repeat the instruction before it
@@ -25,6 +27,7 @@ import org.treeplan.node.plans.VersionTerms.Source;
 public record Acceptance(
     AdjacentDates dates,
     Optional<PlanCurve> instruction,
+    PlanCurve sharedNights,
     PlanCurve defaultPlan,
     int fixedSecond,
     int comparedSecond,
@@ -122,8 +125,13 @@ public record Acceptance(
   private Optional<String> findElapsedDifference(PlanVersion draft, int index, PlanCurve curve) {
     int from = Math.max(comparedSecond, draft.getSubmitted().getAnnotation(index).startSecond());
     int to = draft.findStepStart(index, fixedSecond, getDay().slotSeconds());
+    // Plans that replace the other date's runs answer for those that have elapsed too.
+    boolean isReplacing = draft.getTerms().source().overlap() == Overlap.REPLACE;
+    PlanCurve shared = isReplacing ? sharedNights : PlanCurve.EMPTY;
     return instruction
+        .map(served -> shared.fillGaps(served))
         .flatMap(served -> curve.findDifference(served, from, to))
+        .or(() -> curve.findSetpointDifference(shared, from, to))
         .map(difference -> FollowedPlan.describeDifference(getDay(), difference));
   }
 

@@ -152,6 +152,25 @@ public record PlanCurve(StepSeries power, List<Setpoint> setpoints) {
         .min(Comparator.comparingInt(Difference::second));
   }
 
+  /** Compares the setpoints only where both curves have a value. */
+  Optional<Difference> findSetpointDifference(PlanCurve other, int fromSecond, int toSecond) {
+    return other
+        .streamNames()
+        .flatMap(
+            name ->
+                findDifference(name, getSeries(name), other.getSeries(name), fromSecond, toSecond)
+                    .stream())
+        .min(Comparator.comparingInt(Difference::second));
+  }
+
+  /** Returns only the setpoints of deferrable loads, {@code seconds} later. */
+  public PlanCurve shiftDeferrableLoads(int seconds) {
+    return create(
+        StepSeries.EMPTY,
+        streamNames().filter(Setpoint::isDeferrable),
+        name -> getSeries(name).shift(seconds));
+  }
+
   Optional<Difference> findPowerDifference(PlanCurve other, int fromSecond, int toSecond) {
     return findDifference("the power", power, other.power, fromSecond, toSecond);
   }

@@ -619,6 +619,31 @@ class NightLoadsTest extends HomeRoutesFixture {
     assertThat(fetchSlots(later).at("/51/setpoints/" + DEVICE).asInt()).isEqualTo(CAR_WATTS);
   }
 
+  @ParameterizedTest
+  @CsvSource({"25,5", "29,1"})
+  void firstPlansCannotReplaceARunByOrInTheElapsedNight(int hour, int nextHour) throws IOException {
+    putPlans(TODAY, -1, hour);
+    setHour(28);
+
+    assertThat(submitRefused(TOMORROW, REPLACE, planCharge(TOMORROW, 0, DEVICE, nextHour)))
+        .contains("slot 4 ");
+
+    assertChargingHours(hour);
+  }
+
+  @Test
+  void aReplacingRevisionMustRepeatTheNightThatTheNextDateHasServed() throws IOException {
+    putPlans(TODAY, -1, 29);
+    submitPlans(200, TOMORROW, REPLACE, planCharge(TOMORROW, 0, DEVICE, 1));
+    setHour(28);
+
+    assertThat(submitRefused(TODAY, REPLACE, planCharge(TODAY, 0, DEVICE, 30)))
+        .contains("slot 100");
+    submitPlans(200, TODAY, REPLACE, planCharge(TODAY, 0, DEVICE, 25));
+
+    assertChargingHours(25);
+  }
+
   private int fetchWatts(int slot) {
     return api.getInstructions().listSlots(AGENT, TOMORROW.date()).get(slot).watts();
   }
