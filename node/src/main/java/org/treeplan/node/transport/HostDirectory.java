@@ -25,6 +25,8 @@ import org.treeplan.protocol.runtime.Peers;
  * standalone gateways, so that restarting hosts do not all depend on the replicas' capacity.
  */
 public final class HostDirectory extends ClusterDirectory {
+  public static final String FILE_NAME = "gateways.json";
+
   private static final Logger LOG = LoggerFactory.getLogger(HostDirectory.class);
 
   record GatewayFile(int version, List<GatewayRecord> gateways) {}
@@ -39,7 +41,7 @@ public final class HostDirectory extends ClusterDirectory {
   public HostDirectory(ReplicaStore store) {
     super(store.cluster());
     this.store = store;
-    file = store.dataDirectory().resolve("gateways.json");
+    file = store.dataDirectory().resolve(FILE_NAME);
     known = new Reply.Gateways(List.of(), store.readReplicas());
     setGateways(known);
     try {

@@ -1,6 +1,7 @@
 package org.treeplan.testkit.fleet;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.List;
@@ -18,6 +19,7 @@ import org.treeplan.node.enrollment.HostSpec;
 import org.treeplan.node.enrollment.Provisioner.ProcessDirectory;
 import org.treeplan.node.process.HostRuntime;
 import org.treeplan.node.transport.EventLoopScheduler;
+import org.treeplan.node.transport.HostDirectory;
 
 /**
  * Enrolled homes in one process. Each is a {@link HostRuntime}, and they share only threads.
@@ -67,7 +69,14 @@ final class Fleet {
 
   /** Enrolls each home unless it has a configuration, and starts it. */
   void addHomes(List<NewHome> homes, int maxConcurrency) {
-    ConcurrentCalls.mapItems(homes, maxConcurrency, enrollmentLimit.wrapCall(this::addHome));
+    Optional<Path> gatewayFile =
+        homesById.keySet().stream()
+            .limit(1)
+            .map(id -> getGatewayFile(getHomeDirectory(id)))
+            .filter(Files::exists)
+            .findAny();
+    ConcurrentCalls.mapItems(
+        homes, maxConcurrency, enrollmentLimit.wrapCall(home -> addHome(home, gatewayFile)));
   }
 
   /** Stops the homes in {@code stoppedIds}, and starts all others from their directories. */
@@ -114,14 +123,28 @@ final class Fleet {
         .orElseThrow(() -> FleetHome.createAbsenceError(agentId));
   }
 
-  private FleetHome addHome(NewHome added) throws IOException, InterruptedException {
+  private ProcessDirectory getHomeDirectory(String agentId) {
+    return new ProcessDirectory(directory.resolve(agentId));
+  }
+
+  private static Path getGatewayFile(ProcessDirectory home) {
+    return home.getDataDirectory().resolve(HostDirectory.FILE_NAME);
+  }
+
+  /** A copy of an earlier home's {@code gatewayFile} saves the first connection, to a replica. */
+  private FleetHome addHome(NewHome added, Optional<Path> gatewayFile)
+      throws IOException, InterruptedException {
     String agentId = added.agent().id();
-    var homeDirectory = new ProcessDirectory(directory.resolve(agentId));
+    ProcessDirectory homeDirectory = getHomeDirectory(agentId);
     FleetEnrollment.joinCluster(
         replicaClients.get(added.index() % replicaClients.size()),
         added.agent(),
         added.enrollmentToken(),
         homeDirectory.getConfigDirectory());
+    if (gatewayFile.isPresent() && Files.notExists(homeDirectory.getDataDirectory())) {
+      Files.createDirectory(homeDirectory.getDataDirectory());
+      Files.copy(gatewayFile.get(), getGatewayFile(homeDirectory));
+    }
     FleetHome home =
         homesById.computeIfAbsent(
             agentId,
