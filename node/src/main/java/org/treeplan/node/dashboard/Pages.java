@@ -79,7 +79,8 @@ public final class Pages {
   public static String renderHousehold() {
     return renderPage(
         "household",
-        List.of("session.js", "progress.js", "plan-text.js", "day.js", "household.js"),
+        List.of(
+            "session.js", "progress.js", "plan-text.js", "day.js", "devices.js", "household.js"),
         Map.of());
   }
 

@@ -48,17 +48,19 @@ public record DayTasks(
                   pump.maxPowerWatts(),
                   (int) pump.maxPause().toMinutes(),
                   pump.maxPausesPerDay()));
+          device.findSetpointName().ifPresent(names::add);
         }
         // The next date plans the pauses after midnight.
         if (pump.months().contains(day.date().plusDays(1).getMonthValue())) {
           IntStream.range(midnight, baseWatts.length)
               .forEach(minute -> baseWatts[minute] += pump.powerWatts());
         }
+      } else {
+        for (Session session : device.listSessions(day.date(), day.timeZone())) {
+          createTask(names.size(), device.description(), session, horizon).ifPresent(tasks::add);
+        }
+        device.findSetpointName().ifPresent(names::add);
       }
-      for (Session session : device.listSessions(day.date(), day.timeZone())) {
-        createTask(names.size(), device.description(), session, horizon).ifPresent(tasks::add);
-      }
-      device.findSetpointName().ifPresent(names::add);
     }
     return new DayTasks(day, names, tasks, baseWatts);
   }
@@ -67,6 +69,15 @@ public record DayTasks(
   public long computeDigest() {
     String text = setpointNames + " " + tasks + " " + Arrays.toString(baseWatts);
     return UUID.nameUUIDFromBytes(text.getBytes(StandardCharsets.UTF_8)).getLeastSignificantBits();
+  }
+
+  /** Returns where a device's setpoint ends. After that a heat pump is uncontrolled, not off. */
+  public int getSetpointEnd(int device) {
+    return tasks.stream()
+        .filter(task -> task.device() == device && task instanceof PausableTask)
+        .mapToInt(Task::endMinute)
+        .findFirst()
+        .orElse(baseWatts.length);
   }
 
   /** Returns the setpoint in the middle of each minute of the plans. */

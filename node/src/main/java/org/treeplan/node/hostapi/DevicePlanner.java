@@ -229,8 +229,8 @@ record DevicePlanner(PlanEditor editor, HomeSchedule schedule, DeviceStore devic
     int[] watts = draft.tasks().baseWatts().clone();
     var setpoints = new ArrayList<Setpoint>();
     for (int device = 0; device < names.size(); device++) {
-      int[] own = new int[watts.length];
-      for (int minute = nowMinute; device < candidate.length && minute < watts.length; minute++) {
+      int[] own = new int[draft.tasks().getSetpointEnd(device)];
+      for (int minute = nowMinute; device < candidate.length && minute < own.length; minute++) {
         own[minute] = candidate[device][minute];
         watts[minute] += own[minute];
       }

@@ -50,7 +50,8 @@ async function fetchOverview() {
   const isValid = /^\d{4}-\d\d-\d\d$/.test(requestedDate) && Date.parse(requestedDate) > 0;
   const date = isValid ? addDays(requestedDate, 0) : addDays(today, 1);
   const planning = await fetchJson(`${getAgentPath(agentId)}/planning/${date}`);
-  const [day, currentDay, schedule, nextSchedule] = await Promise.all([
+  const [{ devices }, day, currentDay, schedule, nextSchedule] = await Promise.all([
+    fetchJson(`${getAgentPath(agentId)}/devices`),
     fetchDay(agentId, date),
     date > today ? fetchDay(agentId, today) : undefined,
     ...[date, addDays(date, 1)].map((scheduleDate) => fetchJson(`${getAgentPath(agentId)}/schedule?date=${scheduleDate}`)),
@@ -64,7 +65,7 @@ async function fetchOverview() {
   const history = session.overview?.historyKey === historyKey
     ? session.overview.history
     : (await fetchJson(`${getAgentPath(agentId)}/days`)).days.filter((past) => past.date < today);
-  return { status, agentId, today, date, planning, day, currentDay, slots, isOptedOut, historyKey, history };
+  return { status, agentId, today, date, planning, devices, day, currentDay, slots, isOptedOut, historyKey, history };
 }
 
 /** Names the failed choices that the displayed day does not show. */
@@ -125,6 +126,7 @@ function renderOverview(overview) {
   const hasSignedIn = getElement("content").hidden;
   getElement("content").hidden = false;
   renderStatus(overview);
+  renderDevices(overview);
   const name = findDayName(date, status) ?? formatTime(date, "UTC", { weekday: "long" });
   updateChildren("title", [name[0].toUpperCase() + name.slice(1)]);
   updateChildren("subtitle", [formatTime(date, "UTC", { dateStyle: "full" })]);
@@ -222,14 +224,16 @@ function signOut(message) {
 
 // Listeners are on the document, because signing out replaces the content.
 const ACTIONS = {
+  ...DEVICE_ACTIONS,
   signOut: () => signOut(""),
   changeDay: (dayCount) => { location.hash = addDays(session.overview.date, Number(dayCount)); },
   setOptOut: (value) => setOptOut(value === "true"),
 };
-document.addEventListener("click", ({ target }) => ACTIONS[target.dataset.action]?.(target.value));
+document.addEventListener("click", ({ target }) => ACTIONS[target.dataset.action]?.(target.value, target));
 document.addEventListener("change", ({ target }) => {
   if (target.id === "agent") {
     Object.assign(session, { agentId: target.value, comparedIndex: undefined });
+    if (getElement("add-device").hidden) showDeviceForm();
     pollHost();
   } else if (target.name === "compared") {
     session.comparedIndex = Number(target.value);

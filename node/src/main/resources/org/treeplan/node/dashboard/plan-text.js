@@ -131,7 +131,7 @@ function createDeviceLists(overview) {
     ...[...names].map((name) => {
       const [title, describePower] = describeSetpoint(name);
       const slots = overview.slots.map((slot) => ({ ...slot, watts: slot.setpoints?.[name] }));
-      return [title, findPeriods(slots).map((period) => `${formatPeriod(period, overview)}: ${describePower(period)}`)];
+      return [overview.devices.find((device) => device.setpoint === name)?.name ?? title, findPeriods(slots).map((period) => `${formatPeriod(period, overview)}: ${describePower(period)}`)];
     }),
     ["Settings", settings],
   ].filter(([, sentences]) => sentences.length > 0).flatMap(([title, sentences]) =>

@@ -8,9 +8,10 @@ const emptyContent = getElement("content").cloneNode(true);
 
 let clockOffsetMillis = 0;
 
-async function fetchResponse(path, method = "GET", headers = {}) {
+async function fetchResponse(path, method = "GET", headers = {}, body = undefined) {
   const response = await fetch(`v1/${path}`, {
     method,
+    body,
     headers: { Authorization: `Bearer ${TOKEN_STORAGE.getItem(TOKEN_KEY)}`, ...headers },
     signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS),
     cache: "no-store",

@@ -180,6 +180,18 @@ class DevicesTest extends HomeRoutesFixture {
   }
 
   @Test
+  void aHeatPumpHasNoSetpointOutsideItsPlannedDays() throws IOException {
+    String pump =
+        "{'type':'heat_pump','power_watts':1000,'max_power_watts':2000,'max_pause':'PT2H','months':[2]}";
+    setHour(24 * 26 + 1);
+
+    assertThat(putDevice("pump", pump).get("planned_dispatches")).hasSize(1);
+
+    assertThat(sendRequest("GET", "schedule?date=2027-03-01", "").findValues("setpoints"))
+        .isEmpty();
+  }
+
+  @Test
   void aForecastReplacesTheScaledProfile() throws IOException {
     setHour(-1);
     putDevice("house", "{'type':'base_load','daily_kwh':24}");

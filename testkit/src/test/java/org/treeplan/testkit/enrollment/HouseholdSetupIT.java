@@ -3,11 +3,15 @@ package org.treeplan.testkit.enrollment;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.microsoft.playwright.Dialog;
+import com.microsoft.playwright.assertions.PlaywrightAssertions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
+import java.time.LocalTime;
 import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -68,6 +72,7 @@ class HouseholdSetupIT {
       browser.assertText("#progress", "has not opened the planning");
       browser.assertText("#next-step", "send its plans");
       browser.saveScreenshot("household-first-day");
+      verifyDevices(browser);
 
       browser.page.click("#sign-out");
       browser.signIn(token);
@@ -96,6 +101,46 @@ class HouseholdSetupIT {
         .singleElement()
         .satisfies(
             row -> assertThat(row.get("letter")).contains("100%s", "--token " + row.get("token")));
+  }
+
+  private static void verifyDevices(TestBrowser browser) {
+    browser.page.click("#add-device");
+    browser.page.fill("#device-form [name=energy_kwh]", "200");
+    browser.page.click("#save-device");
+    browser.assertText("#device-note", "at most 96.2 kWh");
+    browser.page.fill("#device-form [name=energy_kwh]", "22.2");
+    browser.usePhoneViewport();
+    browser.saveScreenshot("household-device-form");
+    browser.page.click("#save-device");
+    browser.assertText("#device-list", "Runs tomorrow at 18:00 until 21:00, at 7.4 kW");
+    browser.assertText("#devices", "car18:00 to 21:00: runs at 7.4 kW");
+
+    for (String type : List.of("shiftable", "heat_pump", "base_load")) {
+      browser.page.click("#add-device");
+      browser.page.selectOption("#device-type", type);
+      browser.page.click("#save-device");
+      browser.assertText("#device-note", "Saved");
+    }
+    browser.assertText("#device-list", "Runs tomorrow at 10:00 until 12:00, at 2 kW");
+    browser.page.click("[aria-label='Edit: boiler']");
+    browser.page.fill("#device-form [name=duration]", "90");
+    browser.page.click("#save-device");
+    browser.assertText("#device-list", "Runs tomorrow at 10:00 until 11:30, at 2 kW");
+
+    browser.page.click("[aria-label='Plugged in…: car']");
+    browser.page.fill("#plug-energy", "4.5");
+    browser.page.fill(
+        "#plug-departure",
+        LocalTime.now(ZoneOffset.UTC).plusHours(5).truncatedTo(ChronoUnit.MINUTES).toString());
+    browser.page.click("#save-plug-in");
+    browser.assertText("#device-list", "Needs 4.5 kWh");
+    browser.usePhoneViewport();
+    browser.saveScreenshot("household-devices");
+
+    browser.page.onceDialog(Dialog::accept);
+    browser.page.click("[aria-label='Edit: boiler']");
+    browser.page.click("#remove-device");
+    PlaywrightAssertions.assertThat(browser.page.locator("#device-list h3")).hasCount(3);
   }
 
   /** The host executes the exchange, and the page gets a network error instead of the response. */
