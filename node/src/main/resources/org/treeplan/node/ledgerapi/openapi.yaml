@@ -695,7 +695,7 @@ components:
         classic: {type: boolean, description: "Plain I-EPOS. Reveals plans, so enrolled homes refuse it."}
         reshuffle: {type: boolean, description: "With classic: continue on a new tree after a stall."}
         fanout: {type: integer, minimum: 1, description: Children per tree node.}
-        cohort_size: {type: integer, minimum: 1, description: Agents per tree node.}
+        cohort_size: {type: integer, minimum: 1, description: Agents per tree node. Cohorts of a private run grow rather than number over about 512.}
         min_movers: {type: integer, minimum: 1, description: Fewest changed plans in an unmasked sum. An amendment defaults to that of the amended run.}
         max_iterations: {type: integer, minimum: 1}
         seed: {type: integer, format: int64, description: Determines cohorts and tree roles if the roster has only stand-ins.}
