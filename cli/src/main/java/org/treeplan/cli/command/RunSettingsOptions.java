@@ -32,7 +32,8 @@ public final class RunSettingsOptions {
   @Option(
       names = "--cohort-size",
       paramLabel = "N",
-      description = "Minimum agents per tree node (default: " + TreeSettings.DEFAULT_COHORT_SIZE + ").")
+      description =
+          "Minimum agents per tree node (default: " + TreeSettings.DEFAULT_COHORT_SIZE + ").")
   private @Nullable Integer cohortSize;
 
   @Option(

@@ -18,11 +18,9 @@ import org.treeplan.protocol.attendance.SoftwareInventory;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.CommittedTokens;
 import org.treeplan.protocol.message.MemberStatus;
-import org.treeplan.protocol.registry.Registry;
 import org.treeplan.protocol.run.TreeHealth;
 import org.treeplan.protocol.runtime.SoftwareReport;
 import org.treeplan.protocol.schema.Codec;
-import org.treeplan.protocol.timing.Timeouts;
 import org.treeplan.protocol.token.TokenTable;
 
 /**
@@ -126,10 +124,7 @@ final class AttendanceRecorder {
     if (startedNanos.isEmpty() && committed.round() >= 0) {
       startedNanos = OptionalLong.of(nowNanos);
     }
-    // Hosts probe less often the more of them there are.
-    silenceTimeoutNanos =
-        Timeouts.MAX_LATENCY_NANOS
-            + Timeouts.computeQueueingNanos(run.getState().readRegistry(Registry::getHostCount));
+    silenceTimeoutNanos = run.getHostSilenceNanos();
     Map<Observation, IntStream.Builder> changedAgents = new LinkedHashMap<>();
     SoftwareReport.HostGroup group = null;
     for (int agent = start; agent < end; agent++) {

@@ -18,12 +18,14 @@ import org.treeplan.protocol.message.Call;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.privacy.OpeningPolicy;
 import org.treeplan.protocol.privacy.RosterPolicy;
+import org.treeplan.protocol.registry.Registry;
 import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.runtime.CancellableScheduler;
 import org.treeplan.protocol.runtime.RefusedException;
 import org.treeplan.protocol.runtime.Scheduler;
 import org.treeplan.protocol.timing.FailureDetector;
 import org.treeplan.protocol.timing.RootLease;
+import org.treeplan.protocol.timing.Timeouts;
 import org.treeplan.protocol.topology.RosterIndex;
 import org.treeplan.protocol.topology.ZoneIndex;
 
@@ -126,6 +128,12 @@ final class CoordinatedRun {
   /** Returns the agents that have a gateway, which the caller must not modify. */
   BitSet getConnectedAgents() {
     return connectedAgents.selectAgents(routes.getConnectedHosts());
+  }
+
+  /** Returns how long a host may be silent during a run. Many hosts probe less often. */
+  long getHostSilenceNanos() {
+    return Timeouts.MAX_LATENCY_NANOS
+        + Timeouts.computeQueueingNanos(getState().readRegistry(Registry::getHostCount));
   }
 
   String getAgentId(int agent) {

@@ -159,7 +159,10 @@ final class Layout {
   List<Party> prepareHolders(int cohort, boolean needsThem) {
     List<Party> holderSet = new ArrayList<>();
     for (Seat seat : seats.get(cohort)) {
-      if (seat.agent == VACANT || seat.isDisputed || needsReplacement(cohort, seat.agent)) {
+      if (seat.agent == VACANT
+          || seat.isDisputed
+          || needsReplacement(cohort, seat.agent)
+          || (needsThem && isHostSilent(seat.agent))) {
         fillSeat(cohort, seat);
       }
       if (seat.agent == VACANT) {
@@ -206,9 +209,15 @@ final class Layout {
     if (!run.attendance.canTakeRole(agent)) {
       return UNFIT;
     }
-    return (run.hasVerdict(agent, FailureDetector::isSuspected) ? 4 : 0)
+    return (run.hasVerdict(agent, FailureDetector::isSuspected) || isHostSilent(agent) ? 4 : 0)
         + (run.attendance.isPrompt(agent) ? 0 : 2)
         + (seatCountsByAgent[agent] > 0 || agent == run.root ? 1 : 0);
+  }
+
+  /** A home that has lost power is polled by no idle root, and its connection stays open. */
+  private boolean isHostSilent(int agent) {
+    return !run.routes.isActiveSince(
+        run.getHost(agent), run.scheduler.getNanoTime() - run.getHostSilenceNanos());
   }
 
   private boolean needsReplacement(int cohort, int holder) {

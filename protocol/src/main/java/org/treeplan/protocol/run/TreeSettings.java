@@ -8,8 +8,8 @@ import org.treeplan.protocol.privacy.OpeningPolicy;
  * The shape and timing of a run's tree.
  *
  * @param fanout children per tree node
- * @param cohortSize agents per tree node; a small roster is still split into two cohorts, and
- *     those of a large private run are larger
+ * @param cohortSize agents per tree node; a small roster is still split into two cohorts, and those
+ *     of a large private run are larger
  * @param minMovers the fewest nonzero deltas in a sum that may be opened
  * @param seed determines cohorts and role holders in a roster of stand-ins, and the noise of the
  *     search

@@ -18,6 +18,7 @@ import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.RoleResult;
 import org.treeplan.protocol.message.RoleTask;
 import org.treeplan.protocol.message.Scope;
+import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.TreeSettings;
 import org.treeplan.protocol.runtime.Peers;
 import org.treeplan.testkit.simulation.ClusterShape;
@@ -145,6 +146,38 @@ class CoordinationTest {
     assertThat(epochs).containsExactly(1);
   }
 
+  @Test
+  void aHolderThatHasLostPowerBeforeTheGateIsReplacedBeforeTheFirstMove() {
+    int[] deadHost = {-1};
+    List<Integer> holderHosts = new ArrayList<>();
+    observeMessages(
+        message -> {
+          if (message instanceof Message.RelayPoll relay && !relay.cohorts().isEmpty()) {
+            List<Integer> hosts =
+                relay.cohorts().stream()
+                    .flatMap(cohort -> cohort.holders().stream())
+                    .map(holder -> simulation.getShape().getHost(holder.agent()))
+                    .toList();
+            if (relay.poll().kind() == IterationKind.UPDATE && deadHost[0] < 0) {
+              deadHost[0] = hosts.get(0);
+              simulation
+                  .getEvents()
+                  .schedule(
+                      2 * SECOND, () -> simulation.getMachine(deadHost[0]).crashFor(60 * SECOND));
+            } else if (relay.poll().kind() == IterationKind.MOVE && holderHosts.isEmpty()) {
+              holderHosts.addAll(hosts);
+            }
+          }
+        });
+    RunRequest request = createRequest(/* cohortSize= */ 100, /* finalizeWhenConverged= */ false);
+    cluster.openRunWithPlans(request.withGateClosure(request.startAtMillis() + 15_000));
+
+    simulation.startMachines();
+    simulation.getEvents().runUntil(() -> !holderHosts.isEmpty(), 60 * SECOND);
+
+    assertThat(holderHosts).isNotEmpty().doesNotContain(deadHost[0]);
+  }
+
   private long getNanos() {
     return simulation.getEvents().getNanos();
   }
@@ -180,14 +213,17 @@ class CoordinationTest {
         });
   }
 
+  private RunRequest createRequest(int cohortSize, boolean finalizeWhenConverged) {
+    return cluster.createRequest(
+        TreeSettings.create(12, cohortSize, 4, 1),
+        new SearchSettings(Objective.of("peak"), 30, false),
+        10 * SECOND,
+        120 * SECOND,
+        finalizeWhenConverged);
+  }
+
   private void executeRun(int cohortSize) {
-    cluster.openRunWithPlans(
-        cluster.createRequest(
-            TreeSettings.create(12, cohortSize, 4, 1),
-            new SearchSettings(Objective.of("peak"), 30, false),
-            10 * SECOND,
-            120 * SECOND,
-            true));
+    cluster.openRunWithPlans(createRequest(cohortSize, /* finalizeWhenConverged= */ true));
     new Scenario(cluster, 30 * SECOND).execute();
   }
 }
