@@ -1,8 +1,8 @@
 package org.treeplan.protocol.attendance;
 
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -31,22 +31,31 @@ public final class SoftwareInventory {
     return reports;
   }
 
-  /** Returns disjoint groups. A host that is connected anywhere counts as compatible. */
+  /**
+   * Returns one group per version, all disjoint. A host that is connected anywhere counts as
+   * compatible.
+   */
   public List<SoftwareReport.HostGroup> listHostGroups(long nowMillis) {
-    List<SoftwareReport.HostGroup> compatibleFirst =
-        getReports(nowMillis).values().stream()
-            .flatMap(report -> report.groups().stream())
-            .sorted(Comparator.comparing(group -> !group.isCompatible()))
-            .toList();
-    List<SoftwareReport.HostGroup> disjoint = new ArrayList<>();
+    Map<List<?>, SoftwareReport.HostGroup> merged = new LinkedHashMap<>();
+    getReports(nowMillis).values().stream()
+        .flatMap(report -> report.groups().stream())
+        .sorted(Comparator.comparing(group -> !group.isCompatible()))
+        .forEach(
+            group ->
+                merged
+                    .computeIfAbsent(
+                        List.of(group.version(), group.isCompatible()),
+                        unused ->
+                            new SoftwareReport.HostGroup(
+                                group.version(), group.isCompatible(), new BitSet()))
+                    .hosts()
+                    .or(group.hosts()));
     BitSet listedHosts = new BitSet();
-    for (SoftwareReport.HostGroup group : compatibleFirst) {
-      BitSet hosts = (BitSet) group.hosts().clone();
-      hosts.andNot(listedHosts);
-      listedHosts.or(hosts);
-      disjoint.add(new SoftwareReport.HostGroup(group.version(), group.isCompatible(), hosts));
+    for (SoftwareReport.HostGroup group : merged.values()) {
+      group.hosts().andNot(listedHosts);
+      listedHosts.or(group.hosts());
     }
-    return disjoint;
+    return List.copyOf(merged.values());
   }
 
   /** Returns the group of {@code host} in a result of {@link #listHostGroups}. */
