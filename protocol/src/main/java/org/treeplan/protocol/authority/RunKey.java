@@ -42,9 +42,10 @@ public final class RunKey {
   }
 
   /** Returns the mask key of {@code member} and {@code holder}; this agent is one of the two. */
-  public byte[] agreeMaskKey(byte[] peerPublicKey, int layout, int member, int holder) {
+  public byte[] agreeMaskKey(
+      byte[] peerPublicKey, int layout, int cohort, int memberIndex, int member, int holder) {
     byte[] sharedSecret = cryptography.agreeSecret(privateKey, peerPublicKey);
-    return Keys.deriveKey(sharedSecret, "mask", run, layout, member, holder);
+    return Keys.deriveKey(sharedSecret, "mask", run, layout, cohort, memberIndex, member, holder);
   }
 
   /** Seals {@code content} as this agent's output in {@code scope}. */

@@ -81,7 +81,12 @@ final class CheckStep {
     return new RoleCalls.Assignment(
         list.cohort().holders().get(side),
         new RoleTask.CheckList(
-            context.createScope(sum.cohort()), memberIndexes, list.nonceAges(), newKeys, side),
+            context.createScope(sum.cohort()),
+            memberIndexes,
+            list.nonceAges(),
+            newKeys,
+            newKeyRows,
+            side),
         () ->
             newKeyRows.stream().forEach(row -> deliveredKeyIds[memberIndexes[row]] = keyIds[row]));
   }

@@ -400,7 +400,9 @@ public final class HostNode implements HostQueries {
     long key = loaded.spec().key();
     List<Consumer<HostedRun>> queued = Objects.requireNonNull(loadingRuns.remove(key));
 
-    RunSpec spec = loaded.spec();
+    RunSpec spec =
+        loaded.createHostSpec(
+            host, identities.stream().mapToInt(AgentIdentity::getNumber).min().orElse(0));
     RosterPolicy policy =
         new RosterPolicy(
             new RosterIndex(spec.roster(), loaded.firstEnrolledHost()), spec.request().tree());

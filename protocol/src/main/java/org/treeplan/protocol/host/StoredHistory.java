@@ -74,8 +74,10 @@ final class StoredHistory implements RunHistory {
 
   @Override
   public Token getInheritedToken(int index) {
-    int row = Arrays.binarySearch(definition.inheritingAgents(), index);
-    return row < 0 ? Token.STANDARD_PROFILE : definition.inheritedTokens().get(row);
+    int row = Arrays.binarySearch(definition.indexes(), index);
+    return row < 0 || definition.inheritedTokens().getSize() == 0
+        ? Token.STANDARD_PROFILE
+        : definition.inheritedTokens().get(row);
   }
 
   @Override

@@ -26,14 +26,18 @@ import org.treeplan.protocol.message.Request;
 import org.treeplan.protocol.registry.AgentRecord;
 import org.treeplan.protocol.registry.Registry;
 import org.treeplan.protocol.run.Conversion;
+import org.treeplan.protocol.run.OwnZones;
 import org.treeplan.protocol.run.Round;
 import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.run.RunSpec;
+import org.treeplan.protocol.runtime.LruCache;
 import org.treeplan.protocol.runtime.Peers;
 import org.treeplan.protocol.runtime.RefusedException;
 import org.treeplan.protocol.token.Token;
 import org.treeplan.protocol.token.TokenTable;
+import org.treeplan.protocol.topology.Roster;
 import org.treeplan.protocol.topology.RosterIndex;
+import org.treeplan.protocol.topology.ZoneIndex;
 
 /** Authorizes and serves the requests of hosts. A host can act only for its own agents. */
 final class HostRequests {
@@ -41,6 +45,10 @@ final class HostRequests {
       (24 << 10) + 3 * Integer.BYTES * PlanSet.MAX_SLOT_COUNT;
   private static final int MAX_NAME_LENGTH = 256;
 
+  private record RunIndex(Roster compactRoster, ZoneIndex zones) {}
+
+  private final LruCache<Long, RunIndex> indexesByRun =
+      new LruCache<>(RunCatalog.MAX_UNFINISHED_RUNS);
   private final QueryBarrier barrier;
   private final LedgerState state;
   private final BackupQueue backupQueue;
@@ -96,7 +104,7 @@ final class HostRequests {
       List<Message.Caller> callers, Query query, Registry registry) {
     int[] hosts = callers.stream().mapToInt(Message.Caller::host).toArray();
     Reply reply = state.readRuns(runs -> answerSharedQuery(hosts, query, runs));
-    int[] numbers = listRowAgents(reply);
+    int[] numbers = state.readRuns(runs -> listRowAgents(reply, runs));
     List<Message.Recipient> recipients = new ArrayList<>();
     int end = 0;
     for (Message.Caller caller : callers) {
@@ -113,10 +121,10 @@ final class HostRequests {
     return new Message.GroupReply(reply, recipients);
   }
 
-  private static int[] listRowAgents(Reply reply) {
+  private static int[] listRowAgents(Reply reply, RunCatalog runs) {
     if (reply instanceof Reply.Spec definition) {
-      return Arrays.stream(definition.inheritingAgents())
-          .map(definition.spec().createRosterIndex()::getAgentNumber)
+      return Arrays.stream(definition.indexes())
+          .map(runs.getByKey(definition.spec().key()).getRosterIndex()::getAgentNumber)
           .toArray();
     }
     return reply instanceof Reply.Tokens tokens ? tokens.agents() : new int[0];
@@ -255,15 +263,31 @@ final class HostRequests {
     run.requireUnfinished();
     RunSpec spec = run.getSpec();
     Optional<RunRecord> base = spec.request().findBase().map(runs::getByKey);
-    RosterIndex roster = state.createRosterIndex(spec.roster());
-    int[] numbers = base.isEmpty() ? new int[0] : listAgentNumbers(hosts, roster);
+    RunIndex index = getIndex(run);
+    int[] numbers = listAgentNumbers(hosts, run.getRosterIndex());
+    int[] indexes = Arrays.stream(numbers).map(run.getRosterIndex()::findIndex).toArray();
+    int[] zoned = spec.getGrid().getZoneCount() > 1 ? indexes : new int[0];
     return new Reply.Spec(
-        spec.withoutUncheckedNodes(),
+        spec.withAgents(
+            index.compactRoster(),
+            spec.runGrid().toHostCopy(new OwnZones(0, new int[0], new int[0]))),
         state.getFirstEnrolledHost(),
         Grant.computeCommitment(environment.key().deriveSeedShare(spec.key())),
-        Arrays.stream(numbers).map(roster::findIndex).toArray(),
+        indexes,
+        Arrays.stream(zoned).map(index.zones()::getZone).toArray(),
+        Arrays.stream(zoned).map(index.zones()::getRank).toArray(),
         base.map(result -> result.selectLatestTokens(numbers)).orElse(TokenTable.create(0)),
         runs.listRecordedKeys(spec.request().date()));
+  }
+
+  private RunIndex getIndex(RunRecord run) {
+    RunSpec spec = run.getSpec();
+    return indexesByRun.computeIfAbsent(
+        spec.key(),
+        unused -> {
+          int standInCount = state.createRosterIndex(spec.roster()).getStandInCount();
+          return new RunIndex(spec.roster().compactFrom(standInCount), spec.createZoneIndex());
+        });
   }
 
   /** Returns the ascending numbers of the agents of {@code hosts} that are in {@code roster}. */
@@ -294,7 +318,7 @@ final class HostRequests {
 
   private Reply describeJoin(RunRecord run, int agent) {
     RunSpec spec = run.getSpec();
-    int index = state.createRosterIndex(spec.roster()).findIndex(agent);
+    int index = run.getRosterIndex().findIndex(agent);
     long nowMillis = environment.wallClockMillis().getAsLong();
     return new Reply.Join(
         spec.key(),
@@ -315,7 +339,7 @@ final class HostRequests {
     if (round.isFinal() && query.cachedRun().equals(Optional.of(spec.key()))) {
       return new Reply.Done();
     }
-    RosterIndex roster = state.createRosterIndex(spec.roster());
+    RosterIndex roster = run.getRosterIndex();
     int[] numbers = listAgentNumbers(hosts, roster);
     int[] indexes = Arrays.stream(numbers).map(roster::findIndex).toArray();
     TokenTable tokens = run.getTokens(round, indexes);

@@ -140,8 +140,7 @@ public final class LedgerNode {
    */
   public List<RunSpec> checkRuns() {
     long nowMillis = environment.wallClockMillis().getAsLong();
-    List<RunSpec> unfinished =
-        state.readRuns(runs -> runs.listUnfinished().stream().map(RunRecord::getSpec).toList());
+    List<RunSpec> unfinished = state.listUnfinishedSpecs();
 
     if (!environment.ledger().isLeader()) {
       announced = Optional.empty();

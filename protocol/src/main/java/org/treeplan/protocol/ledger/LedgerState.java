@@ -282,6 +282,10 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
     return firstEnrolledHost;
   }
 
+  public synchronized List<RunSpec> listUnfinishedSpecs() {
+    return runs.listUnfinished().stream().map(RunRecord::getSpec).toList();
+  }
+
   public synchronized int getEpoch(long run) {
     return runs.getByKey(run).getEpoch();
   }

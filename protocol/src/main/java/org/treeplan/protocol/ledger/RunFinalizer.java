@@ -63,7 +63,7 @@ final class RunFinalizer {
   }
 
   private boolean awaitsBackups(RunRecord run) {
-    RosterIndex roster = state.createRosterIndex(run.getSpec().roster());
+    RosterIndex roster = run.getRosterIndex();
     int size = roster.getSize();
     for (int offset = 0; offset < size; offset++) {
       int index = (lastAwaitedIndex + offset) % size;

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.protocol.attendance.AgentStatus;
 import org.treeplan.protocol.attendance.AttendanceTable;
@@ -73,6 +74,7 @@ final class RunRecord {
   private final long historyKey;
 
   private RunSpec spec;
+  private @Nullable RosterIndex rosterIndex;
   private RunState state = RunState.JOINING;
   private RoundLog rounds = new RoundLog(new ArrayList<>());
 
@@ -216,6 +218,16 @@ final class RunRecord {
 
   RunSpec getSpec() {
     return spec;
+  }
+
+  /**
+   * Returns {@link RunSpec#createRosterIndex}, which takes time in proportion to the removed homes.
+   */
+  RosterIndex getRosterIndex() {
+    if (rosterIndex == null) {
+      rosterIndex = spec.createRosterIndex();
+    }
+    return rosterIndex;
   }
 
   RunRequest getRequest() {
@@ -602,7 +614,7 @@ final class RunRecord {
    * Returns the tokens of {@code agentNumbers}, without tags. Others than the roster's have none.
    */
   TokenTable selectLatestTokens(int[] agentNumbers) {
-    RosterIndex roster = spec.createRosterIndex();
+    RosterIndex roster = getRosterIndex();
     TokenTable selected = TokenTable.create(agentNumbers.length);
     for (int row = 0; row < agentNumbers.length; row++) {
       int index = roster.findIndex(agentNumbers[row]);
@@ -659,6 +671,7 @@ final class RunRecord {
     attendance = attendance.withoutAgents();
     conversion = conversion.map(Conversion::withoutArchive);
     spec = spec.withoutAgents();
+    rosterIndex = null;
   }
 
   Optional<Round> findLatestRound() {

@@ -64,7 +64,16 @@ final class ReplyMasker {
             side,
             context
                 .getKey()
-                .agreeMaskKey(holder.publicKey(), nextLayout, context.getIndex(), holder.agent()));
+                .agreeMaskKey(
+                    holder.publicKey(),
+                    nextLayout,
+                    poll.cohort(),
+                    context
+                        .getAuthority()
+                        .getTopology(nextLayout)
+                        .getMemberIndex(context.getIndex()),
+                    context.getIndex(),
+                    holder.agent()));
         holderKeyIds[side] = keyId;
       }
     }

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.treeplan.protocol.authority.Grant;
@@ -11,12 +12,15 @@ import org.treeplan.protocol.registry.GatewayRecord;
 import org.treeplan.protocol.registry.HostRecord;
 import org.treeplan.protocol.registry.Registry;
 import org.treeplan.protocol.registry.ReplicaRecord;
+import org.treeplan.protocol.run.OwnZones;
 import org.treeplan.protocol.run.RunArchive;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.runtime.RefusedException;
 import org.treeplan.protocol.token.Token;
 import org.treeplan.protocol.token.TokenTable;
+import org.treeplan.protocol.topology.Roster;
+import org.treeplan.protocol.topology.RosterIndex;
 
 /** The ledger's answer to a {@link Request}. */
 public sealed interface Reply {
@@ -44,33 +48,62 @@ public sealed interface Reply {
   record Opened(String id) implements Reply {}
 
   /**
-   * A run's definition.
+   * A run's definition, with one row for each agent of the host that is on the roster.
    *
+   * @param spec equal for all hosts, and incomplete until {@link #createHostSpec}
    * @param firstEnrolledHost lower host numbers are stand-ins
    * @param seedCommitment see {@link Grant}
-   * @param inheritingAgents in an amendment, the roster indexes of the host's agents
-   * @param inheritedTokens their tokens in the result that is amended
+   * @param indexes by row, the roster index
+   * @param zones by row; like {@code zoneRanks} empty without a grid
+   * @param inheritedTokens by row, the token in the result that is amended; otherwise empty
    * @param recordedRuns the keys of the date's runs that no restore has lost or abandoned
    */
   record Spec(
       RunSpec spec,
       int firstEnrolledHost,
       byte[] seedCommitment,
-      int[] inheritingAgents,
+      int[] indexes,
+      int[] zones,
+      int[] zoneRanks,
       TokenTable inheritedTokens,
       long[] recordedRuns)
       implements Reply {
     @Override
     public Reply selectRows(int start, int end, int[] fallbackWatts) {
-      return inheritingAgents.length == 0
-          ? this
-          : new Spec(
-              spec,
-              firstEnrolledHost,
-              seedCommitment,
-              Arrays.copyOfRange(inheritingAgents, start, end),
-              inheritedTokens.select(IntStream.range(start, end).toArray()).withoutTags(),
-              recordedRuns);
+      UnaryOperator<int[]> select =
+          column -> column.length == 0 ? column : Arrays.copyOfRange(column, start, end);
+      return new Spec(
+          spec,
+          firstEnrolledHost,
+          seedCommitment,
+          select.apply(indexes),
+          select.apply(zones),
+          select.apply(zoneRanks),
+          inheritedTokens.getSize() == 0
+              ? inheritedTokens
+              : inheritedTokens.select(IntStream.range(start, end).toArray()).withoutTags(),
+          recordedRuns);
+    }
+
+    /**
+     * Returns the run as host number {@code host} sees it: right about its own agents, the lowest
+     * of which has {@code firstAgentNumber}, and about the indexes and hosts of the others, but not
+     * about their numbers or zones.
+     */
+    public RunSpec createHostSpec(int host, int firstAgentNumber) {
+      Roster roster = spec.roster();
+      int standInCount = new RosterIndex(roster, firstEnrolledHost).getStandInCount();
+      if (host >= firstEnrolledHost && standInCount < roster.getAgentCount()) {
+        // Without a row, the numbers must not include that of this host's agent.
+        roster =
+            indexes.length > 0
+                ? roster.restoreNumber(indexes[0], firstAgentNumber)
+                : roster.restoreNumber(standInCount, firstAgentNumber + 1);
+      }
+      return spec.withAgents(
+          roster,
+          spec.runGrid()
+              .toHostCopy(new OwnZones(indexes.length > 0 ? indexes[0] : 0, zones, zoneRanks)));
     }
   }
 

@@ -1,5 +1,6 @@
 package org.treeplan.protocol.message;
 
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -23,9 +24,15 @@ public sealed interface RoleTask {
    * @param nonceAges per member, the iteration minus the reply's nonce; 0 unless it is late
    * @param side the rank of this holder among those of the cohort
    * @param newKeys the listed members whose current key the holder may not have
+   * @param newKeyRows their indexes in {@code memberIndexes}
    */
   record CheckList(
-      Scope scope, int[] memberIndexes, long[] nonceAges, List<Party> newKeys, int side)
+      Scope scope,
+      int[] memberIndexes,
+      long[] nonceAges,
+      List<Party> newKeys,
+      BitSet newKeyRows,
+      int side)
       implements RoleTask {}
 
   /** Where a holder's masks go. */

@@ -2,6 +2,7 @@ package org.treeplan.protocol.run;
 
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -12,11 +13,12 @@ import org.treeplan.core.grid.Grid;
  *
  * @param zoneSizes the agent count of each zone; empty without enforced nodes
  * @param zoneBits the zone of each roster index, in the fewest bits that hold every zone index,
- *     least significant first. Every host downloads it
+ *     least significant first
  * @param omittedNodeIds nodes that have enough homes, but whose totals would reveal a smaller group
  *     or do not follow from the amended result
  * @param smallNodeIds the other nodes that are not enforced
  * @param zoneMinMovers the {@code min_movers} of each zone; empty if all have that of the tree
+ * @param ownZones replaces {@code zoneBits} at a host
  */
 public record RunGrid(
     Grid grid,
@@ -24,7 +26,18 @@ public record RunGrid(
     BitSet zoneBits,
     List<String> omittedNodeIds,
     List<String> smallNodeIds,
-    int[] zoneMinMovers) {
+    int[] zoneMinMovers,
+    Optional<OwnZones> ownZones) {
+  public RunGrid(
+      Grid grid,
+      int[] zoneSizes,
+      BitSet zoneBits,
+      List<String> omittedNodeIds,
+      List<String> smallNodeIds,
+      int[] zoneMinMovers) {
+    this(grid, zoneSizes, zoneBits, omittedNodeIds, smallNodeIds, zoneMinMovers, Optional.empty());
+  }
+
   public static final RunGrid NONE =
       new RunGrid(Grid.NONE, new int[0], new BitSet(), List.of(), List.of(), new int[0]);
 
@@ -45,6 +58,9 @@ public record RunGrid(
   }
 
   public int getZone(int rosterIndex) {
+    if (ownZones.isPresent()) {
+      return ownZones.get().getZone(rosterIndex);
+    }
     int bitCount = countZoneBits(grid);
     int zone = 0;
     for (int bit = 0; bit < bitCount; bit++) {
@@ -89,9 +105,16 @@ public record RunGrid(
     return grid.isEmpty() ? ZoneTotals.NONE : ZoneTotals.of(totals);
   }
 
-  /** Returns what a host needs. A grid can have thousands of unchecked nodes. */
-  RunGrid withoutUncheckedNodes() {
-    return new RunGrid(grid, zoneSizes, zoneBits, List.of(), List.of(), zoneMinMovers);
+  /** Returns what a host needs. It lacks the other agents' zones and the unchecked nodes. */
+  public RunGrid toHostCopy(OwnZones own) {
+    return new RunGrid(
+        grid,
+        zoneSizes,
+        new BitSet(),
+        List.of(),
+        List.of(),
+        zoneMinMovers,
+        Optional.of(own).filter(unused -> grid.getZoneCount() > 1));
   }
 
   public RunGrid addOmittedNodes(List<String> ids) {

@@ -80,11 +80,16 @@ public record RunSpec(
   }
 
   public ZoneIndex createZoneIndex() {
-    return new ZoneIndex(roster.getAgentCount(), getGrid().getZoneCount(), runGrid::getZone);
+    return runGrid
+        .ownZones()
+        .map(own -> new ZoneIndex(runGrid.zoneSizes(), own::getZone, own::getRank))
+        .orElseGet(
+            () ->
+                new ZoneIndex(roster.getAgentCount(), getGrid().getZoneCount(), runGrid::getZone));
   }
 
-  public RunSpec withoutUncheckedNodes() {
-    return copyWith(request, roster, runGrid.withoutUncheckedNodes());
+  public RunSpec withAgents(Roster otherRoster, RunGrid otherGrid) {
+    return copyWith(request, otherRoster, otherGrid);
   }
 
   /** Returns this without the parts that grow with the roster. */

@@ -1,12 +1,13 @@
 package org.treeplan.protocol.topology;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 
 /**
  * The frozen set of agents in a run, as ranges of agent numbers in ascending order. An agent's
- * roster index is its rank in that order. Every host downloads it, so its size must not follow the
- * host count.
+ * roster index is its rank in that order. A host gets a copy that is {@link #compactFrom
+ * compacted}.
  */
 public record Roster(List<Range> ranges) {
   /** Consecutively numbered agents that fill consecutively numbered hosts. */
@@ -34,6 +35,46 @@ public record Roster(List<Range> ranges) {
       }
     }
     ranges.add(new Range(firstAgent, agentCount, host, agentCount));
+  }
+
+  /**
+   * Renumbers the agents from roster index {@code start} on and their hosts consecutively, so that
+   * the size does not follow the removals. Each of them must have its own host. Roster indexes and
+   * role draws are unchanged.
+   */
+  public Roster compactFrom(int start) {
+    List<Range> kept = new ArrayList<>();
+    int remaining = start;
+    for (Range range : ranges) {
+      if (remaining < range.agentCount()) {
+        if (remaining > 0) {
+          kept.add(
+              new Range(range.firstAgent(), remaining, range.firstHost(), range.agentsPerHost()));
+        }
+        kept.add(
+            new Range(
+                range.firstAgent() + remaining,
+                getAgentCount() - start,
+                range.getHost(remaining),
+                1));
+        break;
+      }
+      kept.add(range);
+      remaining -= range.agentCount();
+    }
+    return new Roster(kept);
+  }
+
+  /** In a compacted roster, gives index {@code index} its true {@code agentNumber} again. */
+  public Roster restoreNumber(int index, int agentNumber) {
+    List<Range> split = new ArrayList<>(ranges);
+    Range last = split.remove(split.size() - 1);
+    int offset = index - (getAgentCount() - last.agentCount());
+    if (offset > 0) {
+      split.add(new Range(last.firstAgent(), offset, last.firstHost(), 1));
+    }
+    split.add(new Range(agentNumber, last.agentCount() - offset, last.getHost(offset), 1));
+    return new Roster(split);
   }
 
   public int getAgentCount() {

@@ -6,13 +6,26 @@ import java.util.function.IntUnaryOperator;
 /** The agents of each zone of a grid, by roster index. A single zone needs no table. Immutable. */
 public final class ZoneIndex {
   private final IntUnaryOperator zonesByAgent;
+  private final IntUnaryOperator ranksByAgent;
   private final int[] sizes;
 
   /** Per zone, its agents in ascending order; empty for a single zone. */
   private final int[][] agents;
 
+  /**
+   * Creates an index that knows only the agents that the two functions know, and has no {@link
+   * #getAgent}.
+   */
+  public ZoneIndex(int[] sizes, IntUnaryOperator zonesByAgent, IntUnaryOperator ranksByAgent) {
+    this.sizes = sizes;
+    this.zonesByAgent = zonesByAgent;
+    this.ranksByAgent = ranksByAgent;
+    agents = new int[0][];
+  }
+
   public ZoneIndex(int agentCount, int zoneCount, IntUnaryOperator zonesByAgent) {
     this.zonesByAgent = zonesByAgent;
+    ranksByAgent = this::searchRank;
     if (zoneCount == 1) {
       sizes = new int[] {agentCount};
       agents = new int[0][];
@@ -43,11 +56,15 @@ public final class ZoneIndex {
   }
 
   /** Returns the number of lower roster indexes in the zone of {@code agent}. */
-  int getRank(int agent) {
-    return agents.length == 0 ? agent : Arrays.binarySearch(agents[getZone(agent)], agent);
+  public int getRank(int agent) {
+    return sizes.length == 1 ? agent : ranksByAgent.applyAsInt(agent);
+  }
+
+  private int searchRank(int agent) {
+    return Arrays.binarySearch(agents[getZone(agent)], agent);
   }
 
   public int getAgent(int zone, int rank) {
-    return agents.length == 0 ? rank : agents[zone][rank];
+    return sizes.length == 1 ? rank : agents[zone][rank];
   }
 }

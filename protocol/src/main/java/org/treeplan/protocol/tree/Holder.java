@@ -61,7 +61,13 @@ public final class Holder {
       onResult.accept(sumMasks(list));
       return;
     }
-    list.newKeys().forEach(member -> context.runInBackground(() -> agreeKey(list.scope(), member)));
+    int[] rows =
+        list.newKeyRows().stream().filter(row -> row < list.memberIndexes().length).toArray();
+    for (int rank = 0; rank < Math.min(rows.length, list.newKeys().size()); rank++) {
+      Party member = list.newKeys().get(rank);
+      int memberIndex = list.memberIndexes()[rows[rank]];
+      context.runInBackground(() -> agreeKey(list.scope(), member, memberIndex));
+    }
     context.runInBackground(() -> onResult.accept(sumMasks(list)));
   }
 
@@ -225,16 +231,23 @@ public final class Holder {
     return context.getAuthority().permitsRole(role, task.scope().layout(), cohort, agent);
   }
 
-  private void agreeKey(Scope scope, Party member) {
-    int memberIndex = topology.getMemberIndex(member.agent());
+  /**
+   * The key depends on the cohort and {@code memberIndex}, so a false claim gives no member's mask.
+   */
+  private void agreeKey(Scope scope, Party member, int memberIndex) {
     int keyId = Party.computeKeyId(member.publicKey());
-    if (topology.getCohort(member.agent()) == scope.cohort() && keyIds[memberIndex] != keyId) {
+    if (memberIndex >= 0 && memberIndex < keyIds.length && keyIds[memberIndex] != keyId) {
       maskKeys.setKey(
           memberIndex,
           context
               .getKey()
               .agreeMaskKey(
-                  member.publicKey(), scope.layout(), member.agent(), context.getIndex()));
+                  member.publicKey(),
+                  scope.layout(),
+                  scope.cohort(),
+                  memberIndex,
+                  member.agent(),
+                  context.getIndex()));
       keyIds[memberIndex] = keyId;
       hidingMembers.set(
           memberIndex, context.getRosterPolicy().countsTowardMinMovers(member.agent()));

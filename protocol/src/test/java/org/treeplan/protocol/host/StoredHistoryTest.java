@@ -78,7 +78,14 @@ class StoredHistoryTest {
     CompletableFuture<RunHistory> loaded =
         StoredHistory.load(
             new Reply.Spec(
-                spec, ENROLLED_HOST, new byte[0], new int[0], TokenTable.create(0), recordedRuns),
+                spec,
+                ENROLLED_HOST,
+                new byte[0],
+                new int[0],
+                new int[0],
+                new int[0],
+                TokenTable.create(0),
+                recordedRuns),
             store.createEnvironment(scheduler, (agent, date) -> List.of()),
             host);
     scheduler.runFor(Duration.ZERO);

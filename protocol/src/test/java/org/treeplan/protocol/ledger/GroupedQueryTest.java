@@ -2,34 +2,18 @@ package org.treeplan.protocol.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.treeplan.protocol.authority.DropCounter;
-import org.treeplan.protocol.crypto.LedgerKey;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.Query;
 import org.treeplan.protocol.message.Reply;
-import org.treeplan.protocol.runtime.ManualScheduler;
-import org.treeplan.protocol.runtime.RecordingNetwork;
-import org.treeplan.protocol.runtime.ReplicatedLog;
 
 class GroupedQueryTest {
   private final TestLedger ledger = new TestLedger();
-  private final ManualScheduler scheduler = new ManualScheduler();
-  private final HostRequests requests =
-      new HostRequests(
-          new ReplicaEnvironment(
-              new Ledger(new ReadOnlyLog(), ledger.state),
-              new FixedKey(),
-              scheduler,
-              new RecordingNetwork(),
-              () -> ledger.nowMillis,
-              new DropCounter()));
+  private final TestQueries queries = new TestQueries(ledger);
 
   /** Host 2 is removed, 15 has not joined, 16 has a fallback curve, and 99 is unknown. */
   @Test
@@ -61,11 +45,11 @@ class GroupedQueryTest {
         IntStream.of(0, 2, 3, 15, 16, 17, 99)
             .mapToObj(host -> new Message.Caller(host, -host))
             .toList();
-    Message.GroupReply group = awaitResult(requests.serveGroup(callers, query));
+    Message.GroupReply group = queries.serveGroup(callers, query);
     assertThat(group.recipients()).map(Message.Recipient::caller).isEqualTo(callers);
     int start = 0;
     for (Message.Recipient recipient : group.recipients()) {
-      Reply expected = awaitResult(requests.serveRequest(recipient.caller().host(), query));
+      Reply expected = queries.serveRequest(recipient.caller().host(), query);
       int end = start + recipient.rowCount();
       assertThat(group.reply().selectRows(start, end, recipient.fallbackWatts()))
           .isInstanceOf(type)
@@ -75,38 +59,11 @@ class GroupedQueryTest {
     }
   }
 
-  private <T> T awaitResult(CompletableFuture<T> result) {
-    scheduler.runFor(Duration.ofSeconds(1));
-    assertThat(result).isDone();
-    return result.join();
-  }
-
-  private static final class FixedKey implements LedgerKey {
-    @Override
-    public byte[] sign(byte[] message) {
-      throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public byte[] deriveSeedShare(long run) {
-      return new byte[32];
-    }
-  }
-
-  private static final class ReadOnlyLog implements ReplicatedLog {
-    @Override
-    public CompletableFuture<byte[]> append(byte[] command) {
-      throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public CompletableFuture<Void> awaitReadBarrier() {
-      return CompletableFuture.allOf();
-    }
-
-    @Override
-    public boolean isLeader() {
-      return true;
-    }
+  @Test
+  void eachHostGetsItsOwnZone() {
+    ledger.setFeeders(0, 1);
+    assertRepliesAreEqual(
+        new Query.GetSpec(ledger.openRun(ledger.createRequest(TestLedger.DATE)).getSpec().key()),
+        Reply.Spec.class);
   }
 }

@@ -294,7 +294,13 @@ public final class TestHome implements PlanSource {
     for (int side = 0; side < poll.holders().size(); side++) {
       Party holder = poll.holders().get(side);
       var keys = new MaskKeys(run, 1);
-      keys.setKey(0, context.getKey().agreeMaskKey(holder.publicKey(), 0, AGENT, holder.agent()));
+      int memberIndex = context.getAuthority().getTopology(0).getMemberIndex(AGENT);
+      keys.setKey(
+          0,
+          context
+              .getKey()
+              .agreeMaskKey(
+                  holder.publicKey(), 0, poll.cohort(), memberIndex, AGENT, holder.agent()));
       long[] mask = new long[words.length];
       keys.addMask(mask, 0, poll.poll().iteration());
       hiddenCounts = reply.hiddenCounts()[side] - ReplyLayout.takeSpareWord(mask);

@@ -173,9 +173,10 @@ public final class LedgerLoadCommand implements Callable<Integer> {
       if (steps.contains("grid")) {
         timer.measureStep("grid set", () -> api.sendRequest("PUT", "/v1/grid", createGrid()));
         timer.measureStep("grid show", () -> api.getJson("/v1/grid"));
-        RunSpec spec = openRun();
+        long key = openRun().key();
+        measureRequests(
+            "all homes: definition with zones", host -> new Query.GetSpec(key), Reply.Spec.class);
         timer.measureStep("grid clear", () -> api.sendRequest("DELETE", "/v1/grid", null));
-        System.out.println("zones: " + spec.getGrid().getZoneCount());
       }
     }
 

@@ -5,6 +5,7 @@ import static org.treeplan.testkit.simulation.EventQueue.SECOND;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -67,6 +68,9 @@ final class CohortFixture {
 
   /** The scope of the first poll that members reply to. */
   static final Scope SCOPE = new Scope((1L << Integer.SIZE) + 2, 0, 0);
+
+  /** With 1, a list swaps the keys of neighboring members. */
+  int memberIndexFlip;
 
   final DropCounter drops = new DropCounter();
   final List<Integer> accusedAgents = new ArrayList<>();
@@ -188,13 +192,19 @@ final class CohortFixture {
   List<RoleResult> checkList(int age, int... memberIndexes) {
     long[] ages = new long[memberIndexes.length];
     Arrays.fill(ages, age);
-    List<Party> keys = Arrays.stream(topology.getMembers(0)).mapToObj(this::getParty).toList();
+    List<Party> keys =
+        Arrays.stream(memberIndexes)
+            .mapToObj(index -> getParty(topology.getMember(0, index ^ memberIndexFlip)))
+            .toList();
+    BitSet rows = new BitSet();
+    rows.set(0, keys.size());
     Scope scope = new Scope(SCOPE.iteration() + age, 0, 0);
     List<RoleResult> results = new ArrayList<>();
     for (int side = 0; side < holders.size(); side++) {
       holders
           .get(side)
-          .checkList(new RoleTask.CheckList(scope, memberIndexes, ages, keys, side), results::add);
+          .checkList(
+              new RoleTask.CheckList(scope, memberIndexes, ages, keys, rows, side), results::add);
     }
     return results;
   }

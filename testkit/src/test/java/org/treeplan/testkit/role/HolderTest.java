@@ -101,6 +101,13 @@ class HolderTest {
   }
 
   @Test
+  void hasNoMaskOfAMemberThatIsListedAtAnotherIndex() {
+    cohort.memberIndexFlip = 1;
+    assertDeclined(
+        DropReason.CHECKSUM, cohort.releaseToRoot(Release.DELTA, cohort.pollJoins(MIN_MOVERS)));
+  }
+
+  @Test
   void acceptsOneListPerIteration() {
     assertThat(cohort.checkList(0, 0, 1, 2, 3)).allMatch(RoleResult.ListChecked.class::isInstance);
 

@@ -22,7 +22,9 @@ import org.treeplan.protocol.message.Party;
 import org.treeplan.protocol.message.Poll;
 import org.treeplan.protocol.message.ReplyLayout;
 import org.treeplan.protocol.privacy.Part;
+import org.treeplan.protocol.runtime.LruCache;
 import org.treeplan.protocol.token.Token;
+import org.treeplan.protocol.topology.Topology;
 import org.treeplan.testkit.simulation.Observer;
 import org.treeplan.testkit.simulation.SimulatedCryptography;
 import org.treeplan.testkit.simulation.Simulation;
@@ -48,6 +50,7 @@ public final class ReplyDecoder implements Observer {
 
   private final Simulation simulation;
   private final RoundChecker rounds;
+  private final LruCache<List<?>, Topology> topologies = new LruCache<>(4);
   private final TokenMap tokens;
   private final Home[] homes;
   private Optional<UnmaskedReply> current = Optional.empty();
@@ -128,12 +131,27 @@ public final class ReplyDecoder implements Observer {
       List<Party> holders = polled.cohort().holders();
       long run = polled.poll().getRun();
       home.keysId = id;
+      int memberIndex =
+          topologies
+              .computeIfAbsent(
+                  List.of(run, polled.poll().grant().grant().epoch(), layout),
+                  unused -> rounds.getTopology(polled.poll()))
+              .getMemberIndex(member.agent());
       home.keys = new MaskKeys(run, holders.size());
       for (int side = 0; side < holders.size(); side++) {
         Party holder = holders.get(side);
         byte[] secret = SimulatedCryptography.computeSecret(member.publicKey(), holder.publicKey());
         home.keys.setKey(
-            side, Keys.deriveKey(secret, "mask", run, layout, member.agent(), holder.agent()));
+            side,
+            Keys.deriveKey(
+                secret,
+                "mask",
+                run,
+                layout,
+                polled.cohort().cohort(),
+                memberIndex,
+                member.agent(),
+                holder.agent()));
       }
     }
     return home.keys;

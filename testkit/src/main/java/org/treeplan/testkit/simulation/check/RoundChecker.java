@@ -43,6 +43,10 @@ public final class RoundChecker implements Observer {
   private final List<RunTruth> runs = new ArrayList<>();
   private final List<RunTruth> abandonedRuns = new ArrayList<>();
   private final List<RunTruth> unfinishedRuns = new ArrayList<>();
+
+  /** A host gets neither the whole roster nor all zones. */
+  private final Map<Long, RunSpec> openedSpecs = new HashMap<>();
+
   private final Map<Long, RunTruth> runsByKey = new HashMap<>();
   private final List<TotalTruth> recordedTotals = new ArrayList<>();
 
@@ -110,7 +114,8 @@ public final class RoundChecker implements Observer {
       findRun(reply.spec().number())
           .ifPresent(
               run -> {
-                run.setSpec(reply.spec());
+                RunSpec opened = Objects.requireNonNull(openedSpecs.get(reply.spec().key()));
+                run.setSpec(reply.spec().withAgents(opened.roster(), opened.runGrid()));
                 runsByKey.put(reply.spec().key(), run);
               });
     }
@@ -133,6 +138,7 @@ public final class RoundChecker implements Observer {
 
   @Override
   public void onCommit(Command command, Reply reply, byte[] entry) {
+    state.listUnfinishedSpecs().forEach(spec -> openedSpecs.putIfAbsent(spec.key(), spec));
     if (reply instanceof Reply.Opened opened) {
       addRun(state.getRun(opened.id()));
     } else if (command instanceof Command.SetHorizon horizon && reply instanceof Reply.Done) {

@@ -1,0 +1,17 @@
+package org.treeplan.protocol.run;
+
+/**
+ * What a host knows of the assignment of agents to zones: that of its own agents.
+ *
+ * @param firstIndex the roster index of the first row; a host's agents are consecutive
+ * @param ranks by row, the number of lower roster indexes in the same zone
+ */
+public record OwnZones(int firstIndex, int[] zones, int[] ranks) {
+  public int getZone(int rosterIndex) {
+    return zones[rosterIndex - firstIndex];
+  }
+
+  public int getRank(int rosterIndex) {
+    return ranks[rosterIndex - firstIndex];
+  }
+}
