@@ -10,15 +10,21 @@ package org.treeplan.core.optimize;
  * @param damping per watt; it freezes the large changes
  * @param inheritedPlanPrice in an amendment, what a move from the inherited plan must gain
  */
-public record ChoiceRule(float noise, float threshold, float damping, float inheritedPlanPrice) {
+public record ChoiceRule(
+    float noise, float threshold, float damping, float inheritedPlanPrice, LogitRule logit) {
   /** Chooses the cheapest plan. */
   public static final ChoiceRule NONE = new ChoiceRule(0, 0, 0, 0);
+
+  public ChoiceRule(float noise, float threshold, float damping, float inheritedPlanPrice) {
+    this(noise, threshold, damping, inheritedPlanPrice, LogitRule.NONE);
+  }
 
   ChoiceRule multiplyPrices(double factor) {
     return new ChoiceRule(
         (float) (factor * noise),
         (float) (factor * threshold),
         (float) (factor * damping),
-        (float) (factor * inheritedPlanPrice));
+        (float) (factor * inheritedPlanPrice),
+        logit.multiplyPrices(factor));
   }
 }

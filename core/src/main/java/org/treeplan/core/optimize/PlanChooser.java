@@ -16,11 +16,13 @@ public final class PlanChooser {
 
   private final MemberChooser chooser;
 
-  public PlanChooser(PlanSet plans, SearchSettings settings) {
+  /** {@code privateNoiseSeed} draws the noise of a {@link LogitRule}, which lasts for the run. */
+  public PlanChooser(PlanSet plans, SearchSettings settings, long privateNoiseSeed) {
     chooser =
         settings.isClassic()
             ? ClassicChooser.create(plans, settings.objective())
-            : new PriceChooser(plans, settings.objective().weights());
+            : new PriceChooser(
+                plans, settings.objective().weights(), new GumbelNoise(privateNoiseSeed));
   }
 
   /** Converts a weighted load to {@link #REGRET_UNIT}, rounding up. */

@@ -35,12 +35,17 @@ final class PriceChooser implements MemberChooser {
   private final float[] squaredDistances;
 
   private final long[] localCosts;
+  private final GumbelNoise noise;
+
+  /** The largest distance of a plan from the first. */
+  private final double sizeWatts;
 
   /** Keeps the compiler from removing the loads of {@link #prefetchCache}. */
   @SuppressWarnings("UnusedVariable")
   private int prefetchSink;
 
-  PriceChooser(PlanSet plans, Weights weights) {
+  PriceChooser(PlanSet plans, Weights weights, GumbelNoise noise) {
+    this.noise = noise;
     ownWeights = weights.applyOwnBeta(plans.getBeta());
     refusesHigherLocalCost = plans.refusesHigherLocalCost();
     this.plans = plans;
@@ -73,6 +78,11 @@ final class PriceChooser implements MemberChooser {
     if (isCached) {
       cacheSquaredDistances();
     }
+    float maxSquare = 0;
+    for (int plan = 1; plan < planCount; plan++) {
+      maxSquare = Math.max(maxSquare, getSquaredDistance(plan, 0));
+    }
+    sizeWatts = Math.sqrt(maxSquare);
   }
 
   /** Expands each squared distance into products of the sparse {@link #entries}, which is exact. */
@@ -112,7 +122,13 @@ final class PriceChooser implements MemberChooser {
     ChoiceRule rule = signal.rule();
     double dampingFactor = MIN_DAMPING_FACTOR + random.nextDouble();
     double threshold = dampingFactor * rule.threshold();
-    double damping = dampingFactor * rule.damping();
+    LogitRule logit = rule.logit();
+    double noisePrice = logit.temperature() * sizeWatts;
+    double workingNoise = noisePrice == 0 ? 0 : noise.getValue(logit.clock(), workingIndex);
+    double damping =
+        dampingFactor
+            * (rule.damping()
+                + noisePrice * logit.inverseFreezeWatts() * logit.inverseFreezeWatts());
     // The maximum of (noise - threshold) * norm - damping * norm^2 over all norms of a change.
     double slope = rule.noise() - threshold;
     double maxNoiseGain = slope <= 0 ? 0 : slope * slope / (4 * damping);
@@ -149,6 +165,9 @@ final class PriceChooser implements MemberChooser {
       regret = Math.max(regret, workingWeight - weight);
       double score =
           (double) (price - workingPrice) + computeLocalCostPrice(signal, workingIndex, plan);
+      if (noisePrice > 0) {
+        score += noisePrice * (workingNoise - noise.getValue(logit.clock(), plan));
+      }
       if (plan != workingIndex && score - maxNoiseGain < bestScore) {
         float distance = getSquaredDistance(plan, workingIndex);
         score +=

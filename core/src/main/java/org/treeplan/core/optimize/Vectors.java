@@ -111,6 +111,14 @@ public final class Vectors {
     }
   }
 
+  public static double[] multiplyVector(double[] values, double factor) {
+    return createVector(values.length, index -> factor * values[index]);
+  }
+
+  public static double[] multiplyMatrix(double[][] matrix, double[] vector) {
+    return createVector(matrix.length, row -> computeDot(matrix[row], vector));
+  }
+
   public static double findMax(double[] values) {
     return Arrays.stream(values).max().orElseThrow();
   }

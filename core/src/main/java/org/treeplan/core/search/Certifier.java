@@ -190,9 +190,12 @@ final class Certifier {
       }
     }
     hasHeardAll = outcome.isComplete();
-    if (limits.stream().noneMatch(limit -> limit.isViolated(outcome.zoneTotals()))) {
-      // A bound above a reached peak has fixed homes that have moved since.
-      long peakWatts = Aggregate.getPeakWatts(Aggregate.sum(outcome.zoneTotals()));
+  }
+
+  /** Discards a bound above the peak of {@code zoneTotals}: it has fixed homes that have moved. */
+  void recordTotals(List<long[]> zoneTotals) {
+    if (limits.stream().noneMatch(limit -> limit.isViolated(zoneTotals))) {
+      long peakWatts = Aggregate.getPeakWatts(Aggregate.sum(zoneTotals));
       certificate = certificate.filter(bound -> bound.lowerBoundWatts() <= peakWatts);
     }
   }

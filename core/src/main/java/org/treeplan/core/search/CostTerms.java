@@ -7,7 +7,10 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.treeplan.core.cost.CostFunction;
 import org.treeplan.core.grid.Grid;
+import org.treeplan.core.optimize.ChoiceRule;
 import org.treeplan.core.optimize.Vectors;
+import org.treeplan.core.optimize.ZoneSignal;
+import org.treeplan.core.plan.Aggregate;
 
 /** The cost and the limits of a run as {@link PriceTerm}s. The cost has index 0. Immutable. */
 final class CostTerms {
@@ -23,11 +26,13 @@ final class CostTerms {
   /** A constant price changes few choices, so it counts only by this share. */
   private static final double CONSTANT_PRICE_SHARE = 0.05;
 
+  private final SearchProblem problem;
   private final CostFunction function;
   private final BitSet allZones;
   private final List<NodeLimit> limits;
 
   CostTerms(SearchProblem problem, List<NodeLimit> limits) {
+    this.problem = problem;
     function = problem.getObjective().getCostFunction();
     allZones = problem.findZones(Grid.NO_NODE);
     this.limits = limits;
@@ -71,8 +76,40 @@ final class CostTerms {
     return terms;
   }
 
+  /** Returns the lower bound on the cost at {@code boundPrices}, without the homes' regret. */
+  double computeLowerBound(
+      List<long[]> zoneTotals, double[][] boundPrices, ResponseModel response, double priceUnit) {
+    double[][] zoneWatts = Vectors.convertAllWatts(zoneTotals);
+    List<PriceTerm> terms = createTerms(zoneWatts, response, priceUnit, 0);
+    // The weighted local terms are taken as they are.
+    double bound =
+        problem.computeCost(zoneTotals).value()
+            - function.computeValue(Vectors.convertWatts(Aggregate.sum(zoneTotals)));
+    for (int index = 0; index < terms.size(); index++) {
+      PriceTerm term = terms.get(index);
+      bound +=
+          term.computeLowerBound(boundPrices[index], Vectors.sumRows(zoneWatts, term.getZones()));
+    }
+    return bound;
+  }
+
+  /**
+   * Returns the signal of {@code zone}, with the {@code prices} and {@code weights} of its limits.
+   */
+  ZoneSignal createZoneSignal(
+      int zone, double[][] prices, int[][] weights, ChoiceRule rule, int poolMoverCount) {
+    int[] weightSum = new int[weights[0].length];
+    streamLimitTerms(zone)
+        .forEach(term -> Arrays.setAll(weightSum, slot -> weightSum[slot] + weights[term][slot]));
+    return new ZoneSignal(
+        Vectors.compactVector(sumLimitPrices(prices, zone)),
+        Arrays.stream(weightSum).allMatch(weight -> weight == 0) ? new int[0] : weightSum,
+        rule,
+        poolMoverCount);
+  }
+
   /** Returns the indexes of the terms of the limits above {@code zone}. */
-  IntStream streamLimitTerms(int zone) {
+  private IntStream streamLimitTerms(int zone) {
     return IntStream.rangeClosed(1, limits.size())
         .filter(term -> limits.get(term - 1).zones().get(zone));
   }

@@ -1,6 +1,9 @@
 package org.treeplan.core.search;
 
+import java.util.Collection;
 import java.util.List;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.treeplan.core.plan.Aggregate;
 
 /**
@@ -38,7 +41,15 @@ public record IterationOutcome(
     return Math.max(0, replyCount - optOutCount);
   }
 
-  double computeAttendance() {
-    return Math.min(1, (double) replyCount / Math.max(activeAgentCount, 1));
+  /** Returns the share of the polled agents that have replied. */
+  double computeAttendance(double polledShare) {
+    return Math.min(1, replyCount / Math.max(polledShare * activeAgentCount, 1));
+  }
+
+  /** Returns the {@code proposals} of each zone that has any, in ascending order of zone. */
+  static Collection<List<Proposal>> groupByZone(List<Proposal> proposals) {
+    return proposals.stream()
+        .collect(Collectors.groupingBy(Proposal::zone, TreeMap::new, Collectors.toList()))
+        .values();
   }
 }

@@ -20,15 +20,7 @@ record LocalCostPricer(SearchProblem problem, long initialLocalCost) {
     Weights weights = problem.getObjective().weights();
     CostFunction function = problem.getObjective().getCostFunction();
     double sum = (double) Aggregate.getLocalCost(total);
-    // The change of the local cost limits the price where costs of both signs add up to about 0.
-    double costScale = Math.max(Math.abs(sum), Math.abs(sum - (double) initialLocalCost));
-    boolean hasComfort =
-        problem.settings().comfortPhase()
-            && function.isPeak()
-            && weights.isZero()
-            && !problem.isAmendment()
-            && costScale > 0;
-    float comfortPrice = hasComfort ? (float) Vectors.roundCoarsely(comfortValue / costScale) : 0;
+    float comfortPrice = (float) computeComfortPrice(sum, comfortValue);
     float weightedPrice =
         (float)
             (weightShare * function.getScale(Aggregate.getSlotCount(total), weights.unitWatts()));
@@ -46,5 +38,26 @@ record LocalCostPricer(SearchProblem problem, long initialLocalCost) {
         weightedPrice,
         (float) (Math.rint(mean / meanStep) * meanStep),
         (float) deviation);
+  }
+
+  /** Returns the prices of a run without weights, in which homes may still have their own. */
+  LocalCostPrices createUnweightedPrices(double comfortPrice, int slotCount) {
+    double unitWatts = problem.getObjective().weights().unitWatts();
+    double scale = problem.getObjective().getCostFunction().getScale(slotCount, unitWatts);
+    return new LocalCostPrices((float) comfortPrice, (float) scale, 0, 0);
+  }
+
+  /** Returns the price at which {@code localCostSum} is worth {@code comfortValue}, or 0. */
+  double computeComfortPrice(double localCostSum, double comfortValue) {
+    // The change of the local cost limits the price where costs of both signs add up to about 0.
+    double costScale =
+        Math.max(Math.abs(localCostSum), Math.abs(localCostSum - (double) initialLocalCost));
+    boolean hasComfort =
+        problem.settings().comfortPhase()
+            && problem.getObjective().getCostFunction().isPeak()
+            && problem.getObjective().weights().isZero()
+            && !problem.isAmendment()
+            && costScale > 0;
+    return hasComfort ? Vectors.roundCoarsely(comfortValue / costScale) : 0;
   }
 }

@@ -27,7 +27,31 @@ final class PhaseSelector {
    */
   private static final int MAX_UNMOVED_COUNT = 3;
 
+  /** An annealing takes over from a descent at this estimated gap. */
+  private static final double ANNEALING_START_GAP = 0.01;
+
+  /**
+   * Slow homes answer a descent with stale moves. With more of them an annealing is faster, because
+   * they need to answer only one of its polls.
+   */
+  private static final double MAX_DESCENT_SLOW_SHARE = 0.04;
+
+  /** With more slow homes, their missing regrets make the rise of the bound meaningless. */
+  private static final double MAX_ESTIMATE_SLOW_SHARE = 0.015;
+
+  /** A phase starts at this share if it has the prices of an earlier cycle. */
+  static final double RESUMED_SHARE = 0.25;
+
   private static final Schedule DESCENT = new Schedule(Phase.DESCENT, 0, 9);
+
+  /** An annealing starts without prices, from those of the last phase, or with a sweep. */
+  private static final Schedule COLD_ANNEALING =
+      new Schedule(Phase.ANNEALING, 0, AnnealingMonitor.MAX_ITERATION_COUNT);
+
+  private static final Schedule ANNEALING =
+      new Schedule(Phase.ANNEALING, RESUMED_SHARE / 2, COLD_ANNEALING.length());
+  private static final Schedule RESUMED_ANNEALING =
+      new Schedule(Phase.ANNEALING, RESUMED_SHARE, ANNEALING.length());
   private static final Schedule CYCLE = new Schedule(Phase.REFINEMENT, 0, 46);
 
   private static final Schedule REPEATED_CYCLE = new Schedule(Phase.REFINEMENT, 0, 58);
@@ -36,7 +60,7 @@ final class PhaseSelector {
   private static final Schedule SLOW_CYCLE = new Schedule(Phase.REFINEMENT, 0, 3 * CYCLE.length());
 
   /** With the prices of an earlier cycle, a refinement starts later and is faster. */
-  private static final Schedule RESUMED_CYCLE = new Schedule(Phase.REFINEMENT, 0.25, 28);
+  private static final Schedule RESUMED_CYCLE = new Schedule(Phase.REFINEMENT, RESUMED_SHARE, 28);
 
   /** The reason is present once the last iterations, which only prove bounds, have begun. */
   record State(Schedule schedule, Progress progress, Optional<StopReason> reason) {}
@@ -57,7 +81,8 @@ final class PhaseSelector {
       double attendance,
       boolean hasMoved,
       boolean hasMoreReplies,
-      boolean isComplete) {}
+      boolean isComplete,
+      SignalPolicy.AnnealingStatus annealingStatus) {}
 
   /** How the descents and refinements since the last resumption have treated slow homes. */
   private enum SlowHomes {
@@ -69,6 +94,13 @@ final class PhaseSelector {
   private final SearchProblem problem;
   private final Certifier certifier;
   private final StopPolicy stopPolicy;
+  private final AnnealingMonitor annealingMonitor = new AnnealingMonitor();
+  private boolean canAnneal;
+  private double slowShare;
+
+  /** By how much the last iteration of a descent has raised the lower bound. */
+  private double boundRise;
+
   private Schedule schedule;
   private Progress progress;
   private Optional<StopReason> reason;
@@ -78,7 +110,8 @@ final class PhaseSelector {
   private boolean hasRefinementGained;
   private SlowHomes slowHomes = SlowHomes.NONE_MISSED;
 
-  PhaseSelector(SearchProblem problem, Certifier certifier, State state) {
+  PhaseSelector(SearchProblem problem, Certifier certifier, boolean canAnneal, State state) {
+    this.canAnneal = canAnneal;
     this.problem = problem;
     this.certifier = certifier;
     stopPolicy = new StopPolicy(problem);
@@ -87,9 +120,14 @@ final class PhaseSelector {
     reason = state.reason();
   }
 
-  static State createState(SearchProblem problem, ApproximateCost initial) {
+  static State createState(SearchProblem problem, boolean canAnneal, ApproximateCost initial) {
+    boolean skipsDescent =
+        canAnneal
+            && problem.skipsDescent()
+            && problem.settings().maxIterations() >= AnnealingMonitor.MIN_ITERATION_COUNT;
+    Schedule first = problem.isAmendment() ? CYCLE : DESCENT;
     return new State(
-        problem.isAmendment() ? CYCLE : DESCENT, Progress.create(initial), Optional.empty());
+        skipsDescent ? COLD_ANNEALING : first, Progress.create(initial), Optional.empty());
   }
 
   State getState() {
@@ -120,6 +158,15 @@ final class PhaseSelector {
                     : StopReason.STALLED);
   }
 
+  /**
+   * Returns whether {@code cost} has an estimated gap of at most {@code share}. The bound of a
+   * descent is at a moving average of the prices, so its remaining rise is a geometric series.
+   */
+  boolean isEstimatedWithinGap(double cost, double share) {
+    double remainingRise = boundRise * (1 / PriceEstimator.AVERAGE_RATE - 1);
+    return progress.isWithinShare(cost - progress.lowerBound() - remainingRise, share);
+  }
+
   /** Returns whether every move awaits all homes, because the search has failed without some. */
   boolean awaitsSlowHomes() {
     return slowHomes == SlowHomes.AWAITED && reason.isEmpty();
@@ -131,6 +178,14 @@ final class PhaseSelector {
 
   void setTimeLimit(int iterationCount) {
     timeLimitCount = iterationCount;
+  }
+
+  /** Replaces a descent that has not begun, if {@code share} of the homes are slow. */
+  void setSlowShare(double share) {
+    slowShare = share;
+    if (schedule.equals(DESCENT) && share > MAX_DESCENT_SLOW_SHARE && hasTimeToAnneal()) {
+      schedule = COLD_ANNEALING;
+    }
   }
 
   /** Continues because homes have returned or have new plans. */
@@ -157,8 +212,10 @@ final class PhaseSelector {
     progress =
         progress.restartAt(problem.settings().isClassic() ? progress.iterationCount() : 0, cost);
     reason = Optional.empty();
-    if (schedule.phase() != Phase.DESCENT && schedule.share() > RESUMED_CYCLE.share()) {
-      schedule = RESUMED_CYCLE;
+    if (schedule.phase() != Phase.DESCENT
+        && schedule.phase() != Phase.ANNEALING
+        && schedule.share() > RESUMED_CYCLE.share()) {
+      schedule = selectResumedCycle();
     }
   }
 
@@ -175,7 +232,7 @@ final class PhaseSelector {
     if (resumes) {
       hasResumedTowardCost = true;
       reason = Optional.empty();
-      schedule = SLOW_CYCLE;
+      schedule = hasTimeToAnneal() ? ANNEALING : SLOW_CYCLE;
     }
     return resumes;
   }
@@ -187,7 +244,14 @@ final class PhaseSelector {
 
   void recordIteration(Measurement measurement) {
     double previousCost = progress.best().value();
+    double previousBound = progress.lowerBound();
     boolean isJump = recordProgress(measurement);
+    boundRise =
+        schedule.phase() == Phase.DESCENT
+                && slowShare <= MAX_ESTIMATE_SLOW_SHARE
+                && previousBound > -Double.MAX_VALUE
+            ? Math.max(0, progress.lowerBound() - previousBound)
+            : 0;
     hasRefinementGained |=
         schedule.phase() == Phase.REFINEMENT && progress.best().value() < previousCost;
     if (slowHomes == SlowHomes.NONE_MISSED && schedule.isSearching() && !measurement.isComplete()) {
@@ -207,6 +271,8 @@ final class PhaseSelector {
     } else if (isJump && countRemaining() > 0) {
       reason = Optional.empty();
       schedule = selectRestart();
+    } else if (schedule.phase() == Phase.ANNEALING && measurement.attendance() > 0) {
+      schedule = advanceAnnealing(measurement, isGaining);
     } else if (measurement.lowerBound().isPresent() || !schedule.isSearching()) {
       schedule = selectNext(measurement.attendance(), isGaining);
     }
@@ -274,6 +340,10 @@ final class PhaseSelector {
     return switch (schedule.phase()) {
       case DESCENT ->
           (schedule.share() == 1 && !isGaining)
+                  || (hasTimeToAnneal()
+                      && boundRise > 0
+                      && progress.best().meetsLimits()
+                      && isEstimatedWithinGap(progress.best().value(), ANNEALING_START_GAP))
                   || progress.isWithinShare(progress.computeGap(), StopPolicy.GOOD_GAP)
               ? leaveDescent(attendance)
               : schedule.advanceShare(attendance, countRemaining() / 2);
@@ -284,7 +354,7 @@ final class PhaseSelector {
       case PROOF -> endCycle();
       case PROBE -> endProbe();
       case BOUND -> endBound();
-      case STOPPED -> schedule;
+      case ANNEALING, STOPPED -> schedule;
     };
   }
 
@@ -296,7 +366,33 @@ final class PhaseSelector {
         && progress.isWithinShare(progress.computeGap(), 2 * StopPolicy.GOOD_GAP)) {
       return schedule.advanceShare(attendance, countRemaining());
     }
-    return CYCLE;
+    return hasTimeToAnneal() ? ANNEALING : CYCLE;
+  }
+
+  private boolean hasTimeToAnneal() {
+    return canAnneal && countRemaining() >= AnnealingMonitor.MIN_ITERATION_COUNT;
+  }
+
+  private Schedule advanceAnnealing(Measurement measurement, boolean isGaining) {
+    return switch (annealingMonitor.judgeIteration(
+        measurement, progress, isGaining, schedule.share() == 1, countRemaining())) {
+      case CONTINUE -> schedule.advanceShare(1, Integer.MAX_VALUE);
+      case STOP -> {
+        progress = progress.endCycle();
+        yield stopFor(stopPolicy.isOptimal(progress) ? StopReason.OPTIMAL : StopReason.STALLED);
+      }
+      case REPEAT -> {
+        progress = progress.endCycle();
+        yield ANNEALING;
+      }
+      case ABANDON -> {
+        canAnneal = false;
+        boolean hasDescended =
+            (!problem.skipsDescent() && slowShare <= MAX_DESCENT_SLOW_SHARE)
+                || progress.isWithinShare(progress.computeGap(), StopPolicy.GOOD_GAP);
+        yield hasDescended ? CYCLE : DESCENT;
+      }
+    };
   }
 
   private Schedule endCycle() {
@@ -374,11 +470,15 @@ final class PhaseSelector {
     reason = Optional.empty();
     return !problem.isAmendment() && stopPolicy.hasGapGrownBy(progress, StopPolicy.GOOD_GAP)
         ? selectRestart()
-        : RESUMED_CYCLE;
+        : selectResumedCycle();
+  }
+
+  private Schedule selectResumedCycle() {
+    return hasTimeToAnneal() ? RESUMED_ANNEALING : RESUMED_CYCLE;
   }
 
   private Schedule selectRestart() {
-    if (problem.cohortCount() >= MIN_DESCENT_COHORT_COUNT) {
+    if (problem.countCohorts() >= MIN_DESCENT_COHORT_COUNT) {
       return DESCENT;
     }
     return schedule.phase() == Phase.DESCENT ? schedule : CYCLE;

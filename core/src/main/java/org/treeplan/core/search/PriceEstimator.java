@@ -11,7 +11,7 @@ import org.treeplan.core.optimize.Vectors;
 
 /** The prices of all terms, and their Newton step after an iteration. Not thread-safe. */
 final class PriceEstimator {
-  private static final double AVERAGE_RATE = 0.39;
+  static final double AVERAGE_RATE = 0.39;
 
   /** A step starts this share of the way back to the average, which undoes the last one's noise. */
   private static final double RETURN_SHARE = 0.44;
@@ -53,6 +53,13 @@ final class PriceEstimator {
     return averagePrices;
   }
 
+  /** Takes prices that have been found otherwise, as both the latest and the average ones. */
+  void replacePrices(double[][] newPrices) {
+    prices = newPrices.clone();
+    averagePrices = newPrices.clone();
+    prediction = Optional.empty();
+  }
+
   /** Restarts the cost's prices. Those of a peak mislead a descent if they were for other homes. */
   void resetPrices(double[] neutralPrices) {
     prices[0] = neutralPrices;
@@ -74,7 +81,6 @@ final class PriceEstimator {
     double[][] offered = Arrays.stream(previousWatts).map(double[]::clone).toArray(double[][]::new);
     for (IterationOutcome.Proposal proposal : outcome.proposals()) {
       Vectors.addScaled(offered[proposal.zone()], 1, Vectors.convertWatts(proposal.delta()));
-      ditherSeed = 31 * ditherSeed + Arrays.hashCode(proposal.delta());
     }
     prediction
         .filter(last -> last.weightedFall() > 0 && !outcome.proposals().isEmpty())
@@ -86,7 +92,7 @@ final class PriceEstimator {
     double[][] expected =
         Vectors.interpolateRows(
             Vectors.convertAllWatts(outcome.zoneTotals()), offered, REJECTED_SHARE);
-    addDither(expected);
+    addDither(expected, outcome);
     double[][] start = Vectors.interpolateRows(prices, averagePrices, RETURN_SHARE);
     PriceSolver solver =
         response.createSolver(createTerms.apply(expected), gains, rules, priceChanges);
@@ -107,7 +113,10 @@ final class PriceEstimator {
    * Adds secret noise of the size of one home's move. Prices are public, and would otherwise be an
    * invertible function of the working total.
    */
-  private void addDither(double[][] zoneWatts) {
+  void addDither(double[][] zoneWatts, IterationOutcome outcome) {
+    for (IterationOutcome.Proposal proposal : outcome.proposals()) {
+      ditherSeed = 31 * ditherSeed + Arrays.hashCode(proposal.delta());
+    }
     SplittableRandom random = new SplittableRandom(ditherSeed++);
     for (int zone = 0; zone < zoneWatts.length; zone++) {
       double[] watts = zoneWatts[zone];

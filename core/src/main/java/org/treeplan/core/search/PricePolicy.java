@@ -63,8 +63,12 @@ final class PricePolicy implements SignalPolicy {
   private final ResponseModel response;
   private final PriceEstimator estimator;
   private final LocalCostPricer localCostPricer;
+  private final Annealer annealer;
+  private final AnnealingPolicy annealing;
   private final double scaleWatts;
   private Optional<Schedule> lastSchedule = Optional.empty();
+
+  private boolean hasUpdate;
 
   /**
    * Limits precede the cost, so the local terms yield where no price of a limit moves the homes.
@@ -75,8 +79,9 @@ final class PricePolicy implements SignalPolicy {
       SearchProblem problem,
       List<NodeLimit> limits,
       Certifier certifier,
-      int slotCount,
+      long[] committedTotal,
       PriceState state) {
+    int slotCount = Aggregate.getSlotCount(committedTotal);
     int termCount = 1 + limits.size();
     Arguments.requireRange("term count of the state", state.prices().size(), termCount, termCount);
     this.problem = problem;
@@ -86,6 +91,23 @@ final class PricePolicy implements SignalPolicy {
     estimator = new PriceEstimator(costTerms, response, slotCount, state);
     localCostPricer = new LocalCostPricer(problem, state.initialLocalCost());
     scaleWatts = state.scaleWatts();
+    annealer =
+        new Annealer(
+            problem.zoneCohortCounts(),
+            costTerms,
+            localCostPricer,
+            new LogitPoint(estimator.getPrices(), 0, state.temperature()));
+    annealing =
+        new AnnealingPolicy(
+            problem,
+            annealer,
+            certifier,
+            costTerms,
+            response,
+            estimator,
+            localCostPricer,
+            scaleWatts,
+            Vectors.convertWatts(committedTotal));
   }
 
   /** Returns the first prices. They determine {@code total}, so it must be a committed one. */
@@ -116,7 +138,8 @@ final class PricePolicy implements SignalPolicy {
         Collections.nCopies(problem.grid().getZoneCount(), zone),
         scaleWatts,
         1,
-        Aggregate.getLocalCost(total));
+        Aggregate.getLocalCost(total),
+        /* temperature= */ 0);
   }
 
   @Override
@@ -128,7 +151,8 @@ final class PricePolicy implements SignalPolicy {
             response.getZones(),
             scaleWatts,
             response.getStepFactor(),
-            localCostPricer.initialLocalCost()));
+            localCostPricer.initialLocalCost(),
+            annealer.getPoint().temperature()));
   }
 
   @Override
@@ -137,12 +161,50 @@ final class PricePolicy implements SignalPolicy {
       response.resetCorrections();
       CostFunction function = problem.getObjective().getCostFunction();
       if (schedule.phase() == Schedule.Phase.DESCENT && function.isPeak()) {
+        annealer.reset();
         estimator.resetPrices(
             function.projectPeakPrices(new double[Aggregate.getSlotCount(zoneTotals.get(0))]));
       }
     }
+    boolean isAnnealing = schedule.phase() == Schedule.Phase.ANNEALING;
+    if (isAnnealing && lastSchedule.map(schedule::startsPhaseAfter).orElse(true)) {
+      startAnnealing(zoneTotals, schedule, progress);
+    }
+    hasUpdate = false;
     lastSchedule = Optional.of(schedule);
-    return new PriceStep(zoneTotals, schedule, progress);
+    return isAnnealing
+        ? annealing.createStep(zoneTotals, schedule, progress)
+        : new PriceStep(zoneTotals, schedule, progress);
+  }
+
+  @Override
+  public void recordReturns() {
+    if (annealer.hasCooled()) {
+      annealer.startSweep(/* awaitsSlowHomes= */ true);
+    }
+  }
+
+  @Override
+  public void recordUpdate() {
+    hasUpdate = true;
+  }
+
+  @Override
+  public void setSlowShare(double share) {
+    annealer.setSlowShare(share);
+  }
+
+  private void startAnnealing(List<long[]> zoneTotals, Schedule schedule, Progress progress) {
+    if (schedule.share() >= PhaseSelector.RESUMED_SHARE && annealer.hasCooled()) {
+      // An update has already given its slow homes a plan that follows the prices.
+      annealer.startSweep(/* awaitsSlowHomes= */ !hasUpdate);
+      return;
+    }
+    boolean followsSearch = schedule.share() > 0;
+    if (!followsSearch) {
+      annealer.reset();
+    }
+    annealing.startCooling(zoneTotals, followsSearch, progress);
   }
 
   private final class PriceStep implements Step {
@@ -186,7 +248,7 @@ final class PricePolicy implements SignalPolicy {
               new long[0],
               Vectors.toFloats(estimator.getPrices()[0]),
               problem.isSeparable() ? 0 : (float) (priceUnit * gains.priceNoise()),
-              1 + problem.cohortCount() / MAX_DRAW_COUNT,
+              1 + problem.countCohorts() / MAX_DRAW_COUNT,
               weights[0],
               localCostPricer.createPrices(
                   Aggregate.sum(zoneTotals), comfortValue, weightShare, schedule.phase()));
@@ -238,7 +300,10 @@ final class PricePolicy implements SignalPolicy {
         return OptionalDouble.empty();
       }
       OptionalDouble lowerBound =
-          certifier.findBoundPrices().stream().mapToDouble(this::computeLowerBound).findFirst();
+          certifier.findBoundPrices().stream()
+              .mapToDouble(
+                  prices -> costTerms.computeLowerBound(zoneTotals, prices, response, priceUnit))
+              .findFirst();
       if (!problem.isSeparable() && schedule.isSearching()) {
         response.recordProposals(outcome, findRequiredZones(outcome));
         estimator.updatePrices(zoneWatts, outcome, gains, rules, this::createTerms);
@@ -265,21 +330,6 @@ final class PricePolicy implements SignalPolicy {
               problem.getObjective().weights(),
               (double) Aggregate.getLocalCost(delta),
               Aggregate.getSquaredLocalCost(delta));
-    }
-
-    private double computeLowerBound(double[][] boundPrices) {
-      List<PriceTerm> terms = costTerms.createTerms(zoneWatts, response, priceUnit, 0);
-      double[] watts = Vectors.convertWatts(Aggregate.sum(zoneTotals));
-      // The weighted local terms are taken as they are.
-      double bound =
-          problem.computeCost(zoneTotals).value()
-              - problem.getObjective().getCostFunction().computeValue(watts);
-      for (int index = 0; index < terms.size(); index++) {
-        PriceTerm term = terms.get(index);
-        bound +=
-            term.computeLowerBound(boundPrices[index], Vectors.sumRows(zoneWatts, term.getZones()));
-      }
-      return bound;
     }
 
     /** An amendment needs proposals only under a violated limit, or else from any one zone. */
@@ -312,13 +362,10 @@ final class PricePolicy implements SignalPolicy {
     }
 
     private ZoneSignal createZoneSignal(int zone, int[][] weights, boolean hasLargePools) {
-      int[] weightSum = new int[weights[0].length];
-      costTerms
-          .streamLimitTerms(zone)
-          .forEach(term -> Arrays.setAll(weightSum, slot -> weightSum[slot] + weights[term][slot]));
-      return new ZoneSignal(
-          Vectors.compactVector(costTerms.sumLimitPrices(estimator.getPrices(), zone)),
-          Arrays.stream(weightSum).allMatch(weight -> weight == 0) ? new int[0] : weightSum,
+      return costTerms.createZoneSignal(
+          zone,
+          estimator.getPrices(),
+          weights,
           rules.get(zone),
           hasLargePools
               ? response.getZones().get(zone).computePoolSize(problem.minMovers())

@@ -10,14 +10,14 @@ import org.treeplan.core.optimize.Vectors;
  * Newton step on the dual, solved by accelerated proximal gradient steps.
  */
 final class PriceSolver {
-  private static final int STEP_COUNT = 60;
-
   private final List<PriceTerm> terms;
   private final double[][] covariance;
   private final double[] responses;
+  private final int stepCount;
 
   /** {@code responses} has one value per zone, in watts per unit of price. */
-  PriceSolver(List<PriceTerm> terms, double[][] covariance, double[] responses) {
+  PriceSolver(List<PriceTerm> terms, double[][] covariance, double[] responses, int stepCount) {
+    this.stepCount = stepCount;
     this.terms = terms;
     this.covariance = covariance;
     this.responses = responses;
@@ -28,7 +28,7 @@ final class PriceSolver {
     double[] stiffnesses = computeStiffnesses();
     double[][] prices = start;
     double[][] extrapolated = start;
-    for (int step = 0; step < STEP_COUNT; step++) {
+    for (int step = 0; step < stepCount; step++) {
       double[][] watts = predictWatts(start, extrapolated, zoneWatts);
       double[][] next = new double[terms.size()][];
       double[][] nextExtrapolated = new double[terms.size()][];

@@ -9,6 +9,7 @@ import java.util.List;
  * @param averagePrices their moving average, which estimates the prices of the optimum
  * @param scaleWatts the size of the total, to which the {@link Gains} refer
  * @param stepFactor corrects {@link Gains#stepGain} by the observed response
+ * @param temperature that of the last annealing; 0 before the first
  */
 record PriceState(
     List<TermPrices> prices,
@@ -16,4 +17,5 @@ record PriceState(
     List<ZoneState> zones,
     double scaleWatts,
     double stepFactor,
-    long initialLocalCost) {}
+    long initialLocalCost,
+    double temperature) {}

@@ -36,6 +36,8 @@ final class ResponseModel {
 
   private static final double DIAGONAL_RIDGE_FACTOR = 3.2;
 
+  private static final int SOLVER_STEP_COUNT = 60;
+
   private final int minMovers;
   private final int slotCount;
   private final MoveCovariance covariance;
@@ -140,7 +142,10 @@ final class ResponseModel {
     double moverCount = IntStream.range(0, zones.length).mapToDouble(this::countMovers).sum();
     double ridge = gains.ridge() + RIDGE_MOVER_COUNT / moverCount;
     return new PriceSolver(
-        terms, covariance.computeMatrix(ridge, DIAGONAL_RIDGE_FACTOR * gains.ridge()), responses);
+        terms,
+        covariance.computeMatrix(ridge, DIAGONAL_RIDGE_FACTOR * gains.ridge()),
+        responses,
+        SOLVER_STEP_COUNT);
   }
 
   /** Returns the deviation per slot of the sum of the next proposals of {@code nodeZones}. */

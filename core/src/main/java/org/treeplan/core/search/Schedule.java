@@ -4,6 +4,7 @@ package org.treeplan.core.search;
  * The position of a search. {@link PhaseSelector} makes the transitions.
  *
  * <pre>
+ * DESCENT -> ANNEALING -> BOUND, for a large roster; REFINEMENT if a gap or a violation remains
  * DESCENT -> REFINEMENT -> PROOF, per violated limit -> BOUND -> STOPPED -> PROBE
  * REFINEMENT, PROOF -> REFINEMENT, for another cycle
  * PROBE -> PROOF, BOUND or STOPPED, if the result still holds; else REFINEMENT or DESCENT
@@ -17,6 +18,8 @@ record Schedule(Phase phase, double share, int length) {
   enum Phase {
     /** Cohorts get different prices, and the root combines their proposals to a level total. */
     DESCENT,
+    /** The {@link Annealer} sets the prices and the sample. */
+    ANNEALING,
     /** All homes follow the same prices. Their moves freeze from the largest to the smallest. */
     REFINEMENT,
     /** Awaits every home's regret at the prices of one violated limit. */
@@ -33,7 +36,7 @@ record Schedule(Phase phase, double share, int length) {
   }
 
   boolean isSearching() {
-    return phase == Phase.DESCENT || phase == Phase.REFINEMENT;
+    return phase == Phase.DESCENT || phase == Phase.ANNEALING || phase == Phase.REFINEMENT;
   }
 
   boolean startsPhaseAfter(Schedule previous) {

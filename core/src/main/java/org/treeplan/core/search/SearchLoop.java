@@ -56,10 +56,15 @@ public final class SearchLoop {
         new PhaseSelector(
             problem,
             certifier,
+            problem.canAnneal(slotCount),
             saved
                 .map(SearchState::phases)
                 .orElseGet(
-                    () -> PhaseSelector.createState(problem, problem.computeCost(zoneTotals))));
+                    () ->
+                        PhaseSelector.createState(
+                            problem,
+                            problem.canAnneal(slotCount),
+                            problem.computeCost(zoneTotals))));
     policy =
         problem.settings().isClassic()
             ? new ClassicPolicy(problem.settings(), total)
@@ -67,7 +72,7 @@ public final class SearchLoop {
                 problem,
                 limits,
                 certifier,
-                slotCount,
+                total,
                 saved
                     .flatMap(SearchState::prices)
                     .orElseGet(() -> PricePolicy.createState(problem, limits.size(), total)));
@@ -89,6 +94,11 @@ public final class SearchLoop {
     return getStep().getZoneSignals();
   }
 
+  /** Returns the cohorts that the next iteration does not poll. */
+  public BitSet getSkippedCohorts() {
+    return getStep().findSample().map(CohortSample::findSkippedCohorts).orElseGet(BitSet::new);
+  }
+
   /** Returns whether the next iteration is for a proof, and so must await every connected home. */
   public boolean needsAllReplies() {
     Schedule.Phase phase = phases.getSchedule().phase();
@@ -102,6 +112,10 @@ public final class SearchLoop {
    */
   public boolean isSynchronous() {
     return problem.settings().isClassic() || problem.isSeparable() || phases.awaitsSlowHomes();
+  }
+
+  public SlowHomeRule getSlowHomeRule() {
+    return needsAllReplies() || isSynchronous() ? SlowHomeRule.AWAIT : getStep().getSlowHomeRule();
   }
 
   /** Returns whether the next iteration is of a descent or a refinement. */
@@ -120,9 +134,7 @@ public final class SearchLoop {
    */
   public boolean isWithinGap(List<long[]> totals, double share) {
     ApproximateCost cost = problem.computeCost(totals);
-    Progress progress = phases.getProgress();
-    return cost.meetsLimits()
-        && progress.isWithinShare(cost.value() - progress.lowerBound(), share);
+    return cost.meetsLimits() && phases.isEstimatedWithinGap(cost.value(), share);
   }
 
   /** Returns whether the next iteration should run on a newly drawn tree. */
@@ -140,32 +152,42 @@ public final class SearchLoop {
   }
 
   public void recordOutcome(IterationOutcome outcome) {
+    double polledShare = getStep().findSample().map(CohortSample::computePolledShare).orElse(1.0);
     OptionalDouble boundWithoutRegret = getStep().recordOutcome(outcome);
-    certifier.recordRegrets(zoneTotals, outcome, needsAllReplies());
+    if (polledShare == 1) {
+      certifier.recordRegrets(zoneTotals, outcome, needsAllReplies());
+    }
+    certifier.recordTotals(outcome.zoneTotals());
+    // An annealing has more replies whenever it widens its sample or awaits the slow homes.
+    boolean isAnnealing = phases.getSchedule().phase() == Schedule.Phase.ANNEALING;
+    double replyCount = isAnnealing ? outcome.activeAgentCount() : outcome.replyCount();
     zoneTotals = copyTotals(outcome.zoneTotals());
     Optional<ApproximateCost> cost =
         Optional.of(problem.computeCost(zoneTotals)).filter(unused -> permitsRound(zoneTotals));
     if (cost.filter(value -> value.compareTo(phases.getProgress().best()) < 0).isPresent()) {
       certifier.setBestTotals(zoneTotals);
     }
-    double regret = boundWithoutRegret.isPresent() ? certifier.computeRegret(outcome) : 0;
+    double attendance = outcome.computeAttendance(polledShare);
+    // Ignored homes are taken to have the regret of the others.
+    double regretShare = getStep().getSlowHomeRule() == SlowHomeRule.IGNORE ? attendance : 1;
+    double regret =
+        boundWithoutRegret.isPresent() ? certifier.computeRegret(outcome) / regretShare : 0;
     Schedule previous = phases.getSchedule();
     phases.recordIteration(
         new PhaseSelector.Measurement(
             cost,
             boundWithoutRegret.stream().map(bound -> bound - regret).findFirst(),
             regret,
-            outcome.computeAttendance(),
+            attendance,
             hasApproved,
-            outcome.replyCount() > (1 + MIN_REPLY_RISE) * recentReplyCount,
-            outcome.isComplete()));
+            replyCount > (1 + MIN_REPLY_RISE) * recentReplyCount,
+            outcome.isComplete() || polledShare < 1,
+            getStep().getAnnealingStatus()));
     hasEndedPhase =
         previous.isSearching()
             && (!isSearching() || phases.getSchedule().startsPhaseAfter(previous));
     recentReplyCount =
-        Double.isNaN(recentReplyCount)
-            ? outcome.replyCount()
-            : (recentReplyCount + outcome.replyCount()) / 2;
+        Double.isNaN(recentReplyCount) ? replyCount : (recentReplyCount + replyCount) / 2;
     step = null;
     hasApproved = false;
   }
@@ -197,6 +219,7 @@ public final class SearchLoop {
     if (phases.hasTimeLeft()) {
       certifier.discardProofs();
       phases.resume();
+      policy.recordReturns();
       step = null;
     }
   }
@@ -262,10 +285,21 @@ public final class SearchLoop {
   public void replaceTotals(List<long[]> newTotals) {
     zoneTotals = copyTotals(newTotals);
     minimumGain.recordNewPlans();
+    policy.recordUpdate();
     certifier.discardProofs();
     certifier.setBestTotals(zoneTotals);
     phases.restartAt(problem.computeCost(zoneTotals));
     step = null;
+  }
+
+  /** Sets the share of the homes that do not reply promptly. No move may be under way. */
+  public void setSlowShare(double share) {
+    policy.setSlowShare(share);
+    Schedule previous = phases.getSchedule();
+    phases.setSlowShare(share);
+    if (!previous.equals(phases.getSchedule())) {
+      step = null;
+    }
   }
 
   /** Sets how many iterations fit after the next one, not counting one that awaits every home. */

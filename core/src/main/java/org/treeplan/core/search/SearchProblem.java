@@ -21,13 +21,49 @@ import org.treeplan.core.plan.Aggregate;
 public record SearchProblem(
     SearchSettings settings,
     Grid grid,
-    int cohortCount,
+    int[] zoneCohortCounts,
     int minMovers,
     boolean isAmendment,
     int frozenLookaheadCount) {
+  /** With fewer cohorts, the proposals are too few to estimate a Hessian. */
+  private static final int MIN_ANNEALED_COHORT_COUNT = 24;
+
+  /** With fewer homes, the noise of the last corrections exceeds the gap of a refinement. */
+  private static final int MIN_ANNEALED_AGENT_COUNT = 12_000;
+
+  /** With more cohorts, annealing a sample reaches a good total sooner than a descent. */
+  private static final int MAX_DESCENT_COHORT_COUNT = 160;
+
+  /** The Hessian has the square of this many entries. */
+  private static final int MAX_ANNEALED_SLOT_COUNT = 400;
+
   public SearchProblem(
-      SearchSettings settings, Grid grid, int cohortCount, int minMovers, boolean isAmendment) {
-    this(settings, grid, cohortCount, minMovers, isAmendment, 0);
+      SearchSettings settings,
+      Grid grid,
+      int[] zoneCohortCounts,
+      int minMovers,
+      boolean isAmendment) {
+    this(settings, grid, zoneCohortCounts, minMovers, isAmendment, 0);
+  }
+
+  int countCohorts() {
+    return Arrays.stream(zoneCohortCounts).sum();
+  }
+
+  /** Returns whether the {@link Annealer} can search totals of {@code slotCount} slots. */
+  boolean canAnneal(int slotCount) {
+    return getObjective().getCostFunction().isPeak()
+        && getObjective().weights().isZero()
+        && !settings.isClassic()
+        && !isAmendment
+        && getObjective().weights().agentCount() >= MIN_ANNEALED_AGENT_COUNT
+        && slotCount <= MAX_ANNEALED_SLOT_COUNT
+        && countCohorts() - zoneCohortCounts.length >= MIN_ANNEALED_COHORT_COUNT;
+  }
+
+  /** Returns whether the search begins with the annealing. */
+  boolean skipsDescent() {
+    return countCohorts() > MAX_DESCENT_COHORT_COUNT;
   }
 
   /** Returns the cost of the totals of all zones. */

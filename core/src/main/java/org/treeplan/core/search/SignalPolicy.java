@@ -22,7 +22,40 @@ interface SignalPolicy {
      * the signal had weights for one.
      */
     OptionalDouble recordOutcome(IterationOutcome outcome);
+
+    /** Returns the cohorts to poll, unless those are all. */
+    default Optional<CohortSample> findSample() {
+      return Optional.empty();
+    }
+
+    default SlowHomeRule getSlowHomeRule() {
+      return SlowHomeRule.ACCEPT_LATE;
+    }
+
+    /** Returns how far an annealing has come with this iteration. */
+    default AnnealingStatus getAnnealingStatus() {
+      return AnnealingStatus.UNUSABLE;
+    }
   }
+
+  enum AnnealingStatus {
+    /** This is no annealing, or its proposals are too few. */
+    UNUSABLE,
+    /** Some homes do not yet follow the final temperature. */
+    COOLING,
+    /** The temperature is final, and the steps are still long. */
+    COLD,
+    /** The steps are short, and the sample is the smallest. */
+    CONVERGING
+  }
+
+  /** Notes that homes have returned, whose cohorts a sample may lack. */
+  default void recordReturns() {}
+
+  /** Notes that an update has changed the totals. */
+  default void recordUpdate() {}
+
+  default void setSlowShare(double share) {}
 
   Step createStep(List<long[]> zoneTotals, Schedule schedule, Progress progress);
 

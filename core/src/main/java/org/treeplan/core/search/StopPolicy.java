@@ -15,7 +15,7 @@ record StopPolicy(SearchProblem problem) {
   private static final int DAILY_POLL_COUNT = 120;
 
   /** A search that ends a cycle at a smaller gap is optimal. */
-  private static final double OPTIMAL_GAP = 0.0015;
+  static final double OPTIMAL_GAP = 0.0015;
 
   /** Nobody notices a smaller change of the gap, nor this excess of the peak over its bound. */
   private static final double NEGLIGIBLE_SHARE = 0.001;

@@ -37,7 +37,7 @@ class PlanChooserTest {
     int working = random.nextInt(planCount);
 
     int choice =
-        new PlanChooser(new PlanSet(watts, new long[planCount], 0), PEAK)
+        new PlanChooser(new PlanSet(watts, new long[planCount], 0), PEAK, 1)
             .choosePlan(
                 new MemberSignal(
                     prices, weights, ChoiceRule.NONE, LocalCostPrices.NONE, new long[0]),
@@ -54,7 +54,8 @@ class PlanChooserTest {
   @Test
   void thresholdDampingAndLocalCostCanOutweighAPriceGain() {
     PlanChooser chooser =
-        new PlanChooser(new PlanSet(new int[][] {{10, 0}, {0, 10}}, new long[] {0, 100}, 0), PEAK);
+        new PlanChooser(
+            new PlanSet(new int[][] {{10, 0}, {0, 10}}, new long[] {0, 100}, 0), PEAK, 1);
 
     assertThat(choosePlan(chooser, new ChoiceRule(0, 0.1f, 0.01f, 0), 0, 0, NO_PLAN)).isOne();
     assertThat(choosePlan(chooser, new ChoiceRule(0, 10, 0, 0), 0, 0, NO_PLAN)).isZero();
@@ -65,7 +66,7 @@ class PlanChooserTest {
   @Test
   void prefersTheDefaultAmongEqualPlansAndNeverMovesWithoutChangingWatts() {
     int[][] watts = {{0, 10}, {10, 0}, {0, 10}, {0, 10}};
-    PlanChooser chooser = new PlanChooser(new PlanSet(watts, new long[] {0, 0, 0, 5}, 0), PEAK);
+    PlanChooser chooser = new PlanChooser(new PlanSet(watts, new long[] {0, 0, 0, 5}, 0), PEAK, 1);
     ChoiceRule rule = new ChoiceRule(0, 0, 0.01f, 0);
 
     assertThat(choosePlan(chooser, rule, 1, 1, NO_PLAN)).isZero();
@@ -75,7 +76,7 @@ class PlanChooserTest {
   @Test
   void leavesTheInheritedPlanOnlyForItsPriceAndReturnsAtNoPrice() {
     int[][] watts = {{10, 0}, {0, 10}, {5, 5}, {0, 10}};
-    PlanChooser chooser = new PlanChooser(new PlanSet(watts, new long[4], 0), PEAK);
+    PlanChooser chooser = new PlanChooser(new PlanSet(watts, new long[4], 0), PEAK, 1);
 
     assertThat(choosePlan(chooser, new ChoiceRule(0, 0, 0, 9), 0, 0, 0)).isOne();
     assertThat(choosePlan(chooser, new ChoiceRule(0, 0, 0, 11), 0, 0, 0)).isZero();
@@ -86,7 +87,7 @@ class PlanChooserTest {
   @Test
   void choiceNoiseMovesIndifferentMembersOnlyByChangesBelowNoiseOverDamping() {
     int[][] watts = {{1000, 0}, {990, 10}, {0, 1000}};
-    PlanChooser chooser = new PlanChooser(new PlanSet(watts, new long[3], 0), PEAK);
+    PlanChooser chooser = new PlanChooser(new PlanSet(watts, new long[3], 0), PEAK, 1);
     MemberSignal signal =
         new MemberSignal(
             new int[] {1, 1},

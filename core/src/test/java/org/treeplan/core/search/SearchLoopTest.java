@@ -7,6 +7,7 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.treeplan.core.cost.Limits;
 import org.treeplan.core.cost.Objective;
@@ -179,7 +180,8 @@ class SearchLoopTest {
   @Test
   void aNodeHasNoLimitInFrozenSlotsAfterMidnight() {
     Grid grid = new Grid(List.of(new Grid.Node("feeder", Grid.NO_NODE, 90_000, 0)), List.of(0));
-    SearchProblem problem = new SearchProblem(SearchSettings.create(PEAK), grid, 2, 32, true, 1);
+    SearchProblem problem =
+        new SearchProblem(SearchSettings.create(PEAK), grid, createCohortCounts(grid), 32, true, 1);
     List<long[]> totals = createTotals(80_000, 100_000);
 
     assertThat(problem.computeCost(totals).meetsLimits()).isTrue();
@@ -326,7 +328,13 @@ class SearchLoopTest {
     SearchSettings settings =
         new SearchSettings(objective, maxIterations, false).withAgentCount(AGENT_COUNT);
     return new SearchLoop(
-        new SearchProblem(settings, grid, 2, 32, false), createTotals(watts), Optional.empty());
+        new SearchProblem(settings, grid, createCohortCounts(grid), 32, false),
+        createTotals(watts),
+        Optional.empty());
+  }
+
+  private static int[] createCohortCounts(Grid grid) {
+    return IntStream.range(0, grid.getZoneCount()).map(zone -> 2).toArray();
   }
 
   private static List<long[]> createTotals(long... watts) {

@@ -336,7 +336,8 @@ final class Attendance {
         updateCount,
         returned.cardinality(),
         changedCount,
-        lateReplyCount);
+        lateReplyCount,
+        subtract(active, promptAgents).cardinality());
   }
 
   int getRevision() {

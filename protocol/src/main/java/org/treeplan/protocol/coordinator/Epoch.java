@@ -144,7 +144,8 @@ final class Epoch {
    */
   private void pollRoleCandidates(Runnable onFinished) {
     Order order =
-        new Order(IterationKind.ROLL_CALL, Optional.empty(), 0, 0, false, List.of(), new BitSet());
+        new Order(
+            IterationKind.ROLL_CALL, Optional.empty(), 0, 0, false, List.of(), new BitSet(), false);
     startIteration(order, layout.selectRoleCandidates()::get, durationNanos -> onFinished.run());
   }
 
@@ -301,7 +302,8 @@ final class Epoch {
             0,
             false,
             List.of(),
-            new BitSet()),
+            new BitSet(),
+            false),
         durationNanos -> committer.closeRun());
   }
 
@@ -350,6 +352,9 @@ final class Epoch {
               run,
               grant.grant().createPlacement(run.rosterPolicy),
               new Message.LayoutState(layout.getNumber() + 1, 0, new int[0]));
+    }
+    if (order.voidsLateReplies()) {
+      run.replyValidity.voidReplies();
     }
     Poll poll =
         new Poll(

@@ -6,6 +6,7 @@ import org.treeplan.core.optimize.MemberSignal;
 import org.treeplan.core.optimize.PlanChooser;
 import org.treeplan.core.plan.Burden;
 import org.treeplan.core.plan.PlanSet;
+import org.treeplan.protocol.token.Token;
 
 /**
  * The plans among which a member moves: some of its candidates under one splice. A rank is an index
@@ -43,7 +44,8 @@ final class MoveTargets {
         new PlanChooser(
             (isResting ? Burden.createRestingPlans(spliced) : spliced)
                 .selectPlans(indexes, slots.getFreeze().firstSlot()),
-            slots.getRequest().search());
+            slots.getRequest().search(),
+            key.deriveDecisionSeed(Token.computeNonce(slots.getRequest().startAtMillis(), 0)));
     inheritedRank = Math.max(PlanChooser.NO_PLAN, getRank(inheritedIndex));
     namedPlans = new NamedPlan[indexes.length];
   }

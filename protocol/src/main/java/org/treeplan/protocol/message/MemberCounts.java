@@ -14,6 +14,7 @@ package org.treeplan.protocol.message;
  * @param returnedCount active members that were absent or had other plans before this iteration
  * @param changedCount members that have reported other plans or a restart in this iteration
  * @param lateReplyCount summed replies that answer an earlier poll
+ * @param slowCount active members that have not answered their last poll promptly
  */
 public record MemberCounts(
     int presentCount,
@@ -24,6 +25,7 @@ public record MemberCounts(
     int updateCount,
     int returnedCount,
     int changedCount,
-    int lateReplyCount) {
-  public static final MemberCounts EMPTY = new MemberCounts(0, 0, 0, 0, 0, 0, 0, 0, 0);
+    int lateReplyCount,
+    int slowCount) {
+  public static final MemberCounts EMPTY = new MemberCounts(0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
 }

@@ -14,6 +14,7 @@ import org.treeplan.core.optimize.ZoneSignal;
  * @param redraws whether to draw new cohorts first, which only a run without privacy may ask for
  * @param zoneSignals what each zone adds to {@code signal}; empty before round 0
  * @param skippedCohorts the cohorts that a move does not poll
+ * @param voidsLateReplies whether a move sums only the replies to its own poll
  */
 public record Order(
     IterationKind kind,
@@ -22,4 +23,5 @@ public record Order(
     long delayNanos,
     boolean redraws,
     List<ZoneSignal> zoneSignals,
-    BitSet skippedCohorts) {}
+    BitSet skippedCohorts,
+    boolean voidsLateReplies) {}

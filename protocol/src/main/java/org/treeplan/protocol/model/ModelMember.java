@@ -1,5 +1,6 @@
 package org.treeplan.protocol.model;
 
+import java.util.BitSet;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.core.optimize.MemberSignal;
@@ -11,6 +12,7 @@ final class ModelMember {
   record Reply(int planIndex, long[] statistics, int pollIteration, int arrivalIteration) {}
 
   private final PlanChooser chooser;
+  private final BitSet publishedIndexes = new BitSet(0);
   private @Nullable Reply pendingReply;
   private int inheritedIndex = PlanChooser.NO_PLAN;
 
@@ -34,6 +36,14 @@ final class ModelMember {
     boolean hasArrived = reply.arrivalIteration() <= iteration;
     pendingReply = hasArrived ? null : reply;
     return hasArrived ? Optional.of(reply) : Optional.empty();
+  }
+
+  void publishPlan(int index) {
+    publishedIndexes.set(index);
+  }
+
+  boolean isPublished(int index) {
+    return publishedIndexes.get(index);
   }
 
   void inheritPlan(int index) {

@@ -2,6 +2,7 @@ package org.treeplan.protocol.model;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +31,7 @@ import org.treeplan.core.search.IterationOutcome;
 import org.treeplan.core.search.SearchLoop;
 import org.treeplan.core.search.SearchProblem;
 import org.treeplan.core.search.SearchState;
+import org.treeplan.core.search.SlowHomeRule;
 import org.treeplan.protocol.privacy.SumSize;
 import org.treeplan.protocol.run.TreeSettings;
 import org.treeplan.protocol.schema.Codec;
@@ -78,8 +80,12 @@ public final class SearchModel {
   private IntUnaryOperator replyDelays = agent -> 0;
 
   private boolean hasLateReplies;
+  private boolean awaitsAllHomes;
   private int iteration;
+  private long pollCount;
+  private boolean hasDisclosureRule;
   private double dropRate;
+  private double slowShare;
   private int joinedCount;
   private int replyCount;
   private int moverCount;
@@ -110,9 +116,12 @@ public final class SearchModel {
     this.plans = plans;
     this.search = search.withAgentCount(plans.size());
     this.settings = settings;
+    SplittableRandom noiseSeeds = new SplittableRandom(~settings.seed());
     members =
         plans.stream()
-            .map(planSet -> new ModelMember(new PlanChooser(planSet, this.search)))
+            .map(
+                planSet ->
+                    new ModelMember(new PlanChooser(planSet, this.search, noiseSeeds.nextLong())))
             .toList();
     this.grid = grid;
     zones = new ZoneIndex(plans.size(), grid.getZoneCount(), zonesByAgent);
@@ -148,6 +157,10 @@ public final class SearchModel {
   /** Sets, for each agent, the iterations between a poll and the one in which its reply counts. */
   public void setReplyDelays(IntUnaryOperator replyDelays) {
     this.replyDelays = replyDelays;
+    slowShare =
+        (double)
+                IntStream.range(0, plans.size()).map(replyDelays).filter(delay -> delay > 0).count()
+            / plans.size();
   }
 
   /** Adds the remaining agents to the working and committed totals, and resumes the search. */
@@ -173,6 +186,26 @@ public final class SearchModel {
   public void restoreLoop() {
     Codec<SearchState> codec = Codec.of(SearchState.class);
     loop = createLoop(Optional.of(codec.decode(codec.encode(loop.getState()))));
+  }
+
+  /**
+   * Makes half of the moves to a published plan abstain. The default plans are published, and the
+   * committed ones at the end of each phase.
+   */
+  public void enableDisclosureRule() {
+    hasDisclosureRule = true;
+    publishSelections();
+  }
+
+  /** Returns the mean number of iterations that have polled an agent. */
+  public double getPollsPerAgent() {
+    return (double) pollCount / plans.size();
+  }
+
+  private void publishSelections() {
+    for (int agent = 0; agent < members.size(); agent++) {
+      members.get(agent).publishPlan(committedSelections[agent]);
+    }
   }
 
   public SearchLoop getLoop() {
@@ -207,7 +240,11 @@ public final class SearchModel {
     moverCount = 0;
     Arrays.fill(statistics, 0);
     hasLateReplies = false;
-    if (loop.needsAllReplies()) {
+    loop.setSlowShare(slowShare);
+    awaitsAllHomes =
+        (loop.getSlowHomeRule() == SlowHomeRule.AWAIT && !loop.isSynchronous())
+            || loop.needsAllReplies();
+    if (awaitsAllHomes || loop.getSlowHomeRule() == SlowHomeRule.IGNORE) {
       members.forEach(ModelMember::discardPendingReply);
     }
     List<Batch> approved = runTree(loop.getSignal(), random.nextLong());
@@ -234,6 +271,9 @@ public final class SearchModel {
     if (loop.permitsRound(totals)
         && computeCost(totals).compareTo(computeCost(committedTotals)) <= 0) {
       commitTotals();
+    }
+    if (hasDisclosureRule && loop.hasEndedPhase()) {
+      publishSelections();
     }
   }
 
@@ -265,10 +305,11 @@ public final class SearchModel {
     List<List<Batch>> offered =
         Stream.<List<Batch>>generate(ArrayList::new).limit(tree.getCohortCount()).toList();
     boolean awaits = search.isClassic();
+    BitSet skippedCohorts = loop.getSkippedCohorts();
     for (int height = 0; height <= tree.getHeight(0); height++) {
       Map<Integer, Batch> batches = new TreeMap<>();
       for (int cohort = 0; cohort < offered.size(); cohort++) {
-        if (height == (awaits ? tree.getHeight(cohort) : 0)) {
+        if (height == (awaits ? tree.getHeight(cohort) : 0) && !skippedCohorts.get(cohort)) {
           long[] subtreeDelta = createAggregate();
           if (awaits) {
             approveBatches(cohort, signal, offered.get(cohort))
@@ -312,7 +353,7 @@ public final class SearchModel {
     return loop.approveProposals(proposals).stream().mapToObj(atRoot::get).toList();
   }
 
-  /** The model publishes no totals, so every move is novel. */
+  /** Each mover counts as anonymous: one that is not novel stands for an abstainer. */
   private SumSize countSum(int cohort, Map<Integer, Batch> batches) {
     int memberCount = cohortMembers.get(cohort).size();
     int count = Objects.requireNonNull(batches.get(cohort)).movers().size();
@@ -321,7 +362,7 @@ public final class SearchModel {
 
   /** An iteration that awaits every agent loses none. */
   private boolean isDropped() {
-    return dropRate > 0 && !loop.needsAllReplies() && random.nextDouble() < dropRate;
+    return dropRate > 0 && !awaitsAllHomes && random.nextDouble() < dropRate;
   }
 
   private List<List<Integer>> formPools(Map<Integer, Batch> batches) {
@@ -350,6 +391,7 @@ public final class SearchModel {
 
   private Batch pollMembers(int cohort, MemberSignal signal) {
     Batch batch = createBatch(cohorts.getZone(cohort));
+    pollCount += cohortMembers.get(cohort).size();
     for (int agent : cohortMembers.get(cohort)) {
       if (agent >= joinedCount || isAbsent.test(agent) || isDropped()) {
         continue;
@@ -362,7 +404,7 @@ public final class SearchModel {
                   selections[agent],
                   random.nextLong(),
                   iteration,
-                  loop.needsAllReplies() ? 0 : replyDelays.applyAsInt(agent));
+                  awaitsAllHomes ? 0 : replyDelays.applyAsInt(agent));
       if (reply.isEmpty()) {
         continue;
       }
@@ -370,7 +412,8 @@ public final class SearchModel {
       replyCount++;
       hasLateReplies |= reply.get().pollIteration() < iteration;
       Aggregate.add(statistics, reply.get().statistics());
-      if (choice != selections[agent]) {
+      if (choice != selections[agent]
+          && !(members.get(agent).isPublished(choice) && random.nextBoolean())) {
         moverCount++;
         proposedSelections[agent] = choice;
         plans.get(agent).addTo(batch.delta(), choice, 1);
@@ -416,7 +459,8 @@ public final class SearchModel {
 
   private SearchLoop createLoop(Optional<SearchState> saved) {
     return new SearchLoop(
-        new SearchProblem(search, grid, tree.getCohortCount(), settings.minMovers(), isAmendment),
+        new SearchProblem(
+            search, grid, cohorts.getCohortCounts(), settings.minMovers(), isAmendment),
         totals,
         saved);
   }

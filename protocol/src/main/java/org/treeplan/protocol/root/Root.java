@@ -8,6 +8,7 @@ import java.util.concurrent.TimeUnit;
 import org.treeplan.core.optimize.Signal;
 import org.treeplan.core.search.IterationOutcome;
 import org.treeplan.core.search.SearchLoop;
+import org.treeplan.core.search.SlowHomeRule;
 import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.message.MemberCounts;
 import org.treeplan.protocol.message.Order;
@@ -151,6 +152,9 @@ public final class Root {
                 Timeouts.IDLE_INTERVAL_NANOS, Math.max(FIRST_PAUSE_NANOS, pauseNanos * 5 / 4))
             : 0;
     transitionTo(next);
+    if (state == State.SEARCHING) {
+      search.recordSlowHomes();
+    }
     RoundSelector rounds = search.getRounds();
     return new RoleResult.Decision(
         approved.stream().flatMapToInt(proposal -> Arrays.stream(proposal.pools())).toArray(),
@@ -317,7 +321,9 @@ public final class Root {
               Gate.isNear(task) ? IterationKind.UPDATE_ROLL_CALL : IterationKind.ROLL_CALL, 0);
       case PREPARING_UPDATE -> createOrder(IterationKind.UPDATE_ROLL_CALL, fullWaitNanos);
       case UPDATING -> createOrder(IterationKind.UPDATE, fullWaitNanos);
-      case SEARCHING -> createOrder(IterationKind.MOVE, waitNanos);
+      case SEARCHING ->
+          createOrder(
+              IterationKind.MOVE, loop.getSlowHomeRule() == SlowHomeRule.AWAIT ? fullWaitNanos : 0);
       case CERTIFYING -> createOrder(IterationKind.MOVE, fullWaitNanos);
       case IDLE -> createOrder(IterationKind.ROLL_CALL, pollsAbsentHomes ? fullWaitNanos : 0);
     };
@@ -337,6 +343,7 @@ public final class Root {
             pauseNanos,
             kind == IterationKind.MOVE && pauseNanos == 0 && loop.needsReshuffle(),
             hasRounds ? loop.getZoneSignals() : List.of(),
-            new BitSet()));
+            kind == IterationKind.MOVE ? loop.getSkippedCohorts() : new BitSet(),
+            kind == IterationKind.MOVE && loop.getSlowHomeRule() == SlowHomeRule.IGNORE));
   }
 }

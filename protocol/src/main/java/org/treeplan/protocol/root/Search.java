@@ -127,6 +127,11 @@ final class Search {
     memberCounts = latest;
   }
 
+  /** Adapts the next move to the slow homes of the latest iteration. */
+  void recordSlowHomes() {
+    loop.setSlowShare((double) memberCounts.slowCount() / Math.max(1, memberCounts.activeCount()));
+  }
+
   void applyUpdate(List<SealedContent.Proposal> sums) {
     BitSet zones = new BitSet();
     sums.forEach(sum -> zones.set(cohorts.getZone(sum.pools()[0])));
@@ -283,7 +288,7 @@ final class Search {
         new SearchProblem(
             request.getUnfrozenSearch(),
             spec.getGrid(),
-            cohorts.countAll(),
+            cohorts.getCohortCounts(),
             request.tree().minMovers(),
             request.findBase().isPresent(),
             request.getSlotCount() - request.getFreeze().endSlot()),

@@ -29,6 +29,10 @@ public final class ZoneCohorts {
     return firstCohorts[firstCohorts.length - 1];
   }
 
+  public int[] getCohortCounts() {
+    return IntStream.range(0, firstCohorts.length - 1).map(this::getCohortCount).toArray();
+  }
+
   public int getCohortCount(int zone) {
     return firstCohorts[zone + 1] - firstCohorts[zone];
   }

@@ -30,18 +30,18 @@ class RootTest {
   private static final long MILLIS_UNTIL_FINAL = 500_000;
   private static final MemberCounts ABSENT = MemberCounts.EMPTY;
   private static final MemberCounts READY =
-      new MemberCounts(AGENT_COUNT, 0, 0, 0, AGENT_COUNT, AGENT_COUNT, 0, 0, 0);
+      new MemberCounts(AGENT_COUNT, 0, 0, 0, AGENT_COUNT, AGENT_COUNT, 0, 0, 0, 0);
   private static final MemberCounts JOINED =
-      new MemberCounts(AGENT_COUNT, AGENT_COUNT, AGENT_COUNT, 0, 0, 0, 0, 0, 0);
+      new MemberCounts(AGENT_COUNT, AGENT_COUNT, AGENT_COUNT, 0, 0, 0, 0, 0, 0, 0);
   private static final MemberCounts REVISED =
-      new MemberCounts(AGENT_COUNT, AGENT_COUNT, 60, 0, 40, 40, 0, 0, 0);
+      new MemberCounts(AGENT_COUNT, AGENT_COUNT, 60, 0, 40, 40, 0, 0, 0, 0);
 
   private final Root root = new Root(TestSpecs.createSpec(false), createBaseline(false));
 
   @Test
   void waitsAndWarmsUpBeforeItOpensTheJoins() {
     assertThat(decideKind(createLoadTask(false, ABSENT))).isEqualTo(IterationKind.ROLL_CALL);
-    var nearlyReady = new MemberCounts(AGENT_COUNT, 0, 0, 0, AGENT_COUNT - 1, 0, 0, 0, 0);
+    var nearlyReady = new MemberCounts(AGENT_COUNT, 0, 0, 0, AGENT_COUNT - 1, 0, 0, 0, 0, 0);
     for (int dryRun = 0; dryRun < 3; dryRun++) {
       assertThat(decideKind(createTask(nearlyReady, 1_000))).isEqualTo(IterationKind.DRY_RUN);
     }
@@ -102,7 +102,7 @@ class RootTest {
       long millisUntilGate, int presentCount, long millisUntilFinal, boolean isDue) {
     RunSpec spec = TestSpecs.createSpec(false);
     var gate = new Gate(spec.withRequest(spec.request().withGateClosure(200_000)));
-    var counts = new MemberCounts(presentCount, AGENT_COUNT, presentCount, 0, 0, 0, 0, 0, 0);
+    var counts = new MemberCounts(presentCount, AGENT_COUNT, presentCount, 0, 0, 0, 0, 0, 0, 0);
     var task =
         new RoleTask.Decide(
             Optional.empty(), counts, Optional.empty(), 0, millisUntilGate, millisUntilFinal);

@@ -64,7 +64,7 @@ class UpdatePolicyTest {
 
   private static RoleTask.Decide createTask(int updateCount, int secondsUntilClose) {
     var counts =
-        new MemberCounts(100, 100, 100 - updateCount, 0, updateCount, updateCount, 0, 0, 0);
+        new MemberCounts(100, 100, 100 - updateCount, 0, updateCount, updateCount, 0, 0, 0, 0);
     return new RoleTask.Decide(
         Optional.empty(), counts, Optional.empty(), 0, 0, 1000L * secondsUntilClose);
   }

@@ -1,0 +1,82 @@
+package org.treeplan.core.search;
+
+import org.treeplan.core.search.SignalPolicy.AnnealingStatus;
+
+/** Decides when an annealing ends, and what follows it. Not thread-safe. */
+final class AnnealingMonitor {
+  enum Verdict {
+    CONTINUE,
+    /** Further polls would gain nothing that matters. */
+    STOP,
+    /** Another annealing follows, with less noise and comfort. */
+    REPEAT,
+    /** A descent or a refinement takes over. */
+    ABANDON
+  }
+
+  /** An annealing ends by its own progress. This is only a limit. */
+  static final int MAX_ITERATION_COUNT = 56;
+
+  /** With fewer iterations left, a refinement does better, because it can be compressed. */
+  static final int MIN_ITERATION_COUNT = 25;
+
+  /** The iterations that the stages after the cooling need. */
+  private static final int CLOSING_ITERATION_COUNT = 12;
+
+  /** It has converged after this many of the smallest corrections in a row without a gain. */
+  private static final int MAX_IDLE_COUNT = 4;
+
+  /** The largest gap at which the search stops after one annealing, and after two. */
+  private static final double MAX_FIRST_GAP = 0.0025;
+
+  private static final double MAX_REPEATED_GAP = 0.004;
+
+  private int idleCount;
+
+  /** Whether the best total is from the final temperature, and so has a low local cost. */
+  private boolean hasColdBest;
+
+  /**
+   * Judges an iteration that has led to {@code progress}.
+   *
+   * @param isLast whether it was the last of {@link #MAX_ITERATION_COUNT}
+   */
+  Verdict judgeIteration(
+      PhaseSelector.Measurement measurement,
+      Progress progress,
+      boolean isGaining,
+      boolean isLast,
+      int remainingCount) {
+    AnnealingStatus status = measurement.annealingStatus();
+    boolean isCooling = status == AnnealingStatus.COOLING;
+    if (status == AnnealingStatus.UNUSABLE
+        || (isCooling && remainingCount < CLOSING_ITERATION_COUNT)) {
+      return Verdict.ABANDON;
+    }
+    hasColdBest =
+        !isCooling
+            && (hasColdBest || measurement.cost().filter(progress.best()::equals).isPresent());
+    idleCount = status == AnnealingStatus.CONVERGING && !isGaining ? idleCount + 1 : 0;
+    boolean meetsLimits = progress.best().meetsLimits();
+    if (hasColdBest
+        && meetsLimits
+        && progress.isWithinShare(progress.computeGap(), StopPolicy.OPTIMAL_GAP)) {
+      return Verdict.STOP;
+    }
+    if (idleCount < MAX_IDLE_COUNT && !isLast) {
+      return Verdict.CONTINUE;
+    }
+    if (!meetsLimits) {
+      return Verdict.ABANDON;
+    }
+    double gap = progress.computeGap();
+    if (progress.cycleCount() > 0) {
+      return progress.isWithinShare(gap, MAX_REPEATED_GAP) ? Verdict.STOP : Verdict.ABANDON;
+    }
+    if (hasColdBest
+        && (progress.isWithinShare(gap, MAX_FIRST_GAP) || gap <= progress.cycleEndGap())) {
+      return Verdict.STOP;
+    }
+    return remainingCount >= MIN_ITERATION_COUNT ? Verdict.REPEAT : Verdict.ABANDON;
+  }
+}
