@@ -38,6 +38,8 @@ public final class GatewayProcess implements HttpApi {
   /** Only monitoring uses them. As many descriptors again are left to the JVM. */
   private static final int MAX_HTTP_CONNECTIONS = 256;
 
+ private static final long SUPERVISION_INTERVAL_NANOS = 100_000_000;
+
   private final EventLoopScheduler scheduler = new EventLoopScheduler();
   private final LinkFaultInjector linkFaults = new LinkFaultInjector();
   private final DropCounter drops = new DropCounter();
@@ -127,6 +129,7 @@ public final class GatewayProcess implements HttpApi {
         settings.getTransportBindAddress(config.transportAddress()),
         Shardings.HANDSHAKE_THREAD_COUNT);
     node.start();
+scheduler.execute(this::superviseHandshakes);
     process.startHttpServer(
         settings.getApiBindAddress(config.apiAddress()),
         credentials,
@@ -139,6 +142,12 @@ public final class GatewayProcess implements HttpApi {
           }
         });
     LOG.info("Gateway {} accepts hosts at {}", config.name(), config.transportAddress());
+  }
+
+  /** Without the ledger no key can be checked, while all homes look for another gateway. */
+  private void superviseHandshakes() {
+    scheduler.schedule(SUPERVISION_INTERVAL_NANOS, this::superviseHandshakes);
+    transport.pauseHandshakes(!node.hasLeader());
   }
 
   private CompletableFuture<Reply.Hosts> fetchHosts(int[] hosts) {

@@ -38,6 +38,7 @@ final class HandshakeQueue {
 
   private final Set<Channel> startedChannels = new HashSet<>();
   private long arrivalCount;
+private boolean isPaused;
 
   /**
    * {@code startHandshake} returns a future that completes when the handshake succeeds or fails.
@@ -51,7 +52,7 @@ final class HandshakeQueue {
 
   /** {@code channel} must not be reading yet. */
   synchronized void addChannel(Channel channel) {
-    if (!tryStartHandshake(channel)) {
+    if (isPaused || !tryStartHandshake(channel)) {
 
       long arrival = arrivalCount++;
       waitingChannels.put(arrival, channel);
@@ -61,6 +62,12 @@ final class HandshakeQueue {
     while (waitingChannels.size() > Math.max(0, capacity)) {
       refuseChannel(waitingChannels.pollFirstEntry().getValue());
     }
+  }
+
+  /** While paused, all new connections wait. */
+  synchronized void setPaused(boolean value) {
+    isPaused = value;
+    startWaitingHandshakes();
   }
 
   private boolean tryStartHandshake(Channel channel) {
@@ -89,9 +96,16 @@ final class HandshakeQueue {
   private synchronized void finishHandshake(Channel channel, ConnectionBudget.Lease lease) {
     startedChannels.remove(channel);
     lease.release();
-    Map.Entry<Long, Channel> newest = waitingChannels.lastEntry();
-    if (newest != null && tryStartHandshake(newest.getValue())) {
-      waitingChannels.remove(newest.getKey());
+    startWaitingHandshakes();
+  }
+
+  private void startWaitingHandshakes() {
+    while (!isPaused && !waitingChannels.isEmpty() && startedChannels.size() < MAX_HANDSHAKE_COUNT) {
+      Map.Entry<Long, Channel> newest = waitingChannels.pollLastEntry();
+      if (!tryStartHandshake(newest.getValue())) {
+        waitingChannels.put(newest.getKey(), newest.getValue());
+        return;
+      }
     }
   }
 

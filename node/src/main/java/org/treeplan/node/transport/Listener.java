@@ -33,7 +33,8 @@ final class Listener implements AutoCloseable {
   private final TransportContext context;
   private final IntFunction<Connector> connectorsByPeer;
   private final SslContext serverTls;
-  private final EventLoopGroup acceptLoop;
+  private final HandshakeQueue handshakes;
+private final EventLoopGroup acceptLoop;
   private final EventLoopGroup handshakeLoops;
 
   Listener(
@@ -49,14 +50,14 @@ final class Listener implements AutoCloseable {
             SslContextBuilder.forServer(credentials.privateKey(), credentials.certificate())
                 .clientAuth(ClientAuth.REQUIRE),
             credentials);
-    acceptLoop = createLoops(1, "treeplan-accept");
+        handshakes =
+        new HandshakeQueue(
+            context.metrics(), context.settings().maxHostCount(), this::startHandshake);
+acceptLoop = createLoops(1, "treeplan-accept");
     handshakeLoops = createLoops(threadCount, "treeplan-handshake");
   }
 
   InetSocketAddress bind(InetSocketAddress address) throws IOException {
-    HandshakeQueue handshakes =
-        new HandshakeQueue(
-            context.metrics(), context.settings().maxHostCount(), this::startHandshake);
     ChannelFuture binding =
         new ServerBootstrap()
             .group(acceptLoop, handshakeLoops)
@@ -83,7 +84,11 @@ final class Listener implements AutoCloseable {
     return (InetSocketAddress) binding.channel().localAddress();
   }
 
-  /** Closes the port, and the connections whose handshake has not finished. */
+  void setPaused(boolean isPaused) {
+ handshakes.setPaused(isPaused);
+ }
+
+ /** Closes the port, and the connections whose handshake has not finished. */
   @Override
   public void close() {
     for (EventLoopGroup loops : new EventLoopGroup[] {acceptLoop, handshakeLoops}) {

@@ -219,6 +219,11 @@ public final class Transport<M> implements Network<M>, AutoCloseable {
     return listener.bind(address);
   }
 
+  /** Lets accepted connections wait, at no cost in CPU, while their peers could not be admitted. */
+  public void pauseHandshakes(boolean isPaused) {
+    Objects.requireNonNull(listener).setPaused(isPaused);
+  }
+
   /**
    * Returns the software version that {@code peer} reported, while it is connected. Thread-safe.
    */

@@ -40,6 +40,16 @@ class HandshakeQueueTest {
         .containsExactly(waiting.get(2), waiting.get(1));
   }
 
+  @Test
+  void startsNoHandshakeWhilePaused() {
+    queue.setPaused(true);
+    List<Channel> waiting = addChannels(MAX_HOST_COUNT);
+    assertThat(handshakes).isEmpty();
+
+    queue.setPaused(false);
+    assertThat(handshakes).containsOnlyKeys(waiting);
+  }
+
   private List<Channel> addChannels(int count) {
     List<Channel> channels =
         Stream.generate(HandshakeQueueTest::createChannel).limit(count).toList();

@@ -1,5 +1,6 @@
 package org.treeplan.protocol.gateway;
 
+import java.util.stream.IntStream;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -151,18 +152,25 @@ public final class GatewayNode implements Gateway {
   private void receiveRunList(Message.RunList list) {
     boolean hadLeader = hasLeader();
     boolean hasChanged =
-        runList == null
-            || !runList.runs().equals(list.runs())
-            || runList.gatewayListHash() != list.gatewayListHash();
+        runList == null || hasNewsForHosts(runList, list);
     runList = list;
     runListNanos = scheduler.getNanoTime();
-    if (hasChanged || !hadLeader) {
-      relays.keySet().removeIf(run -> !isUnfinished(list, run));
+    relays.keySet().removeIf(run -> !isUnfinished(list, run));
+if (hasChanged || !hadLeader) {
+      
       (hasChanged ? presence.streamHosts() : probingHosts.stream())
           .forEach(host -> network.send(host, list));
       probingHosts.clear();
       presence.scheduleReport();
     }
+  }
+
+  /** A run list to every host costs half as much as a poll, and delays the next one. */
+  private static boolean hasNewsForHosts(Message.RunList previous, Message.RunList list) {
+    return previous.gatewayListHash() != list.gatewayListHash()
+        || previous.runs().size() != list.runs().size()
+        || IntStream.range(0, list.runs().size())
+            .anyMatch(index -> list.runs().get(index).hasNewsForHosts(previous.runs().get(index)));
   }
 
   private static boolean isUnfinished(Message.RunList list, long key) {

@@ -10,7 +10,7 @@ import org.treeplan.protocol.runtime.Scheduler;
 
 /**
  * A host's one connection. It probes its gateway when either side is quiet, and moves on to the
- * next when the gateway closes the connection or stays silent.
+ * next when the gateway closes the connection or stays silent. It keeps a silent connection until another gateway answers, so an outage of the ledger costs no handshake (journal/1523-reconnects.md).
  */
 final class Uplink {
   private static final long TICK_NANOS = 500_000_000;
@@ -28,6 +28,8 @@ final class Uplink {
    */
   private static final int MIN_STANDALONE_COUNT = 3;
 
+ private static final int GATEWAYS_PER_BACKOFF_TICK = 4;
+
   /** A handshake costs a gateway about as much as this many requests. */
   private static final int REQUESTS_PER_HANDSHAKE = 50;
 
@@ -37,13 +39,26 @@ final class Uplink {
    */
   private static final int IDLE_QUEUEING_FACTOR = 4;
 
-  private final Scheduler scheduler;
+  /** No gateway has this peer number. */
+ private static final int NONE = 0;
+
+ private final Scheduler scheduler;
   private final Network<Message> network;
   private final int host;
   private final boolean hasManyAgents;
   private final Runnable onDetached;
   private List<Integer> gateways = List.of();
   private int gateway;
+
+  /** The last gateway that has answered, while its connection is open; otherwise {@link #NONE}. */
+  private int lastAnsweringGateway = NONE;
+
+  /** The refused attempts since a gateway last answered. */
+  private int refusalCount;
+
+  /** Positive while the host waits to leave a gateway that has refused it. */
+  private int backoffTickCount;
+
   private volatile boolean isAttached;
   private boolean hasBeenAttached;
   private boolean hasRunList;
@@ -107,14 +122,21 @@ final class Uplink {
     network.send(gateway, message);
   }
 
-  /** Returns whether {@code message} is from the current gateway. Any other is disconnected. */
+  /**
+   * Returns whether {@code message} is from the current gateway, which the last answering one may
+   * become again. Any other is disconnected.
+   */
   boolean accept(int peer, Message message) {
+    // Only these show that the gateway is in touch with the ledger's leader.
+    boolean showsLeader = message instanceof Message.RunList || message instanceof Message.HostPoll;
+    if (peer != gateway && peer == lastAnsweringGateway && showsLeader) {
+      chooseGateway(peer);
+    }
     if (peer != gateway) {
-      network.disconnect(peer);
+      disconnectUnlessRetained(peer);
       return false;
     }
-    // Only these show that the gateway is in touch with the ledger's leader.
-    if (message instanceof Message.RunList || message instanceof Message.HostPoll) {
+    if (showsLeader) {
       if (!hasBeenAttached) {
         hasBeenAttached = true;
         // While the cluster started, this host went from gateway to gateway.
@@ -131,6 +153,12 @@ final class Uplink {
           !(message instanceof Message.RunList list)
               || list.runs().stream().anyMatch(run -> run.isUrgent() && !run.isClosed());
       hasRunList |= message instanceof Message.RunList;
+      if (lastAnsweringGateway != gateway) {
+        disconnectLastAnsweringGateway();
+        lastAnsweringGateway = gateway;
+      }
+      refusalCount = 0;
+      backoffTickCount = 0;
       isAttached = true;
       silenceNanos = 0;
       timeoutNanos = FIRST_TIMEOUT_NANOS;
@@ -147,12 +175,12 @@ final class Uplink {
   }
 
   void onDisconnected(int peer) {
+    lastAnsweringGateway = peer == lastAnsweringGateway ? NONE : lastAnsweringGateway;
     if (peer == gateway && isAttached) {
       chooseGateway(getNextGateway());
-    } else if (peer == gateway) {
-      // The next tick moves on, which paces the attempts while all gateways are down.
-      silenceNanos = MAX_TIMEOUT_NANOS;
-      timeoutNanos = FIRST_TIMEOUT_NANOS / 2;
+    } else if (peer == gateway && backoffTickCount == 0) {
+      // The more gateways, the more hosts try them all while they are down or full.
+      backoffTickCount = Math.min(++refusalCount, Math.max(1, network.getGateways().size() / GATEWAYS_PER_BACKOFF_TICK));
     }
   }
 
@@ -163,8 +191,12 @@ final class Uplink {
     rebalanceDelayNanos =
         isUrgent ? computeRebalanceDelayNanos() : rebalanceDelayNanos - TICK_NANOS;
     long probingNanos = silenceNanos - (isAttached ? getProbeDelayNanos() : 0);
-    if (probingNanos
-        >= timeoutNanos + (isAttached && !isSearching ? IDLE_QUEUEING_FACTOR : 1) * queueingNanos) {
+    if (backoffTickCount > 0) {
+      if (--backoffTickCount == 0) {
+        timeoutNanos = FIRST_TIMEOUT_NANOS;
+        chooseGateway(getNextGateway());
+      }
+    } else if (probingNanos >= timeoutNanos + (isAttached && !isSearching ? IDLE_QUEUEING_FACTOR : 1) * queueingNanos) {
       timeoutNanos = Math.min(MAX_TIMEOUT_NANOS, 2 * timeoutNanos);
       chooseGateway(getNextGateway());
     } else if (probingNanos >= 0) {
@@ -182,8 +214,22 @@ final class Uplink {
             || scheduler.getNanoTime() - chosenNanos > REBALANCE_NANOS)) {
       gateways = network.getGateways();
       if (gateway != getPreferredGateway()) {
+        disconnectLastAnsweringGateway();
         chooseGateway(getPreferredGateway());
       }
+    }
+  }
+
+  private void disconnectUnlessRetained(int peer) {
+    if (peer != lastAnsweringGateway) {
+      network.disconnect(peer);
+    }
+  }
+
+  private void disconnectLastAnsweringGateway() {
+    if (lastAnsweringGateway != NONE) {
+      network.disconnect(lastAnsweringGateway);
+      lastAnsweringGateway = NONE;
     }
   }
 
@@ -217,7 +263,7 @@ final class Uplink {
     int previous = gateway;
     gateway = next;
     if (previous != next) {
-      network.disconnect(previous);
+      disconnectUnlessRetained(previous);
     }
     if (isAttached) {
       onDetached.run();
@@ -225,6 +271,7 @@ final class Uplink {
     isAttached = false;
     hasRunList = false;
     silenceNanos = 0;
+backoffTickCount = 0;
     chosenNanos = scheduler.getNanoTime();
     send(new Message.Watch(true));
   }

@@ -54,7 +54,20 @@ public sealed interface Message {
       int agentCount,
       boolean isUrgent,
       boolean isClosed,
-      Optional<Integer> settledRound) {}
+      Optional<Integer> settledRound) {
+    /** No host acts on the first round, or on the resumption of the search: the polls follow. */
+    public boolean hasNewsForHosts(RunSummary previous) {
+      return !equals(
+          new RunSummary(
+              previous.run,
+              previous.id,
+              phase.isActive() && previous.phase.isActive() ? phase : previous.phase,
+              previous.agentCount,
+              previous.isUrgent,
+              previous.isClosed,
+              settledRound.isEmpty() ? settledRound : previous.settledRound));
+    }
+  }
 
   /**
    * A call between a host and a replica, through a gateway.

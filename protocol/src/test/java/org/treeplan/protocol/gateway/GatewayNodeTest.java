@@ -1,5 +1,7 @@
 package org.treeplan.protocol.gateway;
 
+import org.treeplan.protocol.run.RunPhase;
+import java.util.Optional;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -37,7 +39,22 @@ class GatewayNodeTest {
   }
 
   @Test
-  void announcesAChangeOfTheReplicasToIdleHosts() {
+  void announcesASettledRoundButNeitherRoundZeroNorAResumedSearch() {
+    List<Message.RunList> lists =
+        List.of(
+            createList(RunPhase.JOINING, Optional.empty()),
+            createList(RunPhase.OPTIMIZING, Optional.empty()),
+            createList(RunPhase.OPTIMIZING, Optional.of(1)),
+            createList(RunPhase.OPTIMIZING, Optional.empty()),
+            createList(RunPhase.OPTIMIZING, Optional.of(2)),
+            createList(RunPhase.FINAL, Optional.of(2)));
+    gateway.receiveFromHost(0, new Message.Watch(true));
+    lists.forEach(list -> gateway.receiveFromReplica(RecordingNetwork.REPLICA, list));
+    assertThat(network.listMessages(0, Message.RunList.class))
+        .containsExactly(lists.get(0), lists.get(2), lists.get(4), lists.get(5));
+  }
+
+  @Test void announcesAChangeOfTheReplicasToIdleHosts() {
     gateway.receiveFromReplica(RecordingNetwork.REPLICA, LIST);
     gateway.receiveFromHost(0, new Message.Watch(true));
     var changed = new Message.RunList(List.of(), 0, 0, 0, 7, 40_000);
@@ -78,5 +95,10 @@ class GatewayNodeTest {
     scheduler.runFor(Duration.ofMillis(1));
     assertThat(network.listMessages(-2, Message.GroupQuery.class))
         .containsExactly(new Message.GroupQuery(query, List.of(second)));
+  }
+
+  private static Message.RunList createList(RunPhase phase, Optional<Integer> settledRound) {
+    var run = new Message.RunSummary(1, "run", phase, 1, true, false, settledRound);
+    return new Message.RunList(List.of(run), 1, 0, 0, 0, 1);
   }
 }

@@ -1,5 +1,8 @@
 package org.treeplan.protocol.host;
 
+import org.treeplan.protocol.runtime.Peers;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -21,7 +24,8 @@ import org.treeplan.protocol.timing.Timeouts;
 class UplinkTest {
   private static final int HOST_COUNT = 1000;
 
-  private int sentMessageCount;
+  private final List<Integer> disconnectedPeers = new ArrayList<>();
+private int sentMessageCount;
   private List<Integer> knownGateways = List.of(-1, -2, -3);
   private final ManualScheduler scheduler = new ManualScheduler();
   private final Network<Message> network =
@@ -42,7 +46,7 @@ class UplinkTest {
         }
 
         @Override
-        public void disconnect(int peer) {}
+        public void disconnect(int peer) { disconnectedPeers.add(peer); }
       };
 
   @Test
@@ -77,7 +81,37 @@ class UplinkTest {
   }
 
   @Test
-  void waitsForAQueuedHandshake() {
+  void keepsASilentConnectionUntilAnotherGatewayAnswers() {
+    Message list = new Message.RunList(List.of(), 0, 0, 0, 0, HOST_COUNT);
+    Uplink uplink = startUplink(0);
+    int first = uplink.getGateway();
+    answerForOneSecond(List.of(uplink), true);
+    scheduler.runFor(Duration.ofSeconds(12));
+    assertThat(uplink.getGateway()).isNotEqualTo(first);
+
+    assertThat(uplink.accept(first, list)).isTrue();
+    assertThat(uplink.isAttached()).isTrue();
+    assertThat(disconnectedPeers).hasSize(1).doesNotContain(first);
+
+    while (uplink.isAttached()) { scheduler.runFor(Duration.ofMillis(500)); }
+    assertThat(uplink.accept(uplink.getGateway(), list)).isTrue();
+    assertThat(disconnectedPeers).endsWith(first);
+    assertThat(uplink.accept(first, list)).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 120", "64, 15"})
+  void backsOffAfterRefusalsIfThereAreManyGateways(int gatewayCount, int expectedAttemptCount) {
+    knownGateways = IntStream.range(0, gatewayCount).mapToObj(Peers::getGatewayPeer).toList();
+    Uplink uplink = startUplink(0);
+    for (int tick = 0; tick < 120; tick++) {
+      uplink.onDisconnected(uplink.getGateway());
+      scheduler.runFor(Duration.ofMillis(500));
+    }
+    assertThat(disconnectedPeers).hasSize(expectedAttemptCount);
+  }
+
+  @Test void waitsForAQueuedHandshake() {
     Uplink uplink = startUplink(0);
     int gateway = uplink.getGateway();
     scheduler.runFor(Duration.ofSeconds(5));
