@@ -38,7 +38,7 @@ public final class GatewayProcess implements HttpApi {
   /** Only monitoring uses them. As many descriptors again are left to the JVM. */
   private static final int MAX_HTTP_CONNECTIONS = 256;
 
- private static final long SUPERVISION_INTERVAL_NANOS = 100_000_000;
+  private static final long SUPERVISION_INTERVAL_NANOS = 100_000_000;
 
   private final EventLoopScheduler scheduler = new EventLoopScheduler();
   private final LinkFaultInjector linkFaults = new LinkFaultInjector();
@@ -129,7 +129,7 @@ public final class GatewayProcess implements HttpApi {
         settings.getTransportBindAddress(config.transportAddress()),
         Shardings.HANDSHAKE_THREAD_COUNT);
     node.start();
-scheduler.execute(this::superviseHandshakes);
+    scheduler.execute(this::superviseHandshakes);
     process.startHttpServer(
         settings.getApiBindAddress(config.apiAddress()),
         credentials,

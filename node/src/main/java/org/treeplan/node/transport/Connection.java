@@ -4,6 +4,8 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.epoll.EpollTcpInfo;
 import io.netty.handler.codec.CorruptedFrameException;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.ssl.SslHandler;
@@ -16,6 +18,7 @@ import java.util.Deque;
 import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -99,6 +102,28 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
 
   boolean isWritable() {
     return channel.isWritable();
+  }
+
+  /**
+   * Tells {@code listener} after {@code delayNanos} whether TCP has retransmitted since now. It is
+   * not called for a peer that acknowledges nothing, nor on a platform without that information.
+   */
+  void sampleRetransmission(long delayNanos, Consumer<Boolean> listener) {
+    if (channel instanceof EpollSocketChannel socket && socket.isOpen()) {
+      long previousCount = socket.tcpInfo().totalRetrans();
+      context
+          .scheduler()
+          .schedule(
+              delayNanos,
+              () -> {
+                if (socket.isOpen()) {
+                  EpollTcpInfo info = socket.tcpInfo();
+                  if (info.unacked() == 0) {
+                    listener.accept(info.totalRetrans() > previousCount);
+                  }
+                }
+              });
+    }
   }
 
   boolean hasInputSinceOpeningOf(Connection other) {

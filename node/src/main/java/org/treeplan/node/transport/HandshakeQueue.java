@@ -38,7 +38,7 @@ final class HandshakeQueue {
 
   private final Set<Channel> startedChannels = new HashSet<>();
   private long arrivalCount;
-private boolean isPaused;
+  private boolean isPaused;
 
   /**
    * {@code startHandshake} returns a future that completes when the handshake succeeds or fails.
@@ -100,7 +100,9 @@ private boolean isPaused;
   }
 
   private void startWaitingHandshakes() {
-    while (!isPaused && !waitingChannels.isEmpty() && startedChannels.size() < MAX_HANDSHAKE_COUNT) {
+    while (!isPaused
+        && !waitingChannels.isEmpty()
+        && startedChannels.size() < MAX_HANDSHAKE_COUNT) {
       Map.Entry<Long, Channel> newest = waitingChannels.pollLastEntry();
       if (!tryStartHandshake(newest.getValue())) {
         waitingChannels.put(newest.getKey(), newest.getValue());

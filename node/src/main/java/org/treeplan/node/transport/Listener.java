@@ -34,7 +34,7 @@ final class Listener implements AutoCloseable {
   private final IntFunction<Connector> connectorsByPeer;
   private final SslContext serverTls;
   private final HandshakeQueue handshakes;
-private final EventLoopGroup acceptLoop;
+  private final EventLoopGroup acceptLoop;
   private final EventLoopGroup handshakeLoops;
 
   Listener(
@@ -50,10 +50,10 @@ private final EventLoopGroup acceptLoop;
             SslContextBuilder.forServer(credentials.privateKey(), credentials.certificate())
                 .clientAuth(ClientAuth.REQUIRE),
             credentials);
-        handshakes =
+    handshakes =
         new HandshakeQueue(
             context.metrics(), context.settings().maxHostCount(), this::startHandshake);
-acceptLoop = createLoops(1, "treeplan-accept");
+    acceptLoop = createLoops(1, "treeplan-accept");
     handshakeLoops = createLoops(threadCount, "treeplan-handshake");
   }
 
@@ -85,10 +85,10 @@ acceptLoop = createLoops(1, "treeplan-accept");
   }
 
   void setPaused(boolean isPaused) {
- handshakes.setPaused(isPaused);
- }
+    handshakes.setPaused(isPaused);
+  }
 
- /** Closes the port, and the connections whose handshake has not finished. */
+  /** Closes the port, and the connections whose handshake has not finished. */
   @Override
   public void close() {
     for (EventLoopGroup loops : new EventLoopGroup[] {acceptLoop, handshakeLoops}) {

@@ -1,6 +1,7 @@
 package org.treeplan.node.transport;
 
 import java.util.Arrays;
+import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,10 @@ final class RemoteLink extends Link {
     this.onDisconnected = onDisconnected;
     this.connector = connector;
     this.peer = peer;
+  }
+
+  Optional<Connection> findConnection() {
+    return Optional.ofNullable(active);
   }
 
   int getPeer() {

@@ -3,6 +3,7 @@ package org.treeplan.node.transport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
@@ -37,10 +38,20 @@ public final class ShardedTransport<M> implements Network<M>, Scheduler, AutoClo
 
   private record Shard<M>(Transport<M> transport, TaskPipe output, TaskPipe input) {}
 
+  /** More than one core can send. */
+  private static final int MAX_RATE_PER_SHARD = 100_000;
+
+  /** Bounds the memory of the paced messages, of which further ones are dropped. */
+  private static final int MAX_PACED_MESSAGES_PER_HOST = 8;
+
+  private static final int MIN_PACED_CAPACITY = 10_000;
+
   private final Transport<M> mainTransport;
   private final EventLoopScheduler protocolLoop;
   private final Sharding<M> sharding;
   private final TaskPipe mainOutput;
+  private final RateController rateController;
+  private final Pacer pacer;
   private final List<Shard<M>> shards = new ArrayList<>();
 
   /** The timers that have become due since the running barrier started. */
@@ -48,6 +59,8 @@ public final class ShardedTransport<M> implements Network<M>, Scheduler, AutoClo
 
   /** The shards that the running barrier still waits for. */
   private int pendingShardCount;
+
+  private int pacedCount;
 
   /** Saves the barriers of a node that no such peer has ever dialed. */
   private volatile boolean hasPeers;
@@ -63,6 +76,10 @@ public final class ShardedTransport<M> implements Network<M>, Scheduler, AutoClo
     this.protocolLoop = protocolLoop;
     this.sharding = sharding;
     mainOutput = new TaskPipe(protocolLoop, mainTransport.getScheduler());
+    rateController =
+        new RateController(
+            (double) MAX_RATE_PER_SHARD * sharding.shardCount(), protocolLoop.getNanoTime());
+    pacer = new Pacer(protocolLoop, rateController::getRate);
     for (int index = 0; index < sharding.shardCount(); index++) {
       var loop = new EventLoopScheduler(sharding.name());
       shards.add(
@@ -125,6 +142,34 @@ public final class ShardedTransport<M> implements Network<M>, Scheduler, AutoClo
   }
 
   @Override
+  public void sendPaced(int host, M message) {
+    TransportMetrics metrics = mainTransport.getMetrics();
+    if (pacer.getQueuedCount()
+        > MIN_PACED_CAPACITY + MAX_PACED_MESSAGES_PER_HOST * metrics.connectedHosts.get()) {
+      metrics.droppedMessages.increment();
+      return;
+    }
+    pacer.addTask(
+        () -> {
+          if (++pacedCount % RateController.SAMPLING_INTERVAL == 0) {
+            Shard<M> shard = getShard(host);
+            shard.output().execute(() -> sampleLoss(shard, host));
+          }
+          send(host, message);
+        });
+  }
+
+  @Override
+  public void runAfterPacedMessages(Runnable task) {
+    if (pacer.getQueuedCount() == 0) {
+      task.run();
+    } else {
+      // Outside the pacer's own loop, the task's first messages leave while it creates the others.
+      pacer.addTask(() -> protocolLoop.execute(task));
+    }
+  }
+
+  @Override
   public void disconnect(int peer) {
     if (sharding.includesPeer().test(peer)) {
       Shard<M> shard = getShard(peer);
@@ -169,6 +214,24 @@ public final class ShardedTransport<M> implements Network<M>, Scheduler, AutoClo
     mainTransport.close();
     protocolLoop.close();
     shards.forEach(shard -> shard.transport().close());
+  }
+
+  /** Runs on {@code shard}. */
+  private void sampleLoss(Shard<M> shard, int host) {
+    long sentNanos = getNanoTime();
+    Consumer<Boolean> report =
+        isLost -> shard.input().execute(() -> recordSample(sentNanos, isLost));
+    shard
+        .transport()
+        .findConnection(host)
+        .ifPresent(
+            connection ->
+                connection.sampleRetransmission(RateController.SAMPLE_DELAY_NANOS, report));
+  }
+
+  private void recordSample(long sentNanos, boolean isLost) {
+    rateController.recordSample(sentNanos, isLost, getNanoTime());
+    mainTransport.getMetrics().pacingRate = rateController.getRate();
   }
 
   private void awaitBarrier(Runnable timer) {

@@ -136,6 +136,14 @@ public final class Transport<M> implements Network<M>, AutoCloseable {
     connector.getConnections().forEach(connection -> connection.reauthorizeKey(isSuspect));
   }
 
+  Optional<Connection> findConnection(int peer) {
+    return Optional.ofNullable(links.get(peer)).flatMap(RemoteLink::findConnection);
+  }
+
+  TransportMetrics getMetrics() {
+    return context.metrics();
+  }
+
   EventLoopScheduler getScheduler() {
     return context.scheduler();
   }

@@ -27,6 +27,7 @@ final class TransportMetrics {
   final LongAdder silentConnections = new LongAdder();
   final LongAdder readPauses = new LongAdder();
   final AtomicInteger connectedHosts = new AtomicInteger();
+  volatile double pacingRate;
 
   private final Map<UnknownValueException.Kind, Long> unknownMessages = new ConcurrentHashMap<>();
 
@@ -44,6 +45,10 @@ final class TransportMetrics {
           .tag("reason", reason.name().toLowerCase(Locale.ROOT))
           .register(registry);
     }
+    Gauge.builder(PREFIX + "pacing.rate", this, metrics -> metrics.pacingRate)
+        .description(
+            "The limit on polls and announcements per second; 0 before the first measurement")
+        .register(registry);
     Gauge.builder(PREFIX + "hosts", this, metrics -> metrics.connectedHosts.get())
         .description("Connected hosts")
         .register(registry);

@@ -115,6 +115,24 @@ class ShardedTransportTest {
   }
 
   @Test
+  void runsATaskAfterThePacedMessages() throws Exception {
+    int packetCount = 5000;
+    receiver =
+        (host, packet) -> {
+          for (int sequence = 0; sequence < packetCount; sequence++) {
+            gateway.sendPaced(host, new Packet(sequence, new byte[0]));
+          }
+          gateway.runAfterPacedMessages(
+              () -> gateway.send(host, new Packet(packetCount, new byte[0])));
+        };
+    Peer host = startHost(0);
+    host.sendPacket(GATEWAY, 0);
+    for (int sequence = 0; sequence <= packetCount; sequence++) {
+      host.expectPacket(GATEWAY, sequence);
+    }
+  }
+
+  @Test
   void runsATimerAfterTheInputOfABusyShard() throws Exception {
     Peer host = startHost(0);
     host.sendPacket(GATEWAY, 1);

@@ -1,12 +1,12 @@
 package org.treeplan.protocol.gateway;
 
-import java.util.stream.IntStream;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.protocol.authority.DropCounter;
 import org.treeplan.protocol.authority.DropReason;
@@ -94,11 +94,8 @@ public final class GatewayNode implements Gateway {
 
   void receiveFromReplica(int replica, Message message) {
     if (message instanceof Message.RelayPoll poll) {
-      relays
-          .computeIfAbsent(
-              poll.poll().getRun(),
-              unused -> new Relay(scheduler, network, presence::hasHost, drops))
-          .startPoll(replica, poll);
+      // The time for which a poll waits to be sent is no silence of its members.
+      network.runAfterPacedMessages(() -> startPoll(replica, poll));
     } else if (message instanceof Message.Forwarded forwarded && Peers.isHost(forwarded.peer())) {
       if (forwarded.call() instanceof Call.LedgerResponse response) {
         queries.recordResponse(forwarded.peer(), response.id());
@@ -139,6 +136,13 @@ public final class GatewayNode implements Gateway {
             < Timeouts.LEADER_SILENCE_NANOS + Timeouts.computeQueueingNanos(runList.hostCount());
   }
 
+  private void startPoll(int coordinator, Message.RelayPoll poll) {
+    relays
+        .computeIfAbsent(
+            poll.poll().getRun(), unused -> new Relay(scheduler, network, presence::hasHost, drops))
+        .startPoll(coordinator, poll);
+  }
+
   /** A host that was offline may know only replicas that have been removed. */
   private int selectReplica(int requested) {
     List<Integer> current = network.getReplicas();
@@ -151,15 +155,14 @@ public final class GatewayNode implements Gateway {
 
   private void receiveRunList(Message.RunList list) {
     boolean hadLeader = hasLeader();
-    boolean hasChanged =
-        runList == null || hasNewsForHosts(runList, list);
+    boolean hasChanged = runList == null || hasNewsForHosts(runList, list);
     runList = list;
     runListNanos = scheduler.getNanoTime();
     relays.keySet().removeIf(run -> !isUnfinished(list, run));
-if (hasChanged || !hadLeader) {
-      
+    if (hasChanged || !hadLeader) {
+
       (hasChanged ? presence.streamHosts() : probingHosts.stream())
-          .forEach(host -> network.send(host, list));
+          .forEach(host -> network.sendPaced(host, list));
       probingHosts.clear();
       presence.scheduleReport();
     }

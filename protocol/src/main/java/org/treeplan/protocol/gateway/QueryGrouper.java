@@ -23,6 +23,9 @@ final class QueryGrouper {
   private static final long DELAY_NANOS_PER_HOST = 10_000;
   private static final long MAX_DELAY_NANOS = 20_000_000;
 
+  /** The replies to a larger group are a burst, and wait for the earlier polls. */
+  private static final int MAX_UNPACED_COUNT = 32;
+
   private static final int MAX_UNANSWERED_COUNT = 1 << 17;
 
   private record Key(int replica, Query query) {}
@@ -99,9 +102,13 @@ final class QueryGrouper {
       unanswered.remove(caller);
       if (presence.hasHost(caller.host())) {
         Reply reply = group.reply().selectRows(start, end, recipient.fallbackWatts());
-        network.send(
-            caller.host(),
-            new Message.Forwarded(replica, new Call.LedgerResponse(caller.id(), reply)));
+        Message response =
+            new Message.Forwarded(replica, new Call.LedgerResponse(caller.id(), reply));
+        if (group.recipients().size() > MAX_UNPACED_COUNT) {
+          network.sendPaced(caller.host(), response);
+        } else {
+          network.send(caller.host(), response);
+        }
       }
       start = end;
     }

@@ -294,7 +294,7 @@ final class RelayIteration {
     }
     rowsByHost.forEach(
         (host, hostRows) ->
-            relay.network.send(host, new Message.HostPoll(poll, selectPolls(hostRows))));
+            relay.network.sendPaced(host, new Message.HostPoll(poll, selectPolls(hostRows))));
   }
 
   private static List<CohortPoll> selectPolls(List<Row> hostRows) {

@@ -10,7 +10,9 @@ import org.treeplan.protocol.runtime.Scheduler;
 
 /**
  * A host's one connection. It probes its gateway when either side is quiet, and moves on to the
- * next when the gateway closes the connection or stays silent. It keeps a silent connection until another gateway answers, so an outage of the ledger costs no handshake (journal/1523-reconnects.md).
+ * next when the gateway closes the connection or stays silent. It keeps a silent connection until
+ * another gateway answers, so an outage of the ledger costs no handshake
+ * (journal/1523-reconnects.md).
  */
 final class Uplink {
   private static final long TICK_NANOS = 500_000_000;
@@ -28,7 +30,7 @@ final class Uplink {
    */
   private static final int MIN_STANDALONE_COUNT = 3;
 
- private static final int GATEWAYS_PER_BACKOFF_TICK = 4;
+  private static final int GATEWAYS_PER_BACKOFF_TICK = 4;
 
   /** A handshake costs a gateway about as much as this many requests. */
   private static final int REQUESTS_PER_HANDSHAKE = 50;
@@ -40,9 +42,9 @@ final class Uplink {
   private static final int IDLE_QUEUEING_FACTOR = 4;
 
   /** No gateway has this peer number. */
- private static final int NONE = 0;
+  private static final int NONE = 0;
 
- private final Scheduler scheduler;
+  private final Scheduler scheduler;
   private final Network<Message> network;
   private final int host;
   private final boolean hasManyAgents;
@@ -180,7 +182,10 @@ final class Uplink {
       chooseGateway(getNextGateway());
     } else if (peer == gateway && backoffTickCount == 0) {
       // The more gateways, the more hosts try them all while they are down or full.
-      backoffTickCount = Math.min(++refusalCount, Math.max(1, network.getGateways().size() / GATEWAYS_PER_BACKOFF_TICK));
+      backoffTickCount =
+          Math.min(
+              ++refusalCount,
+              Math.max(1, network.getGateways().size() / GATEWAYS_PER_BACKOFF_TICK));
     }
   }
 
@@ -196,7 +201,8 @@ final class Uplink {
         timeoutNanos = FIRST_TIMEOUT_NANOS;
         chooseGateway(getNextGateway());
       }
-    } else if (probingNanos >= timeoutNanos + (isAttached && !isSearching ? IDLE_QUEUEING_FACTOR : 1) * queueingNanos) {
+    } else if (probingNanos
+        >= timeoutNanos + (isAttached && !isSearching ? IDLE_QUEUEING_FACTOR : 1) * queueingNanos) {
       timeoutNanos = Math.min(MAX_TIMEOUT_NANOS, 2 * timeoutNanos);
       chooseGateway(getNextGateway());
     } else if (probingNanos >= 0) {
@@ -271,7 +277,7 @@ final class Uplink {
     isAttached = false;
     hasRunList = false;
     silenceNanos = 0;
-backoffTickCount = 0;
+    backoffTickCount = 0;
     chosenNanos = scheduler.getNanoTime();
     send(new Message.Watch(true));
   }

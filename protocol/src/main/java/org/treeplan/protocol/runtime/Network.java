@@ -16,6 +16,19 @@ public interface Network<M> {
    */
   void send(int peer, M message);
 
+  /**
+   * Sends one of many simultaneous messages to hosts, at a rate that the network carries. Those of
+   * {@link #send} may overtake it.
+   */
+  default void sendPaced(int host, M message) {
+    send(host, message);
+  }
+
+  /** Runs {@code task} once the earlier paced messages are sent, possibly within this call. */
+  default void runAfterPacedMessages(Runnable task) {
+    task.run();
+  }
+
   /** Returns the peer numbers of the ledger replicas. */
   List<Integer> getReplicas();
 

@@ -1,11 +1,10 @@
 package org.treeplan.protocol.gateway;
 
-import org.treeplan.protocol.run.RunPhase;
-import java.util.Optional;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.treeplan.protocol.authority.DropCounter;
@@ -13,6 +12,7 @@ import org.treeplan.protocol.message.Call;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.Query;
 import org.treeplan.protocol.message.Reply;
+import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.runtime.ManualScheduler;
 import org.treeplan.protocol.runtime.RecordingNetwork;
 
@@ -54,7 +54,8 @@ class GatewayNodeTest {
         .containsExactly(lists.get(0), lists.get(2), lists.get(4), lists.get(5));
   }
 
-  @Test void announcesAChangeOfTheReplicasToIdleHosts() {
+  @Test
+  void announcesAChangeOfTheReplicasToIdleHosts() {
     gateway.receiveFromReplica(RecordingNetwork.REPLICA, LIST);
     gateway.receiveFromHost(0, new Message.Watch(true));
     var changed = new Message.RunList(List.of(), 0, 0, 0, 7, 40_000);

@@ -1,8 +1,5 @@
 package org.treeplan.protocol.host;
 
-import org.treeplan.protocol.runtime.Peers;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -11,6 +8,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.treeplan.protocol.authority.Grant;
 import org.treeplan.protocol.authority.SignedGrant;
 import org.treeplan.protocol.message.IterationKind;
@@ -19,13 +18,14 @@ import org.treeplan.protocol.message.Poll;
 import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.runtime.ManualScheduler;
 import org.treeplan.protocol.runtime.Network;
+import org.treeplan.protocol.runtime.Peers;
 import org.treeplan.protocol.timing.Timeouts;
 
 class UplinkTest {
   private static final int HOST_COUNT = 1000;
 
   private final List<Integer> disconnectedPeers = new ArrayList<>();
-private int sentMessageCount;
+  private int sentMessageCount;
   private List<Integer> knownGateways = List.of(-1, -2, -3);
   private final ManualScheduler scheduler = new ManualScheduler();
   private final Network<Message> network =
@@ -46,7 +46,9 @@ private int sentMessageCount;
         }
 
         @Override
-        public void disconnect(int peer) { disconnectedPeers.add(peer); }
+        public void disconnect(int peer) {
+          disconnectedPeers.add(peer);
+        }
       };
 
   @Test
@@ -93,7 +95,9 @@ private int sentMessageCount;
     assertThat(uplink.isAttached()).isTrue();
     assertThat(disconnectedPeers).hasSize(1).doesNotContain(first);
 
-    while (uplink.isAttached()) { scheduler.runFor(Duration.ofMillis(500)); }
+    while (uplink.isAttached()) {
+      scheduler.runFor(Duration.ofMillis(500));
+    }
     assertThat(uplink.accept(uplink.getGateway(), list)).isTrue();
     assertThat(disconnectedPeers).endsWith(first);
     assertThat(uplink.accept(first, list)).isFalse();
@@ -111,7 +115,8 @@ private int sentMessageCount;
     assertThat(disconnectedPeers).hasSize(expectedAttemptCount);
   }
 
-  @Test void waitsForAQueuedHandshake() {
+  @Test
+  void waitsForAQueuedHandshake() {
     Uplink uplink = startUplink(0);
     int gateway = uplink.getGateway();
     scheduler.runFor(Duration.ofSeconds(5));
