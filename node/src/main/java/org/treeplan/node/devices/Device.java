@@ -39,6 +39,9 @@ public record Device(
   /** No plan in force has a regular session that an older event has replaced. */
   private static final Duration EVENT_RETENTION = Duration.ofDays(2);
 
+  /** Bounds the file and the backup if an automation repeats an event. */
+  private static final int MAX_EVENT_COUNT = 64;
+
   /** Returns the name of the load in plans and in the schedule. A base load has none. */
   public Optional<String> findSetpointName() {
     return description instanceof BaseLoad
@@ -163,6 +166,7 @@ public record Device(
   private Device addSession(Session added, Instant now) {
     Stream<Session> earlier =
         eventSessions.stream()
+            .skip(Math.max(0, eventSessions.size() + 1 - MAX_EVENT_COUNT))
             .filter(session -> session.start().isBefore(now))
             .filter(session -> session.end().isAfter(now.minus(EVENT_RETENTION)))
             .map(session -> session.end().isAfter(now) ? session.withEnd(now) : session);

@@ -1,5 +1,6 @@
 package org.treeplan.node.devices;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.DirectoryStream;
@@ -22,8 +23,11 @@ import org.treeplan.protocol.runtime.RefusedException;
 public final class DeviceStore {
   private static final Logger LOG = LoggerFactory.getLogger(DeviceStore.class);
 
+  /** {@code changedMillis} rises with each change. */
+  private record Entry(long changedMillis, @JsonProperty(required = true) HomeDevices home) {}
+
   private final Path directory;
-  private final Map<Integer, HomeDevices> homes = new ConcurrentHashMap<>();
+  private final Map<Integer, Entry> entries = new ConcurrentHashMap<>();
   private final Set<Integer> damagedAgents = ConcurrentHashMap.newKeySet();
 
   public DeviceStore(Path directory) throws IOException {
@@ -39,12 +43,12 @@ public final class DeviceStore {
 
   /** Empty if the agent has never described a device, or its file is lost. */
   public Optional<HomeDevices> findDevices(int agent) {
-    return Optional.ofNullable(homes.get(agent));
+    return Optional.ofNullable(entries.get(agent)).map(Entry::home);
   }
 
   /** Returns the numbers of the agents that have a file. */
   public Set<Integer> listAgents() {
-    return Set.copyOf(homes.keySet());
+    return Set.copyOf(entries.keySet());
   }
 
   /** Returns whether a file could not be parsed, and has not been replaced. */
@@ -53,14 +57,41 @@ public final class DeviceStore {
   }
 
   /** Returns once {@code devices} are on disk. */
-  public void storeDevices(int agent, HomeDevices devices) throws IOException {
-    if (!devices.equals(homes.get(agent))) {
-      DurableFiles.writeAtomically(
-          directory.resolve(agent + ".json"),
-          Json.format(devices).getBytes(StandardCharsets.UTF_8));
-      homes.put(agent, devices);
-      damagedAgents.remove(agent);
+  public void storeDevices(int agent, HomeDevices devices, long nowMillis) throws IOException {
+    Optional<Entry> stored = Optional.ofNullable(entries.get(agent));
+    if (!stored.map(Entry::home).equals(Optional.of(devices))) {
+      writeEntry(
+          agent,
+          new Entry(Math.max(nowMillis, stored.map(Entry::changedMillis).orElse(0L) + 1), devices));
     }
+  }
+
+  /** Returns the content of the agent's file for its backup, or nothing. */
+  public byte[] exportDevices(int agent) {
+    return Optional.ofNullable(entries.get(agent))
+        .map(DeviceStore::encodeEntry)
+        .orElse(new byte[0]);
+  }
+
+  /** Stores a result of {@link #exportDevices} if it is newer than the agent's file. */
+  public void restoreDevices(int agent, byte[] json) throws IOException {
+    if (json.length > 0) {
+      Entry restored = Json.parse(json, Entry.class);
+      Entry stored = entries.get(agent);
+      if (stored == null || stored.changedMillis() < restored.changedMillis()) {
+        writeEntry(agent, restored);
+      }
+    }
+  }
+
+  private void writeEntry(int agent, Entry entry) throws IOException {
+    DurableFiles.writeAtomically(directory.resolve(agent + ".json"), encodeEntry(entry));
+    entries.put(agent, entry);
+    damagedAgents.remove(agent);
+  }
+
+  private static byte[] encodeEntry(Entry entry) {
+    return Json.format(entry).getBytes(StandardCharsets.UTF_8);
   }
 
   private void readFile(Path file) throws IOException {
@@ -68,7 +99,7 @@ public final class DeviceStore {
     if (name.matches("[0-9]{1,9}\\.json")) {
       int agent = Integer.parseInt(name.substring(0, name.indexOf('.')));
       try {
-        homes.put(agent, Json.parse(Files.readAllBytes(file), HomeDevices.class));
+        entries.put(agent, Json.parse(Files.readAllBytes(file), Entry.class));
       } catch (RefusedException e) {
         LOG.error("Ignoring {}; describe the devices again: {}", file, e.getMessage());
         damagedAgents.add(agent);

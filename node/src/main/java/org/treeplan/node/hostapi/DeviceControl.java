@@ -107,7 +107,12 @@ public final class DeviceControl {
       } catch (IllegalArgumentException e) {
         throw new RefusedException(Reason.INVALID, String.valueOf(e.getMessage()));
       }
-      planner.devices().storeDevices(agent.number(), changed);
+      planner.devices().storeDevices(agent.number(), changed, schedule.getNow().toEpochMilli());
+      // The backups have the descriptions, also if a change leaves the plans as they are.
+      LocalDate today = schedule.getToday();
+      today
+          .datesUntil(today.plusDays(2))
+          .forEach(date -> schedule.host().notifyPlans(agent.number(), date.toString()));
       try {
         planner.updatePlans(agent, Optional.empty());
       } catch (RefusedException e) {

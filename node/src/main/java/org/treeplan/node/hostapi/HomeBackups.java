@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.node.config.AgentConfig;
+import org.treeplan.node.devices.DeviceStore;
 import org.treeplan.node.plans.Acceptance;
 import org.treeplan.node.plans.AdjacentDates;
 import org.treeplan.node.plans.CarryOver;
@@ -33,13 +34,15 @@ final class HomeBackups {
   private final HomeSchedule schedule;
   private final PlanStore store;
   private final ServedFiles served;
+  private final DeviceStore devices;
   private final long startNanos = System.nanoTime();
 
   /** The restored terms of each agent and date, until the previous date's backup is restored. */
   private final Map<Map.Entry<Integer, LocalDate>, VersionTerms> restoredTerms =
       new ConcurrentHashMap<>();
 
-  HomeBackups(PlanEditor editor) {
+  HomeBackups(PlanEditor editor, DeviceStore devices) {
+    this.devices = devices;
     this.editor = editor;
     schedule = editor.schedule();
     store = editor.store();
@@ -59,7 +62,8 @@ final class HomeBackups {
                 served.putPlan(day.date().toString(), record.withBackupMillis(number));
                 served.requestSync();
                 return HomeBackup.create(
-                    number, plan.getVersion(), plan.planIndex(), plan.curve(), plan.nowSecond());
+                        number, plan.getVersion(), plan.planIndex(), plan.curve(), plan.nowSecond())
+                    .withDevices(devices.exportDevices(agent.number()));
               });
     }
   }
@@ -71,6 +75,7 @@ final class HomeBackups {
   void restoreBackup(AgentConfig agent, DeliveryDay day, HomeBackup backup) throws IOException {
     String date = day.date().toString();
     synchronized (store.getLock(agent.number())) {
+      devices.restoreDevices(agent.number(), backup.devices());
       ServedPlan record = schedule.getServedPlan(agent, day);
       if (backup.numberMillis() <= record.backupMillis()) {
         return;

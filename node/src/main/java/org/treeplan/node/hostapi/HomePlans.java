@@ -79,7 +79,7 @@ public final class HomePlans implements PlanSource, HomeStates {
         new Services(
             schedule,
             editor,
-            new HomeBackups(editor),
+            new HomeBackups(editor, devices),
             new DevicePlanner(editor, schedule, devices));
     store.setElapsedSlotCounter(
         date ->

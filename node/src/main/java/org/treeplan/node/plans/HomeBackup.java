@@ -18,9 +18,15 @@ import org.treeplan.protocol.schema.Codec;
  * instruction, its setpoints, the carry-over, the opt-out and the number of the latest request.
  *
  * @param numberMillis rises with each backup of the date
+ * @param devices the JSON of the home's device descriptions; empty without any
  */
 public record HomeBackup(
-    long numberMillis, int[] watts, long localCost, Annotation annotation, VersionTerms terms) {
+    long numberMillis,
+    int[] watts,
+    long localCost,
+    Annotation annotation,
+    VersionTerms terms,
+    byte[] devices) {
   private static final Codec<HomeBackup> CODEC = Codec.of(HomeBackup.class);
 
   /** {@code instruction} is the candidate {@code planIndex} from {@code nowSecond} on. */
@@ -50,7 +56,12 @@ public record HomeBackup(
                 fixedSecond,
                 Optional.of(served),
                 List.of(),
-                terms.carryOver().filter(unused -> own.startSecond() > fixedSecond))));
+                terms.carryOver().filter(unused -> own.startSecond() > fixedSecond))),
+        new byte[0]);
+  }
+
+  public HomeBackup withDevices(byte[] json) {
+    return new HomeBackup(numberMillis, watts, localCost, annotation, terms, json);
   }
 
   public PlanVersion toVersion() {

@@ -3,6 +3,7 @@ package org.treeplan.node.hostapi;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -10,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -20,9 +22,10 @@ import org.treeplan.node.http.Json;
 
 /**
  * Seeded histories of a home with described devices, some with a clock change. They mix runs,
- * amendments, restores, opt-outs, restarts, wrong clocks and the car's events. After each step, no
- * elapsed setpoint has changed, the power is the profile plus the setpoints, and each device gets
- * what it needs, at a power that it can take. Minutes count from the first midnight.
+ * amendments, restores, opt-outs, restarts, wrong clocks, lost and old disks and the car's events.
+ * After each step, no elapsed setpoint has changed, the power is the profile plus the setpoints,
+ * and each device gets what it needs, at a power that it can take. Minutes count from the first
+ * midnight.
  */
 class DeviceHistoryTest extends HomeRoutesFixture {
   private static final int DAY_COUNT = 3;
@@ -42,6 +45,7 @@ class DeviceHistoryTest extends HomeRoutesFixture {
   private final int[] runCounts = new int[DAY_COUNT + 2];
   private SplittableRandom random;
   private int[][] setpoints = new int[3][0];
+  private Optional<Path> oldDisk = Optional.empty();
   private int carFromHour;
   private int minute;
 
@@ -65,6 +69,8 @@ class DeviceHistoryTest extends HomeRoutesFixture {
     addRegularNeeds(0);
     setMinute(-1);
     describeDevices();
+    // The night of the day before has a backup too.
+    getLedger(first.minusDays(1)).openRun().countPlan(0).finishRun();
     setMinute(0);
     while (minute < getMinute(DAY_COUNT, 0)) {
       api.checkTime();
@@ -121,7 +127,7 @@ class DeviceHistoryTest extends HomeRoutesFixture {
   private void applyEvent() throws IOException {
     int day = getToday() + random.nextInt(2);
     TestRounds runs = getLedger(days.get(day).date());
-    switch (random.nextInt(16)) {
+    switch (random.nextInt(18)) {
       case 0, 1, 2 -> completeRun(day, runs);
       case 3 -> {
         boolean isOptedOut = random.nextInt(3) == 0;
@@ -136,6 +142,7 @@ class DeviceHistoryTest extends HomeRoutesFixture {
         }
       }
       case 5 -> restartWithClockError();
+      case 9, 10 -> replaceDisk();
       case 6, 7, 8 -> sendCarEvent();
       default -> {
         // A running host plans each new day in its first slot.
@@ -175,6 +182,24 @@ class DeviceHistoryTest extends HomeRoutesFixture {
     api.checkTime();
     readBackups();
     api.checkTime();
+  }
+
+  /** Only a result has a backup. A process plans its devices before it has read that. */
+  private void replaceDisk() throws IOException {
+    Path copy = copyDisk();
+    if (Arrays.stream(runCounts, 0, getToday() + 1).allMatch(count -> count > 0)) {
+      Optional<Path> disk = oldDisk.filter(unused -> random.nextBoolean());
+      recordEvent(disk.isPresent() ? "old disk" : "lost disk");
+      if (disk.isPresent()) {
+        replaceDisk(disk.get());
+      } else {
+        loseDisk();
+      }
+      api.checkTime();
+      readBackups();
+      api.checkTime();
+    }
+    oldDisk = Optional.of(copy);
   }
 
   private void sendCarEvent() throws IOException {

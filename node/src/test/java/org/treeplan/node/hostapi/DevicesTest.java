@@ -226,6 +226,22 @@ class DevicesTest extends HomeRoutesFixture {
   }
 
   @Test
+  void aNewDiskGetsTheDescriptionsAndKeepsTheSelection() throws IOException {
+    List<Dispatch> selected = selectNight();
+    storeBackups();
+
+    loseDisk();
+    readBackups();
+    api.checkTime();
+
+    assertThat(listDispatches(0, 0, 36)).isEqualTo(selected);
+    assertThat(List.of(getSource(TODAY), getSource(TOMORROW))).containsOnly("selection");
+    assertThat(sendRequest("GET", "devices/car", "").at("/session/remaining_kwh").asDouble())
+        .isEqualTo(22.2);
+    assertThat(nextLedger.openRun().getCandidates().eligibleIndexes()).hasSize(16);
+  }
+
+  @Test
   void aHostWithoutDescriptionsStoresNothing() throws IOException {
     api.checkTime();
 

@@ -18,6 +18,31 @@ import org.treeplan.node.http.Json;
 /** A host with a new or an old disk continues what the ledger's backup says that it has served. */
 class LostDiskTest extends HomeRoutesFixture {
   @Test
+  void anOldCopyOfARestoredDiskKeepsItsCountedPlanThroughTheNextAmendment() throws IOException {
+    putPlans(TODAY, -1, 18, 22);
+    commitPlan(0);
+    setHour(1);
+    loseDisk();
+    readBackups();
+    submitPlans(
+        200,
+        TODAY,
+        "",
+        planCharge(TODAY, 0, DEVICE, 19).addPower(0, 36, 10),
+        planCharge(TODAY, 0, DEVICE, 26).addPower(0, 36, 10));
+    Path oldDisk = copyDisk();
+    setHour(12);
+    commitPlan(1);
+    replaceDisk(oldDisk);
+    readBackups();
+
+    setHour(17);
+    ledger.openRun().finishRun();
+
+    assertThat(getSource(TODAY)).isEqualTo("selection");
+  }
+
+  @Test
   void aBackupHasThePayload() throws IOException {
     var plan = new HashMap<>(planToday(0, 24).toSchedule());
     plan.put("payload", Map.of("charge_at", "02:00"));

@@ -178,7 +178,7 @@ final class TestRounds {
     }
     Run run = runs.element();
     storeRound(true);
-    if (createReader(createRound(true)).hasLostPlan(agent.toIdentity())) {
+    if (createReader(createRound(true)).needsBackup(agent.toIdentity())) {
       byte[] ciphertext =
           new BackupCipher(agent.toIdentity(), run.request)
               .encryptContent(new BackupContent(run.backedUpPlan, run.homeState));

@@ -99,7 +99,7 @@ final class BackupService {
     }
     String date = reply.request().date();
     RoundReader reader = createReader(KnownRound.create(reply, 0));
-    IntPredicate isLost = agent -> readAgent(agent, reader::hasLostPlan).orElse(false);
+    IntPredicate isLost = agent -> readAgent(agent, reader::needsBackup).orElse(false);
     return fetchBackups(
             reply,
             agent -> store.hasHomeState(agent, date) || isLost.test(agent),

@@ -41,14 +41,28 @@ public final class RoundReader {
     return round
         .findToken(agent)
         .filter(token -> token.isJoined() && round.archive().isEmpty())
-        .flatMap(
-            token ->
-                new TokenResolver(
-                        identity,
-                        slots,
-                        source.getVersions(agent, round.request().date()),
-                        known.getHistory(agent))
-                    .resolveToken(token));
+        .flatMap(token -> createResolver(identity).resolveToken(token));
+  }
+
+  private TokenResolver createResolver(AgentIdentity identity) {
+    int agent = identity.getNumber();
+    return new TokenResolver(
+        identity,
+        slots,
+        source.getVersions(agent, round.request().date()),
+        known.getHistory(agent));
+  }
+
+  /**
+   * Returns whether the host must keep the agent's backup to know its counted plan in later runs.
+   */
+  public boolean needsBackup(AgentIdentity identity) {
+    return round.archive().isPresent()
+        ? hasLostPlan(identity)
+        : round
+            .findToken(identity.getNumber())
+            .filter(token -> token.isJoined() && !createResolver(identity).isStored(token))
+            .isPresent();
   }
 
   /** Returns whether the round counts the agent at a plan that the host does not have. */

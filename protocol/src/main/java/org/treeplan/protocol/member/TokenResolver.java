@@ -64,6 +64,17 @@ public final class TokenResolver {
   }
 
   /**
+   * Returns whether {@code token} resolves without a splice that is derived from a backup. Such a
+   * splice has this run's freeze, so a later run that inherits the token cannot derive it.
+   */
+  public boolean isStored(Token token) {
+    long digest = key.decryptDigest(token);
+    return findCandidate(digest, List.of(), (splice, plans) -> true).isPresent()
+        || listRestoredPlans().stream()
+            .anyMatch(plan -> key.computeDigest(plan.counted()) == digest);
+  }
+
+  /**
    * A splice that freezes more slots than the run also matches a candidate that differs from the
    * counted plan in those slots. It is tried last, for a seen token of another run. Likewise, a
    * splice that ends at midnight matches any night, so a candidate that it counts whole comes
