@@ -117,6 +117,11 @@
       </exclusions>
     </dependency>
     <dependency>
+      <groupId>eu.chargetime.ocpp</groupId>
+      <artifactId>ocpp16j</artifactId>
+      <version>2.0</version>
+    </dependency>
+    <dependency>
       <groupId>com.bucket4j</groupId>
       <artifactId>bucket4j_jdk17-core</artifactId>
       <version>8.21.0</version>

@@ -9,15 +9,17 @@ import java.util.Optional;
 import org.treeplan.node.config.AgentConfig;
 import org.treeplan.node.config.HostConfig;
 import org.treeplan.node.config.MqttConfig;
+import org.treeplan.node.config.OcppConfig;
 import org.treeplan.node.storage.DurableFiles;
 import org.treeplan.node.tls.Credentials;
 
 /**
  * The configuration directory of a home's earlier device.
  *
- * @param mqttFiles the content of {@code mqtt.json} and of its {@code ca_file}, by relative path
+ * @param integrationFiles the content of {@code mqtt.json}, its {@code ca_file} and {@code
+ *     ocpp.json}, by relative path
  */
-record ConfigBackup(HostConfig host, Map<Path, byte[]> mqttFiles) {
+record ConfigBackup(HostConfig host, Map<Path, byte[]> integrationFiles) {
   /** Reads every file, so that a damaged backup is refused before the token is redeemed. */
   static ConfigBackup read(Path directory) throws IOException {
     HostConfig host = HostConfig.read(directory);
@@ -45,6 +47,11 @@ record ConfigBackup(HostConfig host, Map<Path, byte[]> mqttFiles) {
       }
       files.put(caFile.get(), Files.readAllBytes(source));
     }
+    if (OcppConfig.readIfPresent(directory).isPresent()) {
+      files.put(
+          Path.of(OcppConfig.FILE_NAME),
+          Files.readAllBytes(directory.resolve(OcppConfig.FILE_NAME)));
+    }
     return new ConfigBackup(host, files);
   }
 
@@ -52,8 +59,8 @@ record ConfigBackup(HostConfig host, Map<Path, byte[]> mqttFiles) {
     return host.agents().get(0);
   }
 
-  void restoreMqttFiles(Path configDirectory) throws IOException {
-    for (Map.Entry<Path, byte[]> file : mqttFiles.entrySet()) {
+  void restoreIntegrationFiles(Path configDirectory) throws IOException {
+    for (Map.Entry<Path, byte[]> file : integrationFiles.entrySet()) {
       DurableFiles.writeAtomically(configDirectory.resolve(file.getKey()), file.getValue());
     }
   }

@@ -62,7 +62,7 @@ final class JoinCommand implements Callable<Integer> {
       names = "--restore",
       paramLabel = "DIR",
       description =
-          "Take the secret, API tokens, settings and mqtt.json from this backup of the old device's configuration.")
+          "Take the secret, API tokens, settings, mqtt.json and ocpp.json from this backup of the old device's configuration.")
   private @Nullable Path backupDirectory;
 
   @SuppressWarnings("UnusedVariable") // Released command lines pass it.
@@ -146,7 +146,7 @@ final class JoinCommand implements Callable<Integer> {
 
     // These precede host.json, after which a repeated command writes nothing.
     if (backup.isPresent()) {
-      backup.get().restoreMqttFiles(configDirectory);
+      backup.get().restoreIntegrationFiles(configDirectory);
     }
     new SignInConfig(
             ConfigFiles.VERSION,
@@ -205,10 +205,10 @@ final class JoinCommand implements Callable<Integer> {
         restored ->
             output.printf(
                 "Restored the secret, the API tokens and the settings%s.%n",
-                restored.mqttFiles().isEmpty()
+                restored.integrationFiles().isEmpty()
                     ? "; the backup has no " + MqttConfig.FILE_NAME
                     : ", and copied "
-                        + restored.mqttFiles().keySet().stream()
+                        + restored.integrationFiles().keySet().stream()
                             .map(Path::toString)
                             .collect(Collectors.joining(" and "))));
     output.printf("Start it with: treeplan host %s%n%n", directories.formatOptions());

@@ -10,14 +10,16 @@ import org.slf4j.LoggerFactory;
 import org.treeplan.node.config.Endpoint;
 import org.treeplan.node.config.HostConfig;
 import org.treeplan.node.config.MqttConfig;
+import org.treeplan.node.config.OcppConfig;
 import org.treeplan.node.fault.FaultRoutes;
 import org.treeplan.node.hostapi.HostApi;
 import org.treeplan.node.mqtt.MqttPublisher;
+import org.treeplan.node.ocpp.CentralSystem;
 import org.treeplan.node.transport.EventLoopScheduler;
 
 /**
- * Wires a host process: a {@link HostRuntime}, its HTTP server, its maintenance timer and its MQTT
- * publisher.
+ * Wires a host process: a {@link HostRuntime}, its HTTP server, its maintenance timer and its
+ * integrations.
  */
 public final class HostProcess {
   private static final Logger LOG = LoggerFactory.getLogger(HostProcess.class);
@@ -56,6 +58,16 @@ public final class HostProcess {
                     host.getConfig(),
                     host.getQueries(),
                     host.getApi().getInstructions()));
+          }
+          Optional<OcppConfig> ocpp = OcppConfig.readIfPresent(settings.configDirectory());
+          if (ocpp.isPresent()) {
+            process.addService(
+                CentralSystem.start(
+                    ocpp.get(),
+                    host.getConfig().agents(),
+                    host.getApi().getDeviceControl(),
+                    () -> host.getApi().getInstructions().getCurrentTime().toInstant(),
+                    settings.dataDirectory()));
           }
           new HostProcess(settings, host).startApi(process, host.getApi());
         });

@@ -1,0 +1,39 @@
+// A charge point for OcppIT, on the ocpp-rpc library, which validates every message against the OCPP 1.6 schemas.
+// Usage: node charger.js URL ID PASSWORD. Each input line is a connector status, and each output line a JSON event.
+const readline = require('node:readline');
+const { RPCClient } = require('ocpp-rpc');
+
+const [endpoint, identity, password] = process.argv.slice(2);
+const client = new RPCClient({
+  endpoint, identity, password, protocols: ['ocpp1.6'], strictMode: true, backoff: { initialDelay: 200, maxDelay: 1000 },
+});
+let status = 'Available';
+
+const printEvent = (event, details = {}) => console.log(JSON.stringify({ event, ...details }));
+const printFailure = (error) => printEvent('failure', { message: error.message });
+const sendStatus = () => client.call('StatusNotification', { connectorId: 1, errorCode: 'NoError', status });
+
+async function startTransaction(idTag) {
+  const timestamp = new Date().toISOString();
+  await client.call('Authorize', { idTag });
+  printEvent('started', await client.call('StartTransaction', { connectorId: 1, idTag, meterStart: 0, timestamp }));
+  status = 'SuspendedEVSE';
+  await sendStatus();
+  await client.call('MeterValues', { connectorId: 1, meterValue: [{ timestamp, sampledValue: [{ value: '0' }] }] });
+}
+
+client.on('strictValidationFailure', (failure) => printEvent('invalid', { message: failure.error.message }));
+client.handle(({ method, params }) => {
+  printEvent(method, params);
+  if (method === 'TriggerMessage') setImmediate(() => sendStatus().then(() => printEvent('reported'), printFailure));
+  if (method === 'RemoteStartTransaction') setImmediate(() => startTransaction(params.idTag).catch(printFailure));
+  return { status: 'Accepted' };
+});
+readline.createInterface({ input: process.stdin })
+  .on('line', (line) => { status = line; sendStatus().catch(printFailure); })
+  .on('close', () => process.exit());
+
+client.connect()
+  .then(() => client.call('BootNotification', { chargePointVendor: 'test', chargePointModel: 'test' }))
+  .then(() => client.call('Heartbeat', {}))
+  .then(() => printEvent('booted'), printFailure);
