@@ -169,7 +169,8 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
   /** Called once per keepalive interval. */
   void checkLiveness() {
     int intervalCount =
-        hasOpened() && (Peers.isHost(peer) || Peers.isHost(context.localPeer()))
+        (hasOpened() && Peers.isHost(peer))
+                || (Peers.isHost(context.localPeer()) && (hasOpened() || isOutbound()))
             ? TransportSettings.HOST_INTERVAL_FACTOR
             : 1;
     if (++silentIntervalCount > MAX_SILENT_INTERVALS * intervalCount) {

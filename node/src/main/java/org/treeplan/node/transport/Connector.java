@@ -14,6 +14,7 @@ import io.netty.handler.ssl.OpenSslCertificateCompressionConfig;
 import io.netty.handler.ssl.OpenSslContextOption;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
 import java.util.OptionalInt;
@@ -28,6 +29,7 @@ import org.treeplan.node.config.Endpoint;
 import org.treeplan.node.crypto.NativeProvider;
 import org.treeplan.node.tls.Credentials;
 import org.treeplan.node.tls.Tls;
+import org.treeplan.protocol.runtime.Peers;
 
 /**
  * Dials mutual TLS connections and adopts accepted ones, with epoll and BoringSSL where they are
@@ -37,6 +39,9 @@ import org.treeplan.node.tls.Tls;
     "FutureReturnValueIgnored") // Every failure closes the channel, which is observed.
 final class Connector {
   private static final int CONNECT_TIMEOUT_MILLIS = 3000;
+
+  /** A host may wait in the queue of a gateway, and decides itself when to try another. */
+  private static final int HOST_HANDSHAKE_TIMEOUT_MILLIS = 60_000;
 
   private static final WriteBufferWaterMark WATER_MARK =
       new WriteBufferWaterMark(128 << 10, 256 << 10);
@@ -116,7 +121,11 @@ final class Connector {
 
   private void initializeOutbound(Channel channel, Dial dial) {
     configureChannel(channel);
-    channel.pipeline().addLast(clientTls.newHandler(channel.alloc()));
+    SslHandler tls = clientTls.newHandler(channel.alloc());
+    if (Peers.isHost(context.localPeer())) {
+      tls.setHandshakeTimeoutMillis(HOST_HANDSHAKE_TIMEOUT_MILLIS);
+    }
+    channel.pipeline().addLast(tls);
     Connection connection = addConnection(channel, OptionalInt.of(dial.getPeer()));
     dial.setCloser(connection::cancel);
     channel

@@ -1,6 +1,5 @@
 package org.treeplan.node.transport;
 
-
 /** The output to one peer. Messages sent in one loop turn are coalesced and flushed at its end. */
 abstract class Link {
   final TransportContext context;

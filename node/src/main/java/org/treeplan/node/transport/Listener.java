@@ -30,6 +30,9 @@ import org.treeplan.node.tls.Credentials;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Every failure closes the channel.
 final class Listener implements AutoCloseable {
+  /** Beyond those of hosts: handshakes, peers whose key is being looked up, and the operator's. */
+  static final int MAX_EXTRA_CONNECTIONS = HandshakeQueue.MAX_HANDSHAKE_COUNT + 256;
+
   private final TransportContext context;
   private final IntFunction<Connector> connectorsByPeer;
   private final SslContext serverTls;
@@ -64,6 +67,8 @@ final class Listener implements AutoCloseable {
             .channel(
                 Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
+            .handler(
+                new AcceptLimiter((long) context.settings().maxHostCount() + MAX_EXTRA_CONNECTIONS))
             .childOption(ChannelOption.AUTO_READ, false)
             .childHandler(
                 new ChannelInitializer<>() {

@@ -65,7 +65,7 @@ public record TransportSettings(
                 descriptorLimit
                     - Math.min(
                         descriptorLimit / 4,
-                        otherDescriptorCount + HandshakeQueue.MAX_HANDSHAKE_COUNT)),
+                        otherDescriptorCount + Listener.MAX_EXTRA_CONNECTIONS)),
         base.homeLimits,
         base.operatorLimits);
   }

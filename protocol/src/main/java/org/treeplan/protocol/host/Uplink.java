@@ -30,7 +30,11 @@ final class Uplink {
    */
   private static final int MIN_STANDALONE_COUNT = 3;
 
-  private static final int GATEWAYS_PER_BACKOFF_TICK = 4;
+  /** From this many standalone gateways on, homes could overload them by their attempts alone. */
+  private static final int LARGE_CLUSTER_GATEWAY_COUNT = 4;
+
+  /** The longest backoff has one tick per standalone gateway, up to this many. */
+  private static final int MAX_BACKOFF_TICK_COUNT = 64;
 
   /** A handshake costs a gateway about as much as this many requests. */
   private static final int REQUESTS_PER_HANDSHAKE = 50;
@@ -55,10 +59,10 @@ final class Uplink {
   /** The last gateway that has answered, while its connection is open; otherwise {@link #NONE}. */
   private int lastAnsweringGateway = NONE;
 
-  /** The refused attempts since a gateway last answered. */
-  private int refusalCount;
+  /** The failed attempts since a gateway last answered. */
+  private int failureCount;
 
-  /** Positive while the host waits to leave a gateway that has refused it. */
+  /** Positive between two attempts, while the host sends nothing. */
   private int backoffTickCount;
 
   private volatile boolean isAttached;
@@ -101,7 +105,12 @@ final class Uplink {
 
   void start() {
     gateways = network.getGateways();
-    chooseGateway(gateway);
+    // All homes may start at once, after a power failure.
+    backoffTickCount = drawTickCount(getMaxBackoffTickCount() / 4);
+    chosenNanos = scheduler.getNanoTime();
+    if (backoffTickCount == 0) {
+      chooseGateway(gateway);
+    }
     scheduler.schedule(TICK_NANOS, this::checkGateway);
   }
 
@@ -121,7 +130,11 @@ final class Uplink {
 
   void send(Message message) {
     ownSilenceNanos = 0;
-    network.send(gateway, message);
+    // The retries of a request would pile up during a long handshake, and then arrive all at once.
+    boolean mayQueue = isAttached || message instanceof Message.Watch || !isInLargeCluster();
+    if (backoffTickCount == 0 && mayQueue) {
+      network.send(gateway, message);
+    }
   }
 
   /**
@@ -159,7 +172,7 @@ final class Uplink {
         disconnectLastAnsweringGateway();
         lastAnsweringGateway = gateway;
       }
-      refusalCount = 0;
+      failureCount = 0;
       backoffTickCount = 0;
       isAttached = true;
       silenceNanos = 0;
@@ -181,12 +194,45 @@ final class Uplink {
     if (peer == gateway && isAttached) {
       chooseGateway(getNextGateway());
     } else if (peer == gateway && backoffTickCount == 0) {
-      // The more gateways, the more hosts try them all while they are down or full.
-      backoffTickCount =
-          Math.min(
-              ++refusalCount,
-              Math.max(1, network.getGateways().size() / GATEWAYS_PER_BACKOFF_TICK));
+      timeoutNanos = isInLargeCluster() ? timeoutNanos : FIRST_TIMEOUT_NANOS;
+      startBackoff();
     }
+  }
+
+  /** Exponential with full jitter. In a small cluster it ends with the next tick. */
+  private void startBackoff() {
+    failureCount++;
+    backoffTickCount =
+        1
+            + drawTickCount(
+                Math.min(getMaxBackoffTickCount(), 2 << Math.min(failureCount, Byte.SIZE)));
+    disconnectUnlessRetained(gateway);
+  }
+
+  /** Returns a value below {@code bound}, or 0. It differs between hosts and between attempts. */
+  private int drawTickCount(int bound) {
+    return Math.floorMod(SplitMix.mix(SplitMix.mix(2, host), failureCount), Math.max(1, bound));
+  }
+
+  /** The list of gateways tells the size of the cluster, even before a first answer. */
+  private int getMaxBackoffTickCount() {
+    int count = network.getGateways().size() - network.getReplicas().size();
+    return hasManyAgents || count < LARGE_CLUSTER_GATEWAY_COUNT
+        ? 0
+        : Math.min(MAX_BACKOFF_TICK_COUNT, count);
+  }
+
+  private boolean isInLargeCluster() {
+    return getMaxBackoffTickCount() > 0;
+  }
+
+  /** Returns how long a gateway may be silent, beyond the delay of the first probe. */
+  private long getSilenceTimeoutNanos() {
+    if (isAttached) {
+      return timeoutNanos + (isSearching ? 1 : IDLE_QUEUEING_FACTOR) * queueingNanos;
+    }
+    // Waiting in a gateway's queue costs it nothing, unlike another attempt.
+    return timeoutNanos + Math.max(queueingNanos, getMaxBackoffTickCount() * TICK_NANOS / 2);
   }
 
   private void checkGateway() {
@@ -198,15 +244,19 @@ final class Uplink {
     long probingNanos = silenceNanos - (isAttached ? getProbeDelayNanos() : 0);
     if (backoffTickCount > 0) {
       if (--backoffTickCount == 0) {
-        timeoutNanos = FIRST_TIMEOUT_NANOS;
+        chooseGateway(failureCount == 0 ? gateway : getNextGateway());
+      }
+    } else if (probingNanos >= getSilenceTimeoutNanos()) {
+      timeoutNanos = Math.min(MAX_TIMEOUT_NANOS, 2 * timeoutNanos);
+      if (!isAttached && isInLargeCluster()) {
+        startBackoff();
+      } else {
         chooseGateway(getNextGateway());
       }
-    } else if (probingNanos
-        >= timeoutNanos + (isAttached && !isSearching ? IDLE_QUEUEING_FACTOR : 1) * queueingNanos) {
-      timeoutNanos = Math.min(MAX_TIMEOUT_NANOS, 2 * timeoutNanos);
-      chooseGateway(getNextGateway());
     } else if (probingNanos >= 0) {
-      if (probingNanos / TICK_NANOS % (1 + queueingNanos / 2 / TICK_NANOS) == 0) {
+      long skippedTickCount =
+          Math.max(queueingNanos / 2 / TICK_NANOS, getMaxBackoffTickCount() / 8);
+      if (probingNanos / TICK_NANOS % (1 + skippedTickCount) == 0) {
         send(new Message.Watch(!isAttached));
       }
     } else if (!hasRunList) {

@@ -8,8 +8,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.treeplan.protocol.authority.Grant;
 import org.treeplan.protocol.authority.SignedGrant;
 import org.treeplan.protocol.message.IterationKind;
@@ -103,16 +101,26 @@ class UplinkTest {
     assertThat(uplink.accept(first, list)).isFalse();
   }
 
-  @ParameterizedTest
-  @CsvSource({"3, 120", "64, 15"})
-  void backsOffAfterRefusalsIfThereAreManyGateways(int gatewayCount, int expectedAttemptCount) {
-    knownGateways = IntStream.range(0, gatewayCount).mapToObj(Peers::getGatewayPeer).toList();
+  @Test
+  void triesTheNextGatewayOfASmallClusterInEachTick() {
     Uplink uplink = startUplink(0);
-    for (int tick = 0; tick < 120; tick++) {
-      uplink.onDisconnected(uplink.getGateway());
-      scheduler.runFor(Duration.ofMillis(500));
-    }
-    assertThat(disconnectedPeers).hasSize(expectedAttemptCount);
+    refuseFor(List.of(uplink), 60);
+    assertThat(sentMessageCount).isEqualTo(1 + 120);
+  }
+
+  @Test
+  void spreadsTheAttemptsOfALargeClusterAndBacksOff() {
+    knownGateways =
+        IntStream.range(-3, 64)
+            .mapToObj(index -> index < 0 ? index : Peers.getGatewayPeer(index))
+            .toList();
+    List<Uplink> uplinks = IntStream.range(0, HOST_COUNT).mapToObj(this::startUplink).toList();
+    assertThat(sentMessageCount).isBetween(HOST_COUNT / 32, HOST_COUNT / 8);
+
+    refuseFor(uplinks, 30);
+    sentMessageCount = 0;
+    refuseFor(uplinks, 30);
+    assertThat(sentMessageCount).isBetween(HOST_COUNT, 5 * HOST_COUNT / 2);
   }
 
   @Test
@@ -185,6 +193,13 @@ class UplinkTest {
 
     answerForOneSecond(List.of(uplink), true);
     assertThat(sentMessageCount).isOne();
+  }
+
+  private void refuseFor(List<Uplink> uplinks, int seconds) {
+    for (int tick = 0; tick < 2 * seconds; tick++) {
+      uplinks.forEach(uplink -> uplink.onDisconnected(uplink.getGateway()));
+      scheduler.runFor(Duration.ofMillis(500));
+    }
   }
 
   private Uplink startUplink(int host) {
