@@ -128,7 +128,10 @@ final class RunConverter {
         Map.of(
             "request", convertRequest(request, gateClosureMillis),
             "runGrid",
-                mapRecord(spec.runGrid(), RunGrid.class, Map.of("zoneMinMovers", new int[0])),
+                mapRecord(
+                    spec.runGrid(),
+                    RunGrid.class,
+                    Map.of("zoneMinMovers", new int[0], "ownZones", Optional.empty())),
             "windowStartMillis", spec.getWindowStartMillis(),
             "lookaheadZones", lookaheadZones));
   }
