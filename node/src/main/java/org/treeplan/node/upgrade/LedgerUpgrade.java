@@ -63,6 +63,11 @@ public final class LedgerUpgrade implements ReplicatedLog {
   }
 
   @Override
+  public CompletableFuture<@Nullable Void> awaitWriteBarrier() {
+    return log.awaitWriteBarrier().<@Nullable Void>thenCompose(unused -> convertIfNeeded());
+  }
+
+  @Override
   public boolean isLeader() {
     return log.isLeader() && !state.awaitsConversion();
   }

@@ -15,6 +15,11 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.treeplan.migration.MigratingStateMachine;
+import org.treeplan.node.storage.FileBuffer;
+import org.treeplan.node.upgrade.LedgerUpgrade;
+import org.treeplan.protocol.ledger.LedgerState;
+import org.treeplan.protocol.registry.Registry;
 
 /** Faults of a leader that keeps running, and backups during a fault or a write. */
 @Timeout(120)
@@ -68,7 +73,12 @@ class LeaderFaultTest {
     for (int index = 0; index < 3; index++) {
       cluster.getLog(index).awaitReadBarrier().get();
     }
-    assertThat(TestCluster.awaitSuccess(cluster.getLog(0).awaitWriteBarrier())).isFalse();
+    // The replica's process uses the log through this wrapper.
+    var state =
+        new MigratingStateMachine(
+            new LedgerState(new Registry(), 0), () -> new FileBuffer(directory));
+    var upgraded = new LedgerUpgrade(cluster.getLog(0), state, directory);
+    assertThat(TestCluster.awaitSuccess(upgraded.awaitWriteBarrier())).isFalse();
   }
 
   @ClusterTest
