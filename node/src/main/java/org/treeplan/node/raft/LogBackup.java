@@ -17,6 +17,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.zip.Deflater;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipException;
 import java.util.zip.ZipFile;
@@ -216,6 +217,8 @@ public final class LogBackup {
         output -> {
           var zip = new ZipOutputStream(output);
           zip.setComment(comment);
+          // Most of a large log is ciphertext.
+          zip.setLevel(Deflater.BEST_SPEED);
           for (String name : log.listDataFiles()) {
             zip.putNextEntry(new ZipEntry(name));
             Files.copy(log.resolveDataFile(name), zip);

@@ -57,7 +57,7 @@ final class StoredDeployment implements AutoCloseable {
     expectedResponses = MAPPER.readTree(fixture.resolve("expected.json").toFile());
     processes = new TestDeployment(root);
     extractWithFreePorts();
-    replicas = listProcesses("ledger.json");
+    replicas = new ArrayList<>(listProcesses("ledger.json"));
     hosts = new ArrayList<>(listProcesses("host.json"));
     hosts.removeAll(List.of(removedHosts));
     JsonNode metadata = MAPPER.readTree(root.resolve("metadata.json").toFile());
@@ -118,9 +118,20 @@ final class StoredDeployment implements AutoCloseable {
 
   /** Replaces each replica's data by the fixture's backup archive. */
   void restoreBackupArchive() throws IOException {
+    restoreBackupArchive("");
+  }
+
+  /** Restores the backup at replica {@code number} alone. The others are never started again. */
+  void restoreBackupArchiveAt(int number) throws IOException {
+    replicas.retainAll(List.of("ledger-" + number));
+    restoreBackupArchive(" --replicas " + number);
+  }
+
+  private void restoreBackupArchive(String options) throws IOException {
     for (String replica : replicas) {
       removeData(replica);
-      processes.runCommand(0, "restore --input ~/backup.zip --config ~/" + replica + "/config");
+      processes.runCommand(
+          0, "restore --input ~/backup.zip --config ~/" + replica + "/config" + options);
     }
   }
 

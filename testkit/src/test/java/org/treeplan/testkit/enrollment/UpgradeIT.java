@@ -68,6 +68,19 @@ class UpgradeIT {
     assertThat(deployment.ledger.getJson(openRunPath).get("state").asText()).isEqualTo("abandoned");
   }
 
+  @Test
+  void backupArchiveRestoresAtOneOfItsReplicas() throws Exception {
+    String openRunPath = "/v1/runs/" + deployment.openDate + "-1";
+    deployment.restoreBackupArchiveAt(2);
+    deployment.startProcesses();
+    deployment.restartAfterConversion();
+
+    deployment.assertResponses(path -> !path.startsWith(openRunPath));
+    assertThat(deployment.ledger.getJson(openRunPath).get("state").asText()).isEqualTo("abandoned");
+    assertThat(deployment.ledger.getJson("/v1/replicas").findValuesAsText("state"))
+        .containsExactly("leader");
+  }
+
   /** The plans of home-2 are late, and too few to be opened. */
   private static void assertCountedAtPlans(Map<String, JsonNode> selections) {
     selections.remove("home-2");
