@@ -11,6 +11,7 @@ import org.treeplan.testkit.field.FieldCommand;
 import org.treeplan.testkit.field.FleetFieldCommand;
 import org.treeplan.testkit.history.CheckCommand;
 import org.treeplan.testkit.ledger.LedgerLoadCommand;
+import org.treeplan.testkit.ledger.LedgerMonthCommand;
 import org.treeplan.testkit.privacy.PrivacyCommand;
 import org.treeplan.testkit.search.BurdenCommand;
 import org.treeplan.testkit.search.SearchCommand;
@@ -47,7 +48,8 @@ public final class TestkitMain {
                 new RosterCommand(),
                 new ManifestCommand(),
                 new FaultsCommand(),
-                new LedgerLoadCommand())
+                new LedgerLoadCommand(),
+                new LedgerMonthCommand())
             .execute(arguments));
   }
 }
