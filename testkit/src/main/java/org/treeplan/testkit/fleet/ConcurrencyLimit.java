@@ -9,7 +9,7 @@ import org.treeplan.cli.local.ConcurrentCalls;
  * Thread-safe.
  */
 final class ConcurrencyLimit {
-  private static final long SLOW_REQUEST_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final long SLOW_REQUEST_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final int MAX_LIMIT = 64;
 
   private final int minLimit;

@@ -3,6 +3,8 @@ package org.treeplan.testkit.fleet;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +32,8 @@ final class Fleet {
   private static final int DISK_THREAD_COUNT = 32;
 
   private static final int MIN_ENROLLMENT_COUNT = 4;
+  private static final Duration CONNECTION_TIMEOUT = Duration.ofSeconds(5);
+  private static final long CONNECTION_POLL_MILLIS = 20;
 
   /**
    * A home to enroll and start.
@@ -151,6 +155,15 @@ final class Fleet {
             id -> new FleetHome(id, homeDirectory, threads.get(added.index() % threads.size())));
     home.start();
     homesByIndex.put(added.index(), home);
+    awaitConnection(home);
     return home;
+  }
+
+  /** Makes the enrollment slow down when the gateways cannot keep up with the handshakes. */
+  private static void awaitConnection(FleetHome home) throws InterruptedException {
+    Instant deadline = Instant.now().plus(CONNECTION_TIMEOUT);
+    while (!home.getHost().getQueries().isConnected() && Instant.now().isBefore(deadline)) {
+      Thread.sleep(CONNECTION_POLL_MILLIS);
+    }
   }
 }

@@ -31,7 +31,7 @@ public abstract class FleetCluster extends ClusterClient {
   /** Their enrollment tokens fit in one request. */
   private static final int HOMES_PER_REQUEST = 500;
 
-  private static final int MAX_ENROLLMENT_COUNT = 768;
+  private static final int MAX_ENROLLMENT_COUNT = 1536;
   private static final int MAX_ENROLLMENTS_PER_FLEET = 64;
   private static final long STATUS_INTERVAL_MILLIS = 200;
   private static final Duration REPORT_INTERVAL = Duration.ofSeconds(30);
