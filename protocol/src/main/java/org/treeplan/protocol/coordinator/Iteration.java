@@ -207,7 +207,9 @@ final class Iteration {
     return reports
         .findCollector(node)
         .map(
-            collector -> new Pool(cohorts, node, collector, /* opensDelta= */ false, List.of(), 0));
+            collector ->
+                new Pool(
+                    cohorts, node, collector, /* opensDelta= */ false, List.of(), List.of(), 0));
   }
 
   private void addPools(int height, List<Pool> pools) {

@@ -12,6 +12,7 @@ import org.treeplan.protocol.message.Sealed;
  * @param node the cohort whose collector opens it
  * @param opensDelta whether its holders have released the masks of the delta
  * @param masks the pads of forwarded lists, and one per side once they are released
+ * @param remainders per side, the released masks less its pad
  * @param lookaheadMoverCount as its holders have counted it at the release
  */
 record Pool(
@@ -20,6 +21,7 @@ record Pool(
     Party collector,
     boolean opensDelta,
     List<Sealed> masks,
+    List<long[]> remainders,
     int lookaheadMoverCount) {
   IntStream streamAgents() {
     return cohorts.stream().flatMapToInt(checked -> Arrays.stream(checked.sum().agents()));

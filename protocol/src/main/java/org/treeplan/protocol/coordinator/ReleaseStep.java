@@ -105,7 +105,8 @@ final class ReleaseStep {
   private Pool createPool(Branch branch) {
     Pool planned = branch.planned();
     branchesByPool.put(planned.getNumber(), branch);
-    return new Pool(branch.cohorts(), planned.node(), planned.collector(), false, branch.pads(), 0);
+    return new Pool(
+        branch.cohorts(), planned.node(), planned.collector(), false, branch.pads(), List.of(), 0);
   }
 
   void releaseMasks(List<Pool> pools, Consumer<List<Pool>> onFinished) {
@@ -119,6 +120,7 @@ final class ReleaseStep {
         RoleResult.SealedOutput.class,
         (pool, outputs) ->
             findVerdict(pool, outputs)
+                .filter(verdict -> verifyRemainders(pool, outputs))
                 .ifPresent(verdict -> released.add(addMasks(pool, outputs, verdict))),
         () -> onFinished.accept(released));
   }
@@ -136,6 +138,23 @@ final class ReleaseStep {
         .forEach(target.pads()::add);
   }
 
+  /** Returns whether all remainders are intact, and excludes the holder of any other. */
+  private boolean verifyRemainders(Pool pool, List<RoleResult.SealedOutput> outputs) {
+    CheckedSum leader = pool.cohorts().get(0);
+    int width = leader.sum().words().length;
+    boolean areIntact = true;
+    for (int side = 0; side < outputs.size(); side++) {
+      if (outputs.get(side).remainder().filter(masks -> masks.isIntact(width)).isEmpty()) {
+        areIntact = false;
+        context
+            .run()
+            .attendance
+            .excludeFaulty(leader.holders().get(side).agent(), "its released masks are damaged");
+      }
+    }
+    return context.run().environment.drops().check(areIntact, DropReason.CHECKSUM);
+  }
+
   private Pool addMasks(Pool pool, List<RoleResult.SealedOutput> outputs, Verdict verdict) {
     pool.masks()
         .addAll(labelOutputs(pool.cohorts().get(0), outputs, RoleResult.SealedOutput::ciphertext));
@@ -145,6 +164,7 @@ final class ReleaseStep {
         pool.collector(),
         verdict.opensDelta(),
         pool.masks(),
+        outputs.stream().map(output -> output.remainder().orElseThrow().words()).toList(),
         verdict.lookaheadMoverCount());
   }
 

@@ -1,6 +1,7 @@
 package org.treeplan.protocol.coordinator;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -61,6 +62,9 @@ final class ReportTree {
   void addPool(Pool pool, long[] replacedProfiles) {
     long[] words =
         Aggregate.sum(pool.cohorts().stream().map(checked -> checked.sum().words()).toList());
+    for (long[] remainder : pool.remainders()) {
+      Arrays.setAll(words, index -> words[index] - remainder[index]);
+    }
     collectors.put(pool.node(), Optional.of(pool.collector()));
     Node node = getNode(pool.node());
     if (pool.opensDelta()) {

@@ -26,12 +26,17 @@ public sealed interface RoleResult {
    *     if the list could be opened by itself and the run has no lookahead
    * @param opensDelta whether the masks of the delta section are released
    * @param lookaheadMoverCount of the whole pool, in answer to {@link RoleTask.Release#DELTA}
+   * @param remainder the masks that are released to a collector, less the pad in {@code ciphertext}
    */
   record SealedOutput(
-      byte[] ciphertext, byte[] padCiphertext, boolean opensDelta, int lookaheadMoverCount)
+      byte[] ciphertext,
+      byte[] padCiphertext,
+      boolean opensDelta,
+      int lookaheadMoverCount,
+      Optional<SealedContent.MaskSum> remainder)
       implements RoleResult {
     public SealedOutput(byte[] ciphertext) {
-      this(ciphertext, new byte[0], false, 0);
+      this(ciphertext, new byte[0], false, 0, Optional.empty());
     }
   }
 

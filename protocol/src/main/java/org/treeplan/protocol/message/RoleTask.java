@@ -92,7 +92,7 @@ public sealed interface RoleTask {
     }
   }
 
-  /** The summed replies of one or more cohorts, named by the first, with each holder's masks. */
+  /** The summed replies of one or more cohorts, named by the first, masked only by the pads. */
   record MaskedPool(int pool, long[] words, int memberCount, List<Sealed> masks) {}
 
   /** What the tokens of a pool say that the checksum of its delta section is. */

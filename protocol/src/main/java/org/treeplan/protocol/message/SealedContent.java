@@ -1,7 +1,9 @@
 package org.treeplan.protocol.message;
 
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
+import java.util.random.RandomGenerator;
 import org.treeplan.protocol.crypto.MaskKeys;
 import org.treeplan.protocol.privacy.SumSize;
 
@@ -18,24 +20,11 @@ public sealed interface SealedContent {
     }
   }
 
-  /** What a collector subtracts from a masked pool. */
-  sealed interface PoolMasks extends SealedContent {
-    MaskSum getMasks(int width);
-  }
-
-  /** Holder to collector. */
-  record ReleasedMasks(MaskSum masks) implements PoolMasks {
-    @Override
-    public MaskSum getMasks(int width) {
-      return masks;
-    }
-  }
-
   /**
-   * Holder to collector: a random part of the masks that it has forwarded. A pool can have hundreds
-   * of them, so only their seeds travel.
+   * Holder to collector: a random part of its masks, without which their remainder opens nothing.
+   * Only the seed travels, because a collector receives hundreds of pads.
    */
-  record Pad(byte[] seed, long residual) implements PoolMasks {
+  record Pad(byte[] seed, long residual) implements SealedContent {
     public static final int SEED_BYTES = 32;
 
     public Pad {
@@ -45,7 +34,13 @@ public sealed interface SealedContent {
       }
     }
 
-    public static long[] expandSeed(byte[] seed, int width) {
+    public static Pad create(RandomGenerator random, int width) {
+      byte[] seed = new byte[SEED_BYTES];
+      random.nextBytes(seed);
+      return new Pad(seed, ReplyLayout.computeResidual(expandSeed(seed, width)));
+    }
+
+    private static long[] expandSeed(byte[] seed, int width) {
       long[] words = new long[width];
       // The first half is the mask key, and the second selects the AES key.
       ByteBuffer selector = ByteBuffer.wrap(seed, SEED_BYTES / 2, SEED_BYTES / 2);
@@ -55,7 +50,6 @@ public sealed interface SealedContent {
       return words;
     }
 
-    @Override
     public MaskSum getMasks(int width) {
       return new MaskSum(expandSeed(seed, width), residual);
     }
@@ -66,7 +60,18 @@ public sealed interface SealedContent {
    *
    * @param residual {@link ReplyLayout#computeResidual} of {@code words}, summed separately
    */
-  record MaskSum(long[] words, long residual) {}
+  record MaskSum(long[] words, long residual) {
+    /** Returns whether there are {@code width} words that match the residual. */
+    public boolean isIntact(int width) {
+      return words.length == width && ReplyLayout.computeResidual(words) == residual;
+    }
+
+    public MaskSum subtractPad(Pad pad) {
+      long[] remainder = pad.getMasks(words.length).words();
+      Arrays.setAll(remainder, index -> words[index] - remainder[index]);
+      return new MaskSum(remainder, residual - pad.residual());
+    }
+  }
 
   /**
    * Collector to its parent.

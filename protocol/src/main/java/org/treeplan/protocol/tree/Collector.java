@@ -120,8 +120,8 @@ public final class Collector {
           openInput(
                   sealed,
                   Role.HOLDER,
-                  SealedContent.PoolMasks.class,
-                  content -> Holder.isIntact(content.getMasks(words.length), words.length))
+                  SealedContent.Pad.class,
+                  content -> content.getMasks(words.length).isIntact(words.length))
               .map(content -> content.getMasks(words.length).words());
       // Every input is opened, because a collector that fails on all of them is the faulty device.
       hasAllMasks &= released.isPresent();

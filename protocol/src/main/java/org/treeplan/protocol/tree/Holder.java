@@ -104,7 +104,7 @@ public final class Holder {
           context
               .getKey()
               .open(task.scope().iteration(), sealed, SealedContent.ForwardedMasks.class)
-              .filter(forwarded -> isIntact(forwarded.masks(), words.length));
+              .filter(forwarded -> forwarded.masks().isIntact(words.length));
       if (part.isEmpty()) {
         onFaulty.accept(sealed.sender());
         return decline(DropReason.CHECKSUM);
@@ -123,12 +123,6 @@ public final class Holder {
     return task.release() == RoleTask.Release.FORWARD
         ? forwardMasks(task, list, masks, counted.get(), size)
         : sealPoolMasks(task, masks, size);
-  }
-
-  /** Returns whether {@code masks} has {@code width} words that match its residual. */
-  static boolean isIntact(SealedContent.MaskSum masks, int width) {
-    return masks.words().length == width
-        && ReplyLayout.computeResidual(masks.words()) == masks.residual();
   }
 
   /** Returns the size of this holder's own list, or empty if a count is damaged. */
@@ -164,29 +158,25 @@ public final class Holder {
       SealedContent.MaskSum masks,
       SumSize listSize,
       SumSize size) {
-    long[] words = masks.words();
-    long padResidual = 0;
+    SealedContent.MaskSum forwarded = masks;
     byte[] padCiphertext = {};
     if (list.side() == 0
         && policy.isPrivate()
         && (context.getRequest().includesLookahead() || !policy.canOpenDelta(listSize))) {
-      byte[] seed = new byte[SealedContent.Pad.SEED_BYTES];
-      context.getRandom().nextBytes(seed);
-      long[] pad = SealedContent.Pad.expandSeed(seed, words.length);
-      Arrays.setAll(words, index -> words[index] - pad[index]);
-      padResidual = ReplyLayout.computeResidual(pad);
-      padCiphertext =
-          context
-              .getKey()
-              .seal(task.scope(), task.collector(), new SealedContent.Pad(seed, padResidual));
+      SealedContent.Pad pad = SealedContent.Pad.create(context.getRandom(), masks.words().length);
+      forwarded = masks.subtractPad(pad);
+      padCiphertext = context.getKey().seal(task.scope(), task.collector(), pad);
     }
-    SealedContent content =
-        new SealedContent.ForwardedMasks(
-            new SealedContent.MaskSum(words, masks.residual() - padResidual), size.toWords());
+    SealedContent content = new SealedContent.ForwardedMasks(forwarded, size.toWords());
     return new RoleResult.SealedOutput(
-        context.getKey().seal(task.scope(), task.recipient(), content), padCiphertext, false, 0);
+        context.getKey().seal(task.scope(), task.recipient(), content),
+        padCiphertext,
+        false,
+        0,
+        Optional.empty());
   }
 
+  /** The coordinator subtracts the remainder, so a collector receives one vector per pool. */
   private RoleResult sealPoolMasks(
       RoleTask.ReleaseMasks task, SealedContent.MaskSum masks, SumSize size) {
     boolean asksForDelta = task.release() == RoleTask.Release.DELTA;
@@ -196,17 +186,13 @@ public final class Holder {
       residual -= ReplyLayout.computeChecksum(ReplyLayout.getDeltaSection(masks.words()));
       ReplyLayout.clearDeltaSection(masks.words());
     }
+    SealedContent.Pad pad = SealedContent.Pad.create(context.getRandom(), masks.words().length);
     return new RoleResult.SealedOutput(
-        context
-            .getKey()
-            .seal(
-                task.scope(),
-                task.collector(),
-                new SealedContent.ReleasedMasks(
-                    new SealedContent.MaskSum(masks.words(), residual))),
+        context.getKey().seal(task.scope(), task.collector(), pad),
         new byte[0],
         opensDelta,
-        asksForDelta ? size.lookaheadMoverCount() : 0);
+        asksForDelta ? size.lookaheadMoverCount() : 0,
+        Optional.of(new SealedContent.MaskSum(masks.words(), residual).subtractPad(pad)));
   }
 
   /** The answer to a request for the delta has a hidden count, which a small list would expose. */

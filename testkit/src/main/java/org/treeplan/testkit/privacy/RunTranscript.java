@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
+import org.treeplan.core.plan.Aggregate;
 import org.treeplan.protocol.message.Call;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.Message;
@@ -56,6 +57,7 @@ final class RunTranscript {
   private final Map<HolderId, RoleTask.CheckList> checkedLists = new HashMap<>();
   private final Map<HolderId, MaskSum> maskSums = new HashMap<>();
   private final Map<HolderId, MaskSum> pads = new HashMap<>();
+  private final Map<HolderId, Long> remainderChecksums = new HashMap<>();
   private final Map<PoolId, List<ReplyTruth>> openedPools = new HashMap<>();
   private final Set<RequestId> answeredRequests = new HashSet<>();
   private final BitSet releasedMasks = new BitSet();
@@ -131,10 +133,13 @@ final class RunTranscript {
     byte[] ciphertext = output.ciphertext();
     HolderId id = getHolderId(task.scope(), holder);
     SealedContent content = SimulatedCryptography.decodeContent(ciphertext);
+    long[] remainder = output.remainder().map(SealedContent.MaskSum::words).orElse(new long[0]);
     long[] words =
         content instanceof SealedContent.ForwardedMasks forwarded
             ? forwarded.masks().words()
-            : ((SealedContent.ReleasedMasks) content).masks().words();
+            : Aggregate.sum(
+                List.of(
+                    remainder, ((SealedContent.Pad) content).getMasks(remainder.length).words()));
     List<ReplyTruth> listed = resolveList(Objects.requireNonNull(checkedLists.get(id)));
     knowledge.addList(listed);
     List<ReplyTruth> summed = new ArrayList<>(listed);
@@ -167,7 +172,11 @@ final class RunTranscript {
     MaskSum masks = new MaskSum(summed, terms.build().toArray(), computeChecksum(words));
     maskSums.put(id, masks);
     int recipient = getRecipient(ciphertext);
-    if (content instanceof SealedContent.ReleasedMasks) {
+    if (content instanceof SealedContent.Pad) {
+      remainderChecksums.put(id, computeChecksum(remainder));
+      knowledge.requireInvariant(
+          !Arrays.equals(remainder, words),
+          () -> "holder " + holder.agent() + " shows its masks to the operator");
       // An update has no statistics.
       if (output.opensDelta() || !summed.stream().allMatch(ReplyTruth::isUpdate)) {
         knowledge.checkStatistics(recipient, summed);
@@ -208,9 +217,14 @@ final class RunTranscript {
     List<ReplyTruth> summed = sides.get(sides.size() - 1).replies();
     long checksum = computeChecksum(pool.words());
     if (checksum != 0) {
+      long remainderChecksum =
+          pool.masks().stream()
+              .map(side -> new HolderId(iteration, side.cohort(), side.sender()))
+              .mapToLong(holder -> remainderChecksums.getOrDefault(holder, 0L))
+              .sum();
       requireSum(
           "masked pool",
-          checksum + sumReplacedProfiles(iteration, summed),
+          checksum + remainderChecksum + sumReplacedProfiles(iteration, summed),
           summed,
           ReplyTruth::maskedChecksum);
       requireSum(

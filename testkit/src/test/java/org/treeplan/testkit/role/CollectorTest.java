@@ -37,6 +37,8 @@ class CollectorTest {
               cohort.holderSet.get(masks.size()).agent(),
               0,
               ((RoleResult.SealedOutput) result).ciphertext()));
+      long[] remainder = ((RoleResult.SealedOutput) result).remainder().orElseThrow().words();
+      Arrays.setAll(words, index -> words[index] - remainder[index]);
     }
   }
 
@@ -60,7 +62,7 @@ class CollectorTest {
 
   @Test
   void reportsOnlyTheHolderWhoseMasksAreDamaged() {
-    masks.get(1).ciphertext()[100] ^= 1;
+    masks.get(1).ciphertext()[masks.get(1).ciphertext().length / 2] ^= 1;
 
     assertThat(openPool().proposals()).isEmpty();
     assertThat(cohort.accusedAgents).containsExactly(masks.get(1).sender());

@@ -38,7 +38,7 @@ public record DeviceFault(Defect defect, Output output) {
     HOLDER_CHECK(".*\\.result\\..*"),
     /** One residual, before the holder computes the checksum of its result. */
     HOLDER_RESIDUAL("\\.residuals"),
-    HOLDER_MASKS("\\.masks\\..*"),
+    HOLDER_MASKS("\\.masks\\..*|\\.seed|\\.residual|.*\\.remainder\\..*"),
     HOLDER_CIPHERTEXT(".*\\.ciphertext"),
     COLLECTOR_REPORT("\\.proposals\\..*|\\.statistics"),
     COLLECTOR_CIPHERTEXT(".*\\.ciphertext"),

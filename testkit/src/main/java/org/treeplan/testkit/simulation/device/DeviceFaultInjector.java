@@ -162,7 +162,9 @@ public final class DeviceFaultInjector implements Observer {
     Optional<RoleResult.SealedOutput> result =
         DeviceOutputs.findResult(message, RoleResult.SealedOutput.class);
     boolean isBeforeSealing =
-        output == Output.HOLDER_MASKS
+        (output == Output.HOLDER_MASKS
+                && (result.flatMap(RoleResult.SealedOutput::remainder).isEmpty()
+                    || random.nextBoolean()))
             || output == Output.COLLECTOR_REPORT
             || (output.isAnyField() && random.nextBoolean());
     if (result.isEmpty() || !isBeforeSealing) {
