@@ -247,7 +247,7 @@ final class RunMeasurement {
             .stream()
             .flatMap(answer -> answer.selections().stream())
             .toList();
-    workload.verifyTotal(selections, round);
+    workload.verifyTotal(selections, round.round(), round.totalWatts());
     return selections;
   }
 

@@ -15,7 +15,6 @@ import org.treeplan.cli.local.PlanOrigin;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.node.enrollment.HostSpec;
 import org.treeplan.node.hostapi.HostSelections.AgentEntry;
-import org.treeplan.node.ledgerapi.RoundView;
 import org.treeplan.node.plans.PlanFiles;
 
 /** All agents' plans, held in memory as the ground truth for checking results. */
@@ -69,10 +68,10 @@ public final class Workload {
   }
 
   /**
-   * Throws unless each agent has one valid entry in {@code selections}, and they sum to the total
-   * of {@code round}.
+   * Throws unless each agent has one valid entry in {@code selections}, and they sum to {@code
+   * totalWatts}.
    */
-  void verifyTotal(List<AgentEntry> selections, RoundView round) {
+  void verifyTotal(List<AgentEntry> selections, int round, long[] totalWatts) {
     verifySelections(selections);
     if (selections.size() != agentIds.size()
         || !selections.stream()
@@ -81,17 +80,17 @@ public final class Workload {
             .equals(wattsByAgent.keySet())) {
       throw new IllegalStateException(
           "round %s: the %s selections do not match the %s agents of the workload"
-              .formatted(round.round(), selections.size(), agentIds.size()));
+              .formatted(round, selections.size(), agentIds.size()));
     }
-    long[] sum = new long[round.totalWatts().length];
+    long[] sum = new long[totalWatts.length];
     for (AgentEntry selection : selections) {
       Arrays.setAll(sum, slot -> sum[slot] + selection.watts()[slot]);
     }
-    int slot = Arrays.mismatch(sum, round.totalWatts());
+    int slot = Arrays.mismatch(sum, totalWatts);
     if (slot >= 0) {
       throw new IllegalStateException(
           "round %s, slot %s: the selections sum to %s W, but the committed total is %s W"
-              .formatted(round.round(), slot, sum[slot], round.totalWatts()[slot]));
+              .formatted(round, slot, sum[slot], totalWatts[slot]));
     }
   }
 

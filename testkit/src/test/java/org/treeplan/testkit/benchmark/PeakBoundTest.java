@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.within;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -36,6 +37,15 @@ class PeakBoundTest {
       assertThat(PeakBound.computeBound(watts))
           .isLessThanOrEqualTo(findMinPeak(watts, new int[4]) + 1e-6);
     }
+  }
+
+  @Test
+  void countsEveryAgentOfAWorkloadWhosePricesComeFromASample() {
+    List<int[][]> watts = new ArrayList<>();
+    watts.addAll(Collections.nCopies(30_000, new int[][] {{300, 100, 0}}));
+    watts.addAll(Collections.nCopies(30_000, new int[][] {{1000, 0, 0}, {0, 1000, 0}}));
+
+    assertThat(PeakBound.computeBound(watts)).isBetween(30_000 * 699.9, 30_000 * 700.0001);
   }
 
   private static int findMinPeak(List<int[][]> watts, int[] total) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.List;
@@ -41,11 +42,17 @@ class FleetIT {
       assertThat(cluster.fetchStatus().runningCount()).isEqualTo(HOME_COUNT / 2);
       cluster.setStoppedHomes(Set.of());
 
+      Instant origin = Instant.now();
+      cluster.startMeasurement(origin);
       LocalRun run = TestRuns.openRun(cluster, spec);
       TestRuns.assertAllHomesCounted(run, plans);
       assertThat(Arrays.stream(cluster.fetchPollCounts()))
           .hasSize(HOME_COUNT)
           .allMatch(count -> count > 1);
+      assertThat(cluster.awaitActivities(spec.day().date()).get(0))
+          .hasSize(HOME_COUNT)
+          .allMatch(home -> home.answerMillis()[0] < home.backupMillis())
+          .allMatch(home -> home.answerMillis()[0] < home.storedMillis());
       assertHomeRoutes(
           cluster, spec.day().date(), plans.agents().get(0).id(), plans.agents().get(1).id());
     }
