@@ -35,11 +35,12 @@ public record PlanCurve(StepSeries power, List<Setpoint> setpoints) {
 
   /** Returns an empty series if the curve has no setpoint {@code name}. */
   public StepSeries getSeries(String name) {
-    return setpoints.stream()
-        .filter(setpoint -> setpoint.name().equals(name))
-        .map(Setpoint::series)
-        .findFirst()
-        .orElse(StepSeries.EMPTY);
+    for (Setpoint setpoint : setpoints) {
+      if (setpoint.name().equals(name)) {
+        return setpoint.series();
+      }
+    }
+    return StepSeries.EMPTY;
   }
 
   Stream<String> streamNames() {

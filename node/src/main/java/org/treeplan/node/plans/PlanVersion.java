@@ -1,9 +1,12 @@
 package org.treeplan.node.plans;
 
+import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.node.plans.VersionTerms.Continuation;
 import org.treeplan.node.plans.VersionTerms.OptOut;
@@ -16,9 +19,16 @@ import org.treeplan.protocol.schema.Codec;
 public final class PlanVersion {
   private static final Codec<PlanCurve> CURVE_CODEC = Codec.of(PlanCurve.class);
 
+  private static final WeakReference<AtomicReferenceArray<@Nullable PlanCurve>> NO_CURVES =
+      new WeakReference<>(null);
+
   private final Submission submitted;
   private final VersionTerms terms;
   private final PlanSet plans;
+
+  /** One request reads each curve dozens of times. An idle host keeps none. */
+  private volatile WeakReference<AtomicReferenceArray<@Nullable PlanCurve>> recentCurves =
+      NO_CURVES;
 
   public PlanVersion(Submission submitted, VersionTerms terms) {
     this.submitted = submitted;
@@ -54,6 +64,23 @@ public final class PlanVersion {
 
   /** Returns a candidate with its carry-over, after the instruction that it continues. */
   public PlanCurve getCurve(int planIndex, int slotSeconds) {
+    if (isImported() || slotSeconds != terms.source().slotSeconds()) {
+      return deriveCurve(planIndex, slotSeconds);
+    }
+    AtomicReferenceArray<@Nullable PlanCurve> curves = recentCurves.get();
+    if (curves == null) {
+      curves = new AtomicReferenceArray<>(submitted.plans().getPlanCount());
+      recentCurves = new WeakReference<>(curves);
+    }
+    PlanCurve curve = curves.get(planIndex);
+    if (curve == null) {
+      curve = deriveCurve(planIndex, slotSeconds);
+      curves.set(planIndex, curve);
+    }
+    return curve;
+  }
+
+  private PlanCurve deriveCurve(int planIndex, int slotSeconds) {
     int startSecond = submitted.getAnnotation(planIndex).startSecond();
     PlanCurve own = submitted.getCurve(planIndex, slotSeconds);
     PlanCurve carried =
