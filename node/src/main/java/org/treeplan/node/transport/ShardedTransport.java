@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.treeplan.protocol.runtime.Network;
 import org.treeplan.protocol.runtime.Scheduler;
 import org.treeplan.protocol.runtime.SoftwareReport;
@@ -142,7 +143,7 @@ public final class ShardedTransport<M> implements Network<M>, Scheduler, AutoClo
   }
 
   @Override
-  public void sendPaced(int host, M message) {
+  public void sendPaced(int host, Supplier<M> createMessage) {
     TransportMetrics metrics = mainTransport.getMetrics();
     if (pacer.getQueuedCount()
         > MIN_PACED_CAPACITY + MAX_PACED_MESSAGES_PER_HOST * metrics.connectedHosts.get()) {
@@ -155,7 +156,7 @@ public final class ShardedTransport<M> implements Network<M>, Scheduler, AutoClo
             Shard<M> shard = getShard(host);
             shard.output().execute(() -> sampleLoss(shard, host));
           }
-          send(host, message);
+          send(host, createMessage.get());
         });
   }
 

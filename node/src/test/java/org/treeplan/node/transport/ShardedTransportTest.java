@@ -120,7 +120,8 @@ class ShardedTransportTest {
     receiver =
         (host, packet) -> {
           for (int sequence = 0; sequence < packetCount; sequence++) {
-            gateway.sendPaced(host, new Packet(sequence, new byte[0]));
+            var paced = new Packet(sequence, new byte[0]);
+            gateway.sendPaced(host, () -> paced);
           }
           gateway.runAfterPacedMessages(
               () -> gateway.send(host, new Packet(packetCount, new byte[0])));
@@ -180,7 +181,7 @@ class ShardedTransportTest {
       waitUntil(() -> operator.getMetric("received.bytes") >= TaskPipe.MAX_PENDING_BYTES);
       LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(300));
       assertThat(operator.getMetric("received.messages"))
-          .isEqualTo(TaskPipe.MAX_PENDING_BYTES / packetBytes);
+          .isEqualTo((double) TaskPipe.MAX_PENDING_BYTES / packetBytes);
     } finally {
       release.complete(null);
     }

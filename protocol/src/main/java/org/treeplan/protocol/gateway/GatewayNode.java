@@ -4,6 +4,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -162,7 +163,7 @@ public final class GatewayNode implements Gateway {
     if (hasChanged || !hadLeader) {
 
       (hasChanged ? presence.streamHosts() : probingHosts.stream())
-          .forEach(host -> network.sendPaced(host, list));
+          .forEach(host -> network.sendPaced(host, this::getCurrentRunList));
       probingHosts.clear();
       presence.scheduleReport();
     }
@@ -182,17 +183,19 @@ public final class GatewayNode implements Gateway {
 
   /** A gateway that is cut off from the leader stays silent, so that its hosts choose another. */
   private Optional<Message.RunList> findRunList() {
-    long ageMillis = TimeUnit.NANOSECONDS.toMillis(scheduler.getNanoTime() - runListNanos);
-    return Optional.ofNullable(runList)
-        .filter(list -> hasLeader())
-        .map(
-            list ->
-                new Message.RunList(
-                    list.runs(),
-                    list.runCount(),
-                    list.ledgerTimeMillis() + ageMillis,
-                    list.revocationHash(),
-                    list.gatewayListHash(),
-                    list.hostCount()));
+    return hasLeader() ? Optional.of(getCurrentRunList()) : Optional.empty();
+  }
+
+  /** Returns the latest list, with the ledger's time as of now. */
+  private Message.RunList getCurrentRunList() {
+    Message.RunList list = Objects.requireNonNull(runList);
+    return new Message.RunList(
+        list.runs(),
+        list.runCount(),
+        list.ledgerTimeMillis()
+            + TimeUnit.NANOSECONDS.toMillis(scheduler.getNanoTime() - runListNanos),
+        list.revocationHash(),
+        list.gatewayListHash(),
+        list.hostCount());
   }
 }

@@ -73,6 +73,12 @@ final class MemberState {
     isSilent = true;
   }
 
+  /** The time for which the latest poll has waited at the gateway is no latency of the member. */
+  void recordDeparture(long nowNanos) {
+    firstPolledNanos = firstPolledNanos == polledNanos ? nowNanos : firstPolledNanos;
+    polledNanos = nowNanos;
+  }
+
   void holdAnswer(Message.MemberAnswer answer, long nowNanos) {
     // The time of an earlier poll is not kept, so the silence is only a lower bound.
     latencyNanos =

@@ -105,7 +105,7 @@ final class QueryGrouper {
         Message response =
             new Message.Forwarded(replica, new Call.LedgerResponse(caller.id(), reply));
         if (group.recipients().size() > MAX_UNPACED_COUNT) {
-          network.sendPaced(caller.host(), response);
+          network.sendPaced(caller.host(), () -> response);
         } else {
           network.send(caller.host(), response);
         }

@@ -107,7 +107,9 @@ final class RelayIteration {
             responsiveCount,
             rules.closeFraction() * responsiveCount,
             this::awaitSlowMembers);
+    window.setSending(true);
     sendPolls(polled);
+    relay.network.runAfterPacedMessages(() -> window.setSending(false));
   }
 
   /** Returns a positive value if {@code other} is a later poll, and 0 if it repeats this one. */
@@ -293,8 +295,13 @@ final class RelayIteration {
       rowsByHost.computeIfAbsent(row.member.host, unused -> new ArrayList<>(1)).add(row);
     }
     rowsByHost.forEach(
-        (host, hostRows) ->
-            relay.network.sendPaced(host, new Message.HostPoll(poll, selectPolls(hostRows))));
+        (host, hostRows) -> relay.network.sendPaced(host, () -> createHostPoll(hostRows)));
+  }
+
+  private Message createHostPoll(List<Row> hostRows) {
+    long nowNanos = relay.scheduler.getNanoTime();
+    hostRows.forEach(row -> row.member.recordDeparture(nowNanos));
+    return new Message.HostPoll(poll, selectPolls(hostRows));
   }
 
   private static List<CohortPoll> selectPolls(List<Row> hostRows) {

@@ -2,6 +2,7 @@ package org.treeplan.protocol.runtime;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /**
  * Authenticated, unreliable delivery between peers, called on the node's {@link Scheduler}. See
@@ -18,10 +19,11 @@ public interface Network<M> {
 
   /**
    * Sends one of many simultaneous messages to hosts, at a rate that the network carries. Those of
-   * {@link #send} may overtake it.
+   * {@link #send} may overtake it. {@code createMessage} runs when its turn has come, unless it is
+   * dropped.
    */
-  default void sendPaced(int host, M message) {
-    send(host, message);
+  default void sendPaced(int host, Supplier<M> createMessage) {
+    send(host, createMessage.get());
   }
 
   /** Runs {@code task} once the earlier paced messages are sent, possibly within this call. */

@@ -31,6 +31,7 @@ public final class ReplyWindow {
   private long maxDurationNanos = Long.MAX_VALUE;
   private int answerCount;
   private boolean isOpen = true;
+  private boolean isSending;
 
   /**
    * Opens a window. {@code onClosed} never runs within this call.
@@ -61,6 +62,11 @@ public final class ReplyWindow {
 
   public boolean isOpen() {
     return isOpen;
+  }
+
+  /** No timeout closes the window while some of its requests have not been sent. */
+  public void setSending(boolean value) {
+    isSending = value;
   }
 
   /** Returns the time since the last answer, even one that was late. */
@@ -102,6 +108,10 @@ public final class ReplyWindow {
         Math.min(
             maxSilenceNanos - getSilenceNanos(),
             maxDurationNanos - (scheduler.getNanoTime() - startNanos));
+    if (isSending) {
+      scheduler.schedule(MIN_GRACE_NANOS, this::checkSilence);
+      return;
+    }
     if (remainingNanos > 0) {
       // Further answers shorten the grace period.
       scheduler.schedule(

@@ -64,6 +64,18 @@ class RelayTest {
   }
 
   @Test
+  void countsTheWaitOfAPacedPollNeitherAsSilenceNorAsLatency() {
+    network.holdPacedMessages();
+    startPoll(2, IterationKind.MOVE, BASE_TOKEN);
+    scheduler.runFor(Duration.ofSeconds(3));
+    network.releasePacedMessages();
+    relay.receiveAnswer(HOST, createAnswer(2, IterationKind.MOVE, 100));
+
+    assertThat(awaitSummedWatts()).containsExactly(100L);
+    assertThat(relay.getMember(HOST, AGENT).latencyNanos).isZero();
+  }
+
+  @Test
   void dropsALateReplyWithAStaleBasis() {
     answerMoveLate();
 
