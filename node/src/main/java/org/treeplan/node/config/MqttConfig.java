@@ -14,6 +14,9 @@ import org.treeplan.core.validation.Arguments;
  * @param url {@code mqtt://HOST[:PORT]}, or {@code mqtts://} for TLS
  * @param caFile PEM certificates that replace the JVM's trusted ones, relative to the configuration
  *     directory
+ * @param acceptsCommands lets every client that may publish at the broker send device events. Off
+ *     by default, because many home brokers have no access control; see
+ *     journal/1650-mqtt-commands.md
  */
 public record MqttConfig(
     int version,
@@ -21,7 +24,8 @@ public record MqttConfig(
     @Nullable String username,
     @Nullable String password,
     @Nullable String caFile,
-    String discoveryPrefix) {
+    String discoveryPrefix,
+    boolean acceptsCommands) {
   public static final String FILE_NAME = "mqtt.json";
   private static final int PLAIN_PORT = 1883;
   private static final int TLS_PORT = 8883;

@@ -32,6 +32,10 @@ final class BrokerConnection implements AutoCloseable {
   private static final long MAX_RECONNECT_DELAY_SECONDS = 30;
   private static final long CLOSE_TIMEOUT_SECONDS = 2;
 
+  /** {@code isRetained}: the broker had stored it before the subscription. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Message(String topic, byte[] payload, boolean isRetained) {}
+
   private final MqttConfig config;
   private final Mqtt3Publish will;
   private final Mqtt3AsyncClient client;
@@ -87,14 +91,20 @@ final class BrokerConnection implements AutoCloseable {
 
   /**
    * Completes when the broker has answered. The subscription outlasts reconnections. {@code
-   * listener} receives each payload, and must not block.
+   * listener} receives each message, and must not block.
    */
-  CompletableFuture<?> subscribeTopic(String topic, Consumer<byte[]> listener) {
+  CompletableFuture<?> subscribeTopic(String topic, Consumer<Message> listener) {
     return client
         .subscribeWith()
         .topicFilter(topic)
         .qos(MqttQos.AT_MOST_ONCE)
-        .callback(message -> listener.accept(message.getPayloadAsBytes()))
+        .callback(
+            message ->
+                listener.accept(
+                    new Message(
+                        message.getTopic().toString(),
+                        message.getPayloadAsBytes(),
+                        message.isRetain())))
         .executor(Runnable::run)
         .send();
   }
@@ -106,6 +116,10 @@ final class BrokerConnection implements AutoCloseable {
     if (isConnected()) {
       var unused = client.publish(createMessage(topic, payload, isRetained));
     }
+  }
+
+  void deleteRetainedMessage(String topic) {
+    publishMessage(topic, "", true);
   }
 
   /** Publishes the will, which the broker discards on a clean disconnect. */

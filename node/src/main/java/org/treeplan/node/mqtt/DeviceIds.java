@@ -20,8 +20,9 @@ import org.treeplan.node.http.Json;
  * that choice, because a broker can lose its retained messages. See journal/0346-mqtt-device-id.md.
  */
 final class DeviceIds {
+  static final String PREFIX = "treeplan_";
+
   private static final Logger LOG = LoggerFactory.getLogger(DeviceIds.class);
-  private static final String PREFIX = "treeplan_";
   private static final Comparator<String> NUMBER_ORDER =
       Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder());
 
@@ -57,7 +58,7 @@ final class DeviceIds {
 
   /** Returns the device ids under which the broker knows {@code agent}, and forgets them. */
   List<String> takeDiscoveredIds(AgentConfig agent) {
-    String name = Entity.getDeviceName(agent);
+    String name = EntityGroup.formatName(agent);
     List<String> ids =
         namesByDeviceId.entrySet().stream()
             .filter(entry -> entry.getValue().equals(name))

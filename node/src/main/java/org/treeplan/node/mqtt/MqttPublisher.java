@@ -5,8 +5,8 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeSet;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -16,13 +16,16 @@ import org.slf4j.LoggerFactory;
 import org.treeplan.node.config.AgentConfig;
 import org.treeplan.node.config.HostConfig;
 import org.treeplan.node.config.MqttConfig;
+import org.treeplan.node.devices.DeviceState;
+import org.treeplan.node.hostapi.DeviceControl;
 import org.treeplan.node.hostapi.InstructionReader;
 import org.treeplan.protocol.host.HostQueries;
+import org.treeplan.protocol.runtime.RefusedException;
 
 /**
- * Publishes a host's instructions for Home Assistant. States are not retained, so a subscriber
- * never receives an old one. Without {@code mqtt.json}, no class of this package or of the MQTT
- * client is loaded.
+ * Publishes a host's instructions for Home Assistant, and applies its commands. States are not
+ * retained, so a subscriber never receives an old one. Without {@code mqtt.json}, no class of this
+ * package or of the MQTT client is loaded.
  */
 public final class MqttPublisher implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(MqttPublisher.class);
@@ -32,11 +35,13 @@ public final class MqttPublisher implements AutoCloseable {
   private final List<AgentConfig> agents;
   private final InstructionReader instructions;
   private final HostQueries host;
-  private final String discoveryPrefix;
+  private final DeviceControl devices;
+  private final boolean acceptsCommands;
   private final String availabilityTopic;
   private final BrokerConnection broker;
-  private final DeviceIds deviceIds;
-  private final CompletableFuture<?> discoverySubscription;
+  private final Discovery discovery;
+  private final Map<Integer, CommandQueue> commandsByAgent = new HashMap<>();
+  private final Map<Integer, List<DeviceState>> devicesByAgent = new HashMap<>();
   private final AtomicBoolean needsDiscovery = new AtomicBoolean();
   private final Map<String, String> publishedPayloads = new HashMap<>();
   private final ScheduledExecutorService timer =
@@ -50,12 +55,14 @@ public final class MqttPublisher implements AutoCloseable {
       Path dataDirectory,
       HostConfig hostConfig,
       HostQueries host,
-      InstructionReader instructions)
+      InstructionReader instructions,
+      DeviceControl devices)
       throws IOException {
     this.host = host;
     this.instructions = instructions;
     agents = hostConfig.agents();
-    discoveryPrefix = config.discoveryPrefix();
+    this.devices = devices;
+    acceptsCommands = config.acceptsCommands();
     availabilityTopic = "treeplan/host-" + hostConfig.number() + "/" + Entity.AVAILABILITY;
     broker =
         new BrokerConnection(
@@ -64,11 +71,14 @@ public final class MqttPublisher implements AutoCloseable {
             "treeplan-" + hostConfig.number(),
             availabilityTopic,
             () -> needsDiscovery.set(true));
-    deviceIds = new DeviceIds(dataDirectory);
-    discoverySubscription =
-        broker.subscribeTopic(
-            Entity.PLANNED_POWER.getDiscoveryTopic("+", discoveryPrefix),
-            deviceIds::recordDiscovery);
+    discovery = new Discovery(broker, config, availabilityTopic, dataDirectory);
+    for (AgentConfig agent : agents) {
+      var commands = new CommandQueue(agent, devices, acceptsCommands);
+      commandsByAgent.put(agent.number(), commands);
+      var unused =
+          broker.subscribeTopic(
+              Topics.getCommandTopic(Topics.getDeviceTopic(agent, "+")), commands::receiveCommand);
+    }
   }
 
   /** Returns at once, whether or not the broker is reachable. */
@@ -78,15 +88,17 @@ public final class MqttPublisher implements AutoCloseable {
       Path dataDirectory,
       HostConfig hostConfig,
       HostQueries host,
-      InstructionReader instructions)
+      InstructionReader instructions,
+      DeviceControl devices)
       throws IOException {
     var publisher =
-        new MqttPublisher(config, configDirectory, dataDirectory, hostConfig, host, instructions);
+        new MqttPublisher(
+            config, configDirectory, dataDirectory, hostConfig, host, instructions, devices);
     // Home Assistant announces each of its restarts there, by default whatever its prefix is.
     for (String prefix : new TreeSet<>(List.of("homeassistant", config.discoveryPrefix()))) {
       var unusedSubscription =
           publisher.broker.subscribeTopic(
-              prefix + "/status", payload -> publisher.needsDiscovery.set(true));
+              prefix + "/status", message -> publisher.needsDiscovery.set(true));
     }
     publisher.updateConnection();
     var unused =
@@ -117,47 +129,39 @@ public final class MqttPublisher implements AutoCloseable {
   }
 
   private synchronized void pollInstructions() {
-    updateConnection();
-    if (!broker.isConnected()) {
-      return;
-    }
-    if (!hasRetainedDocuments) {
-      // MQTT does not mark the last retained message, so they get one poll interval to arrive.
-      hasRetainedDocuments = discoverySubscription.isDone();
-      return;
-    }
     try {
-      if (needsDiscovery.getAndSet(false)) {
-        publishDiscovery();
-        publishStates(true);
-        broker.publishMessage(availabilityTopic, Entity.ONLINE, true);
-        // Home Assistant subscribes to an entity's topics only after it has discovered the entity.
-        pollsUntilRepeat = 1;
-      } else {
-        publishStates(--pollsUntilRepeat <= 0);
+      updateConnection();
+      listEnrolledAgents().forEach(this::applyCommands);
+      if (broker.isConnected()) {
+        publishEntities();
       }
     } catch (RuntimeException e) {
-      LOG.error("Cannot publish to the MQTT broker; report this stack trace as a bug", e);
+      LOG.error("Cannot serve the MQTT broker; report this stack trace as a bug", e);
     }
   }
 
-  private void publishDiscovery() {
-    for (AgentConfig agent : listEnrolledAgents()) {
-      List<String> discoveredIds = deviceIds.takeDiscoveredIds(agent);
-      String deviceId = deviceIds.chooseId(agent, discoveredIds);
-      for (Entity entity : Entity.values()) {
-        broker.publishMessage(
-            entity.getDiscoveryTopic(deviceId, discoveryPrefix),
-            entity.formatDiscovery(agent, deviceId, availabilityTopic),
-            true);
-        // An empty retained message deletes the entity of an earlier enrollment.
-        discoveredIds.stream()
-            .filter(id -> !id.equals(deviceId))
-            .forEach(
-                id ->
-                    broker.publishMessage(entity.getDiscoveryTopic(id, discoveryPrefix), "", true));
-      }
+  private void publishEntities() {
+    if (!hasRetainedDocuments) {
+      // MQTT does not mark the last retained message, so they get one poll interval to arrive.
+      hasRetainedDocuments = discovery.isSubscribed();
+    } else if (needsDiscovery.getAndSet(false)) {
+      discovery.publishAgents(listEnrolledAgents());
+      publishStates(true);
+      broker.publishMessage(availabilityTopic, Entity.ONLINE, true);
+      repeatStatesNext();
+    } else {
+      publishStates(--pollsUntilRepeat <= 0);
     }
+  }
+
+  private void applyCommands(AgentConfig agent) {
+    getCommands(agent)
+        .applyCommands(instructions.getCurrentTime().toInstant())
+        .forEach(broker::deleteRetainedMessage);
+  }
+
+  private CommandQueue getCommands(AgentConfig agent) {
+    return Objects.requireNonNull(commandsByAgent.get(agent.number()));
   }
 
   private void publishStates(boolean includesUnchanged) {
@@ -166,13 +170,42 @@ public final class MqttPublisher implements AutoCloseable {
       pollsUntilRepeat = POLLS_PER_REPEAT;
     }
     for (AgentConfig agent : listEnrolledAgents()) {
-      EntityStates.readPayloads(agent, instructions, host.isConnected())
-          .forEach(
-              (topic, payload) -> {
-                if (!payload.equals(publishedPayloads.put(topic, payload))) {
-                  broker.publishMessage(topic, payload, false);
-                }
-              });
+      publishChanges(EntityStates.readPayloads(agent, instructions, host.isConnected()));
+      publishDevices(agent);
+      getCommands(agent)
+          .findLastResult()
+          .ifPresent(result -> publishChanges(EntityStates.formatCommand(agent, result)));
     }
+  }
+
+  /** While the instruction cannot be read, the entities stay and are unavailable. */
+  private void publishDevices(AgentConfig agent) {
+    boolean isKnown = true;
+    try {
+      List<DeviceState> current = devices.listDevices(agent);
+      devicesByAgent.put(agent.number(), current);
+      if (discovery.updateDevices(agent, current)) {
+        repeatStatesNext();
+      }
+    } catch (RefusedException unreadable) {
+      isKnown = false;
+    }
+    for (DeviceState device : devicesByAgent.getOrDefault(agent.number(), List.of())) {
+      publishChanges(EntityStates.formatDevice(agent, device, acceptsCommands, isKnown));
+    }
+  }
+
+  /** Home Assistant subscribes to an entity's topics only after it has discovered the entity. */
+  private void repeatStatesNext() {
+    pollsUntilRepeat = 1;
+  }
+
+  private void publishChanges(Map<String, String> payloadsByTopic) {
+    payloadsByTopic.forEach(
+        (topic, payload) -> {
+          if (!payload.equals(publishedPayloads.put(topic, payload))) {
+            broker.publishMessage(topic, payload, false);
+          }
+        });
   }
 }

@@ -57,7 +57,8 @@ public final class HostProcess {
                     settings.dataDirectory(),
                     host.getConfig(),
                     host.getQueries(),
-                    host.getApi().getInstructions()));
+                    host.getApi().getInstructions(),
+                    host.getApi().getDeviceControl()));
           }
           Optional<OcppConfig> ocpp = OcppConfig.readIfPresent(settings.configDirectory());
           if (ocpp.isPresent()) {

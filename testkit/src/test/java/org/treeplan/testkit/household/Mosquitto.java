@@ -3,6 +3,7 @@ package org.treeplan.testkit.household;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -25,6 +26,7 @@ import org.treeplan.testkit.fault.Polling;
 public final class Mosquitto implements Closeable {
   static final String USERNAME = "home";
   static final String PASSWORD = "test password";
+  static final String UNAVAILABLE = "unavailable";
   private static final String BROKER = "/usr/sbin/mosquitto";
 
   final Path caFile;
@@ -65,7 +67,7 @@ public final class Mosquitto implements Closeable {
         formatConfig("mqtts://localhost:" + tlsPort, PASSWORD, caFileName));
   }
 
-  static JsonNode formatConfig(String url, String password, @Nullable String caFile) {
+  static ObjectNode formatConfig(String url, String password, @Nullable String caFile) {
     return Json.MAPPER
         .createObjectNode()
         .put("version", 1)
@@ -108,6 +110,21 @@ public final class Mosquitto implements Closeable {
         .map(line -> line.split(" ", 2))
         .collect(
             Collectors.toMap(fields -> fields[0], fields -> fields[1], (older, newer) -> newer));
+  }
+
+  /**
+   * Returns the payload of the topic in the field {@code topicField} of a discovery document, or
+   * {@link #UNAVAILABLE} if the entity is not available.
+   */
+  String readEntity(String discoveryTopic, String topicField) throws IOException {
+    Map<String, String> payloads = readPayloads();
+    JsonNode discovery = Json.MAPPER.readTree(payloads.getOrDefault(discoveryTopic, "{}"));
+    boolean isAvailable =
+        discovery.path("availability").findValuesAsText("topic").stream()
+            .allMatch(topic -> "online".equals(payloads.get(topic)));
+    return isAvailable
+        ? payloads.getOrDefault(discovery.path(topicField).asText(), UNAVAILABLE)
+        : UNAVAILABLE;
   }
 
   @Override

@@ -1,6 +1,7 @@
 package org.treeplan.testkit.household;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.treeplan.testkit.household.Mosquitto.UNAVAILABLE;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -28,7 +29,6 @@ import org.treeplan.testkit.fault.Polling;
 /** A host process and Mosquitto. Entities are read through their discovery documents alone. */
 @Timeout(600)
 class MqttIT {
-  private static final String UNAVAILABLE = "unavailable";
   private static final String POWER = "sensor/planned_power";
   private static final String TOMORROW = "sensor/plan_tomorrow";
   private static final String FINAL = "binary_sensor/tomorrow_final";
@@ -166,20 +166,8 @@ class MqttIT {
         () -> readTopic(entity, "state_topic").equals(expectedState));
   }
 
-  /**
-   * Returns the payload of the topic in the discovery document's {@code field}, if {@code entity}
-   * is available.
-   */
   private String readTopic(String entity, String field) throws IOException {
-    Map<String, String> payloads = broker.readPayloads();
-    JsonNode discovery =
-        Json.MAPPER.readTree(payloads.getOrDefault(getDiscoveryTopic(entity), "{}"));
-    boolean isAvailable =
-        discovery.path("availability").findValuesAsText("topic").stream()
-            .allMatch(topic -> "online".equals(payloads.get(topic)));
-    return isAvailable
-        ? payloads.getOrDefault(discovery.path(field).asText(), UNAVAILABLE)
-        : UNAVAILABLE;
+    return broker.readEntity(getDiscoveryTopic(entity), field);
   }
 
   private String getDiscoveryTopic(String entity) {
