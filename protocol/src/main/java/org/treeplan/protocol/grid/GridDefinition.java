@@ -26,6 +26,9 @@ public record GridDefinition(List<Entry> nodes, int minHomeCount) {
   }
 
   public GridDefinition withoutAgents(Set<String> agentIds) {
+    if (agentIds.isEmpty()) {
+      return this;
+    }
     return new GridDefinition(
         nodes.stream()
             .map(

@@ -513,7 +513,7 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
   }
 
   private void applyRetention(long nowMillis) {
-    runs.applyRetention(getConfirmedMillis(nowMillis));
+    runs.applyRetention(getConfirmedMillis(nowMillis), registry.getAgentCount());
   }
 
   private void putSetting(Command.PutSetting setting) {

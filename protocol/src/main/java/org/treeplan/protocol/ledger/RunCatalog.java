@@ -34,7 +34,10 @@ final class RunCatalog {
   private static final long ROUND_RETENTION_MILLIS = Duration.ofDays(7).toMillis();
   private static final long SELECTION_RETENTION_MILLIS = Duration.ofDays(35).toMillis();
   private static final long DAILY_LEAD_MILLIS = Duration.ofHours(25).toMillis();
-  private static final long MAX_RETAINED_BYTES = 256L << 20;
+  private static final long MIN_BUDGET_BYTES = 256L << 20;
+
+  /** Holds one run a day for the retention periods. */
+  private static final long BUDGET_BYTES_PER_AGENT = 1280;
 
   private final Map<Long, RunRecord> runsByKey = new LinkedHashMap<>();
 
@@ -204,7 +207,8 @@ final class RunCatalog {
   }
 
   /** Discards old details of final runs. Every final round is kept. */
-  void applyRetention(long nowMillis) {
+  void applyRetention(long nowMillis, int agentCount) {
+    long budgetBytes = Math.max(MIN_BUDGET_BYTES, BUDGET_BYTES_PER_AGENT * agentCount);
     Set<RunRecord> results = new HashSet<>(getResultsByDate().values());
     Set<Long> amendedKeys = new HashSet<>();
     Set<Long> retainedHistoryKeys = new HashSet<>();
@@ -224,7 +228,7 @@ final class RunCatalog {
             .toList()) {
       long ageMillis = nowMillis - run.getExpiryMillis();
       boolean isInUse = nowMillis < run.getBackupExpiryMillis() && results.contains(run);
-      boolean isOverBudget = retainedBytes > MAX_RETAINED_BYTES;
+      boolean isOverBudget = retainedBytes > budgetBytes;
       retainedBytes += run.estimateBytes();
       if (!isInUse) {
         run.getBackupTable().clear();
@@ -248,7 +252,9 @@ final class RunCatalog {
   /** Returns the numbers of the agents in any retained roster. */
   BitSet findListedAgents() {
     BitSet numbers = new BitSet();
-    getAll().forEach(run -> run.getSpec().roster().streamAgents().forEach(numbers::set));
+    getAll().stream()
+        .flatMap(run -> run.getSpec().roster().ranges().stream())
+        .forEach(range -> numbers.set(range.firstAgent(), range.firstAgent() + range.agentCount()));
     return numbers;
   }
 
