@@ -1,6 +1,11 @@
 package org.treeplan.cli.enroll;
 
+import java.io.BufferedWriter;
 import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.io.OutputStream;
+import java.io.OutputStreamWriter;
+import java.io.Writer;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -84,7 +89,7 @@ final class InviteCommand implements Callable<Integer> {
   }
 
   private void inviteOne(Invitee agent) throws IOException, InterruptedException {
-    List<IssuedToken> tokens = requestTokens(List.of(agent));
+    List<IssuedToken> tokens = requestTokens(options.createClient(), List.of(agent));
     if (tokens.isEmpty()) {
       throw new IllegalArgumentException(
           "agent '"
@@ -101,28 +106,15 @@ final class InviteCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           file + " already exists, and tokens are never overwritten; use a new file");
     }
-    List<IssuedToken> tokens = requestTokens(agents);
-    StringBuilder csv = new StringBuilder();
-    int columnCount = includesLetter ? 4 : 3;
-    CSVFormat.DEFAULT.printRecord(
-        csv, Stream.of("agent_id", "expires_at", "token", "letter").limit(columnCount).toArray());
-    for (IssuedToken token : tokens) {
-      CSVFormat.DEFAULT.printRecord(
-          csv,
-          Stream.of(
-                  CsvText.escapeText(token.agentId()),
-                  token.expiresAt(),
-                  token.token(),
-                  formatLetter(token))
-              .limit(columnCount)
-              .toArray());
-    }
-    DurableFiles.writeAtomically(file, csv.toString().getBytes(StandardCharsets.UTF_8));
+    ApiClient client = options.createClient();
+    int[] tokenCount = {0};
+    DurableFiles.writeAtomically(
+        file, output -> tokenCount[0] = writeTokens(client, agents, output));
     spec.commandLine()
         .getOut()
         .printf(
             "Wrote %d tokens to %s; skipped %d already enrolled.%n",
-            tokens.size(), file, agents.size() - tokens.size());
+            tokenCount[0], file, agents.size() - tokenCount[0]);
   }
 
   private static String formatLetter(IssuedToken token) {
@@ -136,23 +128,46 @@ final class InviteCommand implements Callable<Integer> {
         EnrollmentToken.DEFAULT_VALID_DAYS);
   }
 
-  private List<IssuedToken> requestTokens(List<Invitee> agents)
-      throws IOException, InterruptedException {
-    ApiClient client = options.createClient();
-    List<IssuedToken> tokens = new ArrayList<>();
-    for (int start = 0; start < agents.size(); start += EnrollmentBodies.MAX_INVITEE_COUNT) {
-      List<Invitee> batch =
-          agents.subList(
-              start, Math.min(agents.size(), start + EnrollmentBodies.MAX_INVITEE_COUNT));
-      tokens.addAll(
-          client
-              .sendJson(
-                  "POST",
-                  "/v1/invitations" + validity.toQuery(),
-                  new InviteRequest(batch),
-                  InviteResponse.class)
-              .invitations());
+  /** Writes each batch as it arrives, and returns the number of tokens. */
+  private int writeTokens(ApiClient client, List<Invitee> agents, OutputStream output)
+      throws IOException {
+    Writer csv = new BufferedWriter(new OutputStreamWriter(output, StandardCharsets.UTF_8));
+    CSVFormat.DEFAULT.printRecord(
+        csv,
+        Stream.of("agent_id", "expires_at", "token", "letter")
+            .limit(includesLetter ? 4 : 3)
+            .toArray());
+    int tokenCount = 0;
+    try {
+      for (int start = 0; start < agents.size(); start += EnrollmentBodies.MAX_INVITEE_COUNT) {
+        int end = Math.min(agents.size(), start + EnrollmentBodies.MAX_INVITEE_COUNT);
+        for (IssuedToken token : requestTokens(client, agents.subList(start, end))) {
+          List<Object> cells =
+              new ArrayList<>(
+                  List.of(CsvText.escapeText(token.agentId()), token.expiresAt(), token.token()));
+          if (includesLetter) {
+            cells.add(formatLetter(token));
+          }
+          CSVFormat.DEFAULT.printRecord(csv, cells.toArray());
+          tokenCount++;
+        }
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted after " + tokenCount + " tokens");
     }
-    return tokens;
+    csv.flush();
+    return tokenCount;
+  }
+
+  private List<IssuedToken> requestTokens(ApiClient client, List<Invitee> agents)
+      throws IOException, InterruptedException {
+    return client
+        .sendJson(
+            "POST",
+            "/v1/invitations" + validity.toQuery(),
+            new InviteRequest(agents),
+            InviteResponse.class)
+        .invitations();
   }
 }

@@ -14,6 +14,7 @@ import java.time.OffsetDateTime;
 import java.time.ZoneId;
 import java.time.format.DateTimeFormatter;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -55,7 +56,7 @@ record AgentRoutes(Ledger ledger, InstantSource clock) {
 
   /** Writes the views as they are created. */
   private interface ViewWriter {
-    void writeViews(Iterable<AgentView> agents, OutputStream output) throws IOException;
+    void writeViews(Iterator<AgentView> agents, OutputStream output) throws IOException;
   }
 
   void registerRoutes(RoutesConfig routes) {
@@ -92,7 +93,7 @@ record AgentRoutes(Ledger ledger, InstantSource clock) {
           Stream<AgentView> agents =
               streamAgents(id, runs, parseQuery(context), hasDetails.getAsBoolean());
           try {
-            writer.writeViews(agents::iterator, context.contentType(contentType).outputStream());
+            writer.writeViews(agents.iterator(), context.contentType(contentType).outputStream());
           } catch (IOException e) {
             throw new UncheckedIOException(e);
           }
@@ -183,9 +184,10 @@ record AgentRoutes(Ledger ledger, InstantSource clock) {
     };
   }
 
-  private static void writeCsv(Iterable<AgentView> agents, OutputStream output) throws IOException {
+  private static void writeCsv(Iterator<AgentView> agents, OutputStream output) throws IOException {
     StringBuilder csv = new StringBuilder("agent_id,status,last_seen,version,missed_days,reason\n");
-    for (AgentView agent : agents) {
+    while (agents.hasNext()) {
+      AgentView agent = agents.next();
       CsvText.FORMAT.printRecord(
           csv,
           CsvText.escapeText(agent.agentId()),
