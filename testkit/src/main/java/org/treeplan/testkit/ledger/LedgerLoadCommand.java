@@ -1,6 +1,8 @@
 package org.treeplan.testkit.ledger;
 
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -16,6 +18,8 @@ import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.treeplan.cli.Main;
 import org.treeplan.cli.client.ApiClient;
 import org.treeplan.cli.enroll.GatewayEnrollment;
 import org.treeplan.cli.local.ClusterManifest;
@@ -25,7 +29,6 @@ import org.treeplan.cli.local.ExitCleanup;
 import org.treeplan.cli.local.LocalCluster;
 import org.treeplan.cli.local.PlanDirectory;
 import org.treeplan.node.config.Endpoint;
-import org.treeplan.node.ledgerapi.GridBody;
 import org.treeplan.node.ledgerapi.OpenRunBody;
 import org.treeplan.node.raft.RaftConfig;
 import org.treeplan.node.raft.RemoteLog;
@@ -65,6 +68,11 @@ public final class LedgerLoadCommand implements Callable<Integer> {
       names = "--window",
       description = "Concurrent requests of hosts (default: ${DEFAULT-VALUE}).")
   private int windowSize = 30_000;
+
+  @Option(
+      names = "--kills",
+      description = "How often the leader is killed (default: ${DEFAULT-VALUE}).")
+  private int killCount = 1;
 
   @Option(
       names = "--data-dir",
@@ -107,7 +115,13 @@ public final class LedgerLoadCommand implements Callable<Integer> {
         load.timer.measureStep("append the enrollments", load::appendEnrollments);
       } else if (isNew) {
         var enrollment = new SyntheticEnrollment(cluster, homeCount);
-        load.timer.measureStep("invite", enrollment::inviteHomes);
+        writeCsv(
+            "invitees.csv",
+            "agent_id,daily_kwh",
+            homeCount,
+            home -> SyntheticRun.getAgentId(home) + "," + (8 + home % 4));
+        load.measureCli("enroll invite --csv ~/invitees.csv --output ~/tokens.csv");
+        enrollment.readTokens(directory.resolve("tokens.csv"));
         load.timer.measureStep("enroll", enrollment::enrollHomes);
       }
       load.measureSteps();
@@ -115,8 +129,15 @@ public final class LedgerLoadCommand implements Callable<Integer> {
     return 0;
   }
 
+  private void writeCsv(String name, String header, int rowCount, IntFunction<String> formatRow)
+      throws IOException {
+    Stream<String> lines =
+        Stream.concat(Stream.of(header), IntStream.range(0, rowCount).mapToObj(formatRow));
+    Files.write(directory.resolve(name), lines.toList());
+  }
+
   private ClusterSpec createSpec() {
-    List<String> options = new ArrayList<>(List.of("-XX:-UseParallelGC", "-XX:+UseG1GC", "-Xmx3g"));
+    List<String> options = new ArrayList<>(List.of("-XX:-UseParallelGC", "-XX:+UseG1GC", "-Xmx4g"));
     options.addAll(jvmOptions);
     return new ClusterSpec(
         new PlanDirectory(directory, 1, 96, 0, List.of()),
@@ -160,7 +181,7 @@ public final class LedgerLoadCommand implements Callable<Integer> {
             () -> log.submit(findLeader(), EntryKind.SNAPSHOT, new byte[0]).join());
         timer.measureStep("snapshot: the next 30 s", () -> Thread.sleep(30_000));
       }
-      if (steps.contains("failover")) {
+      for (int kill = 0; kill < killCount && steps.contains("failover"); kill++) {
         measureFailover();
       }
       if (steps.contains("restart")) {
@@ -171,12 +192,13 @@ public final class LedgerLoadCommand implements Callable<Integer> {
             "restart a follower with an empty disk", () -> cluster.restartProcess(follower));
       }
       if (steps.contains("grid")) {
-        timer.measureStep("grid set", () -> api.sendRequest("PUT", "/v1/grid", createGrid()));
-        timer.measureStep("grid show", () -> api.getJson("/v1/grid"));
+        writeGrid();
+        measureCli("grid set ~");
+        measureCli("grid show");
         long key = openRun().key();
         measureRequests(
             "all homes: definition with zones", host -> new Query.GetSpec(key), Reply.Spec.class);
-        timer.measureStep("grid clear", () -> api.sendRequest("DELETE", "/v1/grid", null));
+        measureCli("grid clear");
       }
     }
 
@@ -260,10 +282,17 @@ public final class LedgerLoadCommand implements Callable<Integer> {
               run + "/baseline",
               run + "/agents?limit=200&details=true&sort=missed_days",
               run + "/agents?search=999999&limit=200",
-              run + "/agents.csv",
-              run + "/agents",
-              "/v1/agents?from=" + homeCount / 2)) {
+              run + "/agents")) {
         timer.measureStep(path.replace(runId, "ID"), () -> api.sendRequest("GET", path, null));
+      }
+      for (String command :
+          List.of(
+              "status",
+              "homes",
+              "enroll list",
+              "export --date " + runId.substring(0, runId.lastIndexOf('-')),
+              "backup --config ~/deployment/ledger-0/config --output ~/backup-" + runId + ".zip")) {
+        measureCli(command);
       }
     }
 
@@ -310,25 +339,45 @@ public final class LedgerLoadCommand implements Callable<Integer> {
       return replicas.indexOf(cluster.findLeader());
     }
 
-    private GridBody createGrid() {
-      long limitWatts = 1_000_000_000;
-      List<GridBody.Node> nodes = new ArrayList<>();
-      for (int index = 0; index < SUBSTATION_COUNT; index++) {
-        nodes.add(
-            new GridBody.Node("substation-" + index, null, limitWatts, limitWatts, List.of()));
-      }
-      for (int first = 0; first < homeCount; first += HOMES_PER_FEEDER) {
-        nodes.add(
-            new GridBody.Node(
-                "feeder-" + first,
-                "substation-" + first / HOMES_PER_FEEDER % SUBSTATION_COUNT,
-                limitWatts,
-                limitWatts,
-                IntStream.range(first, Math.min(homeCount, first + HOMES_PER_FEEDER))
-                    .mapToObj(SyntheticRun::getAgentId)
-                    .toList()));
-      }
-      return new GridBody(nodes);
+    private void writeGrid() throws IOException {
+      writeCsv(
+          "grid.csv",
+          "node_id,parent_id,import_limit_kw,export_limit_kw",
+          SUBSTATION_COUNT + 1 + homeCount / HOMES_PER_FEEDER,
+          node ->
+              "node-"
+                  + node
+                  + (node < SUBSTATION_COUNT ? "," : ",node-" + node % SUBSTATION_COUNT)
+                  + ",1000000,1000000");
+      writeCsv(
+          "homes.csv",
+          "agent_id,node_id",
+          homeCount,
+          home ->
+              SyntheticRun.getAgentId(home)
+                  + ",node-"
+                  + (SUBSTATION_COUNT + home / HOMES_PER_FEEDER));
+    }
+
+    /** Runs an operator's command in this process. A tilde stands for the data directory. */
+    void measureCli(String command) throws InterruptedException {
+      String line =
+          command.contains("--config") ? command : command + " --credentials ~/deployment/operator";
+      String[] arguments =
+          Stream.of(line.split(" "))
+              .map(word -> word.replace("~", directory.toString()))
+              .toArray(String[]::new);
+      timer.measureStep(
+          command.replaceAll(" (--|~).*", ""),
+          () -> {
+            int status =
+                Main.createCommandLine()
+                    .setOut(new PrintWriter(Writer.nullWriter()))
+                    .execute(arguments);
+            if (status != 0) {
+              throw new IOException("exit status " + status);
+            }
+          });
     }
   }
 }

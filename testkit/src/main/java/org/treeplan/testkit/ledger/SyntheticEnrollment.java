@@ -1,12 +1,14 @@
 package org.treeplan.testkit.ledger;
 
 import java.io.BufferedInputStream;
+import java.io.BufferedReader;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.Socket;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
@@ -27,9 +29,6 @@ import org.treeplan.cli.local.ClusterManifest;
 import org.treeplan.cli.local.ClusterManifest.ProcessEntry;
 import org.treeplan.cli.local.ConcurrentCalls;
 import org.treeplan.node.enrollment.EnrollmentBodies;
-import org.treeplan.node.enrollment.EnrollmentBodies.InviteRequest;
-import org.treeplan.node.enrollment.EnrollmentBodies.InviteResponse;
-import org.treeplan.node.enrollment.EnrollmentBodies.Invitee;
 import org.treeplan.node.tls.Certificates;
 import org.treeplan.node.tls.Pem;
 import org.treeplan.node.tls.Tls;
@@ -88,21 +87,12 @@ final class SyntheticEnrollment {
         invitation.tokenHash(), Optional.empty(), key, HexFormat.of().parseHex(key), new int[0]);
   }
 
-  void inviteHomes() throws IOException, InterruptedException {
-    for (int first = 0; first < secrets.length; first += EnrollmentBodies.MAX_INVITEE_COUNT) {
-      int end = Math.min(secrets.length, first + EnrollmentBodies.MAX_INVITEE_COUNT);
-      var request =
-          new InviteRequest(
-              IntStream.range(first, end)
-                  .mapToObj(home -> new Invitee(SyntheticRun.getAgentId(home), 8000L + home % 4000))
-                  .toList());
-      List<EnrollmentBodies.IssuedToken> tokens =
-          cluster
-              .getLedgerClient()
-              .sendJson("POST", "/v1/invitations", request, InviteResponse.class)
-              .invitations();
-      for (int home = first; home < end; home++) {
-        secrets[home] = tokens.get(home - first).token().split("\\.", 3)[1];
+  /** Reads the output of {@code enroll invite --csv}, whose rows are in the order of the homes. */
+  void readTokens(Path file) throws IOException {
+    try (BufferedReader reader = Files.newBufferedReader(file)) {
+      reader.readLine();
+      for (int home = 0; home < secrets.length; home++) {
+        secrets[home] = reader.readLine().split("\\.", 3)[1];
       }
     }
   }
