@@ -11,6 +11,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.treeplan.protocol.crypto.SplitMix;
+import org.treeplan.protocol.privacy.Reserve;
 import org.treeplan.protocol.privacy.UpdateSelection;
 import org.treeplan.protocol.timing.Timeouts;
 
@@ -32,6 +33,9 @@ final class UpdatePlanner {
   private List<UpdateSelection> selections = List.of();
   private BitSet polledAgents = new BitSet();
 
+  /** The {@link Reserve} of every zone, in an attempt at round 0. */
+  private BitSet reservedAgents = new BitSet();
+
   /** The members that the last attempt has lacked. The next is planned without them if possible. */
   private BitSet missedAgents = new BitSet();
 
@@ -45,12 +49,17 @@ final class UpdatePlanner {
 
   /** Returns the size of an update that {@code iteration} could open. */
   int countMembers(long iteration) {
-    return selectMembers(iteration).stream().mapToInt(zone -> zone.getMembers().length).sum();
+    return selectMembers(iteration, run.waitingMembers.selectCandidates()).stream()
+        .mapToInt(zone -> zone.getMembers().length)
+        .sum();
   }
 
   /** Returns who is polled. Round 0 also polls the members that have no current statement. */
   IntPredicate planUpdate(long iteration, boolean hasRounds) {
-    selections = selectMembers(iteration);
+    BitSet candidates = run.waitingMembers.selectCandidates();
+    reservedAgents = hasRounds ? new BitSet() : drawReserve(iteration, candidates);
+    candidates.andNot(reservedAgents);
+    selections = selectMembers(iteration, candidates);
     polledAgents = new BitSet();
     selections.forEach(zone -> Arrays.stream(zone.getMembers()).forEach(polledAgents::set));
     if (!hasRounds) {
@@ -59,6 +68,7 @@ final class UpdatePlanner {
               agent ->
                   !run.attendance.isSettled(agent) || !run.attendance.getStatus(agent).canUpdate())
           .forEach(polledAgents::set);
+      polledAgents.andNot(reservedAgents);
     }
     return polledAgents::get;
   }
@@ -91,6 +101,7 @@ final class UpdatePlanner {
     omitted.and(run.waitingMembers.selectCandidates());
     omitted.stream().forEach(agent -> countsByZone[run.zones.getZone(agent)]++);
     int omittedCount = Arrays.stream(countsByZone).sum();
+    reservedAgents.stream().forEach(agent -> countsByZone[run.zones.getZone(agent)]++);
 
     return omittedCount > MAX_OMITTED_SHARE * (omittedCount + repliedCount)
         || IntStream.range(0, countsByZone.length)
@@ -118,15 +129,46 @@ final class UpdatePlanner {
   }
 
   /** The splits need not be secret, only independent of every earlier total. */
-  private List<UpdateSelection> selectMembers(long iteration) {
-    RandomGenerator random = new SplittableRandom(SplitMix.mix(run.spec.key(), iteration));
+  private List<UpdateSelection> selectMembers(long iteration, BitSet candidates) {
+    RandomGenerator random = createRandom(iteration);
+    List<int[]> agentsByZone = groupByZone(candidates);
+    return IntStream.range(0, agentsByZone.size())
+        .mapToObj(zone -> selectZone(zone, agentsByZone.get(zone), random))
+        .toList();
+  }
+
+  /** A zone whose homes are all punctual has none, so its round 0 is the sum of their defaults. */
+  private BitSet drawReserve(long iteration, BitSet candidates) {
+    BitSet reserve = new BitSet();
+    long nowMillis = run.environment.wallClockMillis().getAsLong();
+    if (run.spec.getGateClosureMillis() <= Math.max(nowMillis, run.spec.getStartAtMillis())) {
+      return reserve;
+    }
+    RandomGenerator random = createRandom(~iteration);
+    List<int[]> agentsByZone = groupByZone(candidates);
+    for (int zone = 0; zone < agentsByZone.size(); zone++) {
+      if (agentsByZone.get(zone).length < run.zones.getSize(zone)) {
+        Arrays.stream(
+                Reserve.drawAgents(
+                    run.spec.getMinMovers(zone),
+                    agentsByZone.get(zone),
+                    run.waitingMembers::getChange,
+                    random))
+            .forEach(reserve::set);
+      }
+    }
+    return reserve;
+  }
+
+  private RandomGenerator createRandom(long iteration) {
+    return new SplittableRandom(SplitMix.mix(run.spec.key(), iteration));
+  }
+
+  private List<int[]> groupByZone(BitSet agents) {
     List<IntStream.Builder> agentsByZone =
         Stream.generate(IntStream::builder).limit(run.zones.getZoneCount()).toList();
-    run.waitingMembers.selectCandidates().stream()
-        .forEach(agent -> agentsByZone.get(run.zones.getZone(agent)).add(agent));
-    return IntStream.range(0, agentsByZone.size())
-        .mapToObj(zone -> selectZone(zone, agentsByZone.get(zone).build().toArray(), random))
-        .toList();
+    agents.stream().forEach(agent -> agentsByZone.get(run.zones.getZone(agent)).add(agent));
+    return agentsByZone.stream().map(zone -> zone.build().toArray()).toList();
   }
 
   private UpdateSelection selectZone(int zone, int[] candidates, RandomGenerator random) {

@@ -55,8 +55,15 @@ final class SimulatedDate {
   }
 
   static SimulatedDate createEnrolled(List<PlanSet> homes) {
+    return createEnrolled(homes, 0);
+  }
+
+  static SimulatedDate createEnrolled(List<PlanSet> homes, int lateCount) {
     return new SimulatedDate(
-        1, homes, 0, createShape(homes, LinkModel.DATA_CENTER).withEnrolledHomes(homes.size()));
+        1,
+        homes,
+        lateCount,
+        createShape(homes, LinkModel.DATA_CENTER).withEnrolledHomes(homes.size()));
   }
 
   private static ClusterShape createShape(List<PlanSet> homes, LinkModel link) {

@@ -1,0 +1,45 @@
+package org.treeplan.protocol.privacy;
+
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+
+/**
+ * Chooses the homes of a zone that round 0 leaves for the update at gate closure. If round 0 and
+ * the result counted all punctual homes exactly, their difference would be the energy of the
+ * others, so fewer than {@code minMovers} late or revised homes could never be counted.
+ */
+public final class Reserve {
+  /** The homes beyond {@code minMovers}, per that number, which may go offline until the gate. */
+  private static final double SPARE_SHARE = 0.25;
+
+  private Reserve() {}
+
+  /**
+   * Returns random {@code candidates} that can be updated by themselves, because they are novel and
+   * change the same parts. Empty unless as many such homes remain for round 0.
+   */
+  public static int[] drawAgents(
+      int minMovers, int[] candidates, IntFunction<Change> changes, RandomGenerator random) {
+    int size = minMovers + (int) Math.ceil(SPARE_SHARE * minMovers);
+    List<Integer> alike =
+        Arrays.stream(candidates)
+            .filter(agent -> isNovel(changes.apply(agent)))
+            .boxed()
+            .collect(Collectors.groupingBy(agent -> changes.apply(agent).changedParts()))
+            .values()
+            .stream()
+            .max(Comparator.comparingInt(List::size))
+            .orElse(List.of());
+    return minMovers == 1 || alike.size() < 2 * size
+        ? new int[0]
+        : random.ints(0, alike.size()).distinct().limit(size).map(alike::get).toArray();
+  }
+
+  private static boolean isNovel(Change change) {
+    return !change.isExposed() && (change.changedParts() & ~change.anonymousParts()) == 0;
+  }
+}

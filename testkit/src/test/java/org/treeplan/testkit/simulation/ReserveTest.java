@@ -1,0 +1,57 @@
+package org.treeplan.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.treeplan.testkit.simulation.EventQueue.SECOND;
+import static org.treeplan.testkit.simulation.SimulatedDate.PEAK;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.treeplan.core.plan.PlanSet;
+import org.treeplan.protocol.run.RunRequest;
+import org.treeplan.testkit.privacy.PrivacyAudit;
+
+/** The punctual homes that round 0 leaves out, so that the gate's update can count a few others. */
+class ReserveTest {
+  private static final int RESERVE_SIZE = 40;
+
+  @Test
+  void oneLateAndTwoRevisingHomesAreCountedAtTheGate() {
+    List<PlanSet> homes = WorkloadRun.generateHomes(150);
+    var date = SimulatedDate.createEnrolled(homes, 1);
+    PrivacyAudit audit = PrivacyAudit.observeCluster(date.cluster);
+    startRun(date, 30);
+
+    date.submitPlans(IntStream.of(0), homes::get);
+    date.raisePlans(IntStream.of(1, 2), 200);
+    date.cluster.awaitFinalRuns();
+
+    assertThat(date.countWaitingAgents()).isZero();
+    assertThat(audit.verifyOpenableSums()).isNotEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"150, 1, 30, true", "150, 0, 30, false", "150, 1, 0, false", "80, 1, 30, false"})
+  void needsAnAbsentHomeALaterGateAndTwiceItsSize(
+      int homeCount, int lateCount, int gateSeconds, boolean hasReserve) {
+    var date = new SimulatedDate(WorkloadRun.generateHomes(homeCount), lateCount);
+
+    startRun(date, gateSeconds);
+
+    assertThat(date.cluster.getLatestRun().getRounds().get(0).round().standardProfileCount())
+        .isEqualTo(lateCount + (hasReserve ? RESERVE_SIZE : 0));
+  }
+
+  /** Returns a second after round 0. */
+  private static void startRun(SimulatedDate date, int gateSeconds) {
+    RunRequest request = date.createRequest(PEAK, 150, false);
+    date.cluster.openRun(request.withGateClosure(request.startAtMillis() + 1000L * gateSeconds), 0);
+    date.waitUntil(
+        () ->
+            !date.cluster.getRounds().getRuns().isEmpty()
+                && !date.cluster.getLatestRun().getRounds().isEmpty());
+    date.simulation.getEvents().runFor(SECOND);
+  }
+}
