@@ -5,8 +5,10 @@ import java.util.Comparator;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.SplittableRandom;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.IntToDoubleFunction;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.treeplan.core.cost.Cost;
 import org.treeplan.core.cost.Objective;
@@ -18,7 +20,7 @@ import org.treeplan.core.plan.PlanSet;
 
 /**
  * Decides which of its latest candidates a home follows: its counted plan if they have it, and
- * otherwise the one to which an update takes it. Results are indexes into the whole plan set.
+ * otherwise one that suits the prices. Results are indexes into the whole plan set.
  * Thread-safe.
  */
 public final class FollowRule {
@@ -93,6 +95,25 @@ public final class FollowRule {
         .map(plan -> chooseRevisedIndex(plan, usable, seed))
         .or(() -> usable.map(known -> recommendIndex(indexes, known, seed)))
         .orElse(startIndex);
+  }
+
+  /**
+   * Returns the candidate to which an update takes a home from {@code counted}: the one that it
+   * follows, unless another changes fewer parts. A needless change of a part that few other homes
+   * change would keep the home out of the update.
+   */
+  int chooseUpdateIndex(int followedIndex, CountedPlan counted) {
+    Splice splice = Splice.createForUpdate(slots, counted, ownSlotCount);
+    PlanParts parts = PlanParts.createForUpdate(slots, /* hasRounds= */ true);
+    IntFunction<int[]> getWatts = index -> splice.computeWatts(slots, plans.getWatts(index));
+    IntUnaryOperator countParts =
+        index -> Integer.bitCount(parts.findChangedParts(counted.watts(), getWatts.apply(index)));
+    int minCount = streamAcceptedIndexes().map(countParts).min().orElseThrow();
+    return countParts.applyAsInt(followedIndex) <= minCount
+        ? followedIndex
+        : findMinimum(
+            streamAcceptedIndexes().filter(index -> countParts.applyAsInt(index) == minCount),
+            index -> computeDistance(getWatts.apply(index), counted.watts()));
   }
 
   Candidates getCandidates() {

@@ -286,10 +286,12 @@ final class MemberPlans {
     }
     List<Splice> splices = new ArrayList<>();
     if (status.canUpdate()) {
-      int index =
+      int followedIndex =
           hasRounds
               ? rule.chooseWaitingIndex(identity, plan, history.findTotal())
               : rule.getStartIndex();
+      int index =
+          plan.map(known -> rule.chooseUpdateIndex(followedIndex, known)).orElse(followedIndex);
       Splice splice =
           plan.map(known -> Splice.createForUpdate(getSlots(), known, rule.getOwnSlotCount()))
               .orElseGet(() -> createJoinSplice(rule, index));

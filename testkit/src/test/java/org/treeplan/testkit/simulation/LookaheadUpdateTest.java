@@ -1,0 +1,61 @@
+package org.treeplan.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.treeplan.testkit.simulation.SimulatedDate.PEAK;
+import static org.treeplan.testkit.simulation.SimulatedDate.SLOT_COUNT;
+import static org.treeplan.testkit.simulation.SimulatedDate.addLoad;
+
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.treeplan.core.plan.PlanSet;
+import org.treeplan.protocol.run.RunRequest;
+import org.treeplan.testkit.privacy.PrivacyAudit;
+
+/** Revisions of homes whose candidates charge at different times of the night. */
+class LookaheadUpdateTest {
+  private static final int HOME_COUNT = 200;
+  private static final int REVISING_COUNT = 40;
+  private static final int PLAN_SLOT_COUNT = SLOT_COUNT + 48;
+
+  /** A rise of all slots leaves the lookahead's part as it is, and one of the night does not. */
+  @ParameterizedTest
+  @CsvSource({"0, 144", "60, 20", "100, 20", "60, 84"})
+  void anAmendmentCountsEveryRise(int firstSlot, int slotCount) {
+    SimulatedDate date =
+        SimulatedDate.createEnrolled(
+            IntStream.range(0, HOME_COUNT).mapToObj(agent -> createHome(agent, 0, 0)).toList());
+    PrivacyAudit audit = PrivacyAudit.observeCluster(date.cluster);
+    date.executeRun(createRequest(date));
+
+    date.submitPlans(
+        IntStream.range(0, REVISING_COUNT), agent -> createHome(agent, firstSlot, slotCount));
+    date.executeRun(createRequest(date));
+
+    assertThat(date.getStatus().waitingCount()).isZero();
+    assertThat(audit.verifyOpenableSums()).isNotEmpty();
+  }
+
+  private static RunRequest createRequest(SimulatedDate date) {
+    return date.createRequest(PEAK, 120, true).withLookahead(PLAN_SLOT_COUNT - SLOT_COUNT, PEAK);
+  }
+
+  /** Returns the plans of {@code agent}, with 900 W more in {@code slotCount} slots. */
+  private static PlanSet createHome(int agent, int firstSlot, int slotCount) {
+    SplittableRandom random = new SplittableRandom(agent);
+    int[] baseWatts =
+        addLoad(random.ints(PLAN_SLOT_COUNT, 200, 600).toArray(), firstSlot, slotCount, 900);
+    int chargeWatts = random.nextInt(200, 4_000);
+    return SimulatedDate.createPlans(
+        IntStream.range(0, 8)
+            .mapToObj(
+                index ->
+                    addLoad(
+                        baseWatts,
+                        index == 0 ? SLOT_COUNT : random.nextInt(96, 138),
+                        6,
+                        chargeWatts))
+            .toArray(int[][]::new));
+  }
+}
