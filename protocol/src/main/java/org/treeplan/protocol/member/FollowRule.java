@@ -20,8 +20,7 @@ import org.treeplan.core.plan.PlanSet;
 
 /**
  * Decides which of its latest candidates a home follows: its counted plan if they have it, and
- * otherwise one that suits the prices. Results are indexes into the whole plan set.
- * Thread-safe.
+ * otherwise one that suits the prices. Results are indexes into the whole plan set. Thread-safe.
  */
 public final class FollowRule {
   /** The mean weight of a candidate's distance from the counted plan, against its price. */

@@ -1,7 +1,10 @@
 package org.treeplan.protocol.privacy;
 
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntFunction;
@@ -36,11 +39,22 @@ public final class UpdateSelection {
     this.minMovers = minMovers;
     this.changes = changes;
     members = candidates;
-    for (Optional<Part> part = findUnhiddenPart(members);
-        part.isPresent();
-        part = findUnhiddenPart(members)) {
-      int[] leftOut = selectLeftOut(part.get(), random);
-      members = Arrays.stream(members).filter(toPredicate(leftOut).negate()).toArray();
+    int[] eligible = candidates;
+    for (List<Part> parts = listUnhiddenParts(members);
+        !parts.isEmpty();
+        parts = listUnhiddenParts(members)) {
+      Part part =
+          Collections.min(
+              parts, Comparator.comparingInt(each -> filterMovers(each, members).length));
+      Optional<int[]> leftOut = drawSplit(part, random);
+      if (leftOut.isPresent()) {
+        members = subtract(members, leftOut.get());
+      } else {
+        // A split hides nothing among homes that all wait, so the others are drawn again.
+        eligible = subtract(eligible, filterMovers(part, eligible));
+        members = eligible;
+        leftOutByPart.clear();
+      }
     }
     if (!hidesLocalCosts(members)) {
       members = Arrays.stream(members).filter(agent -> changes.apply(agent).isExposed()).toArray();
@@ -54,7 +68,7 @@ public final class UpdateSelection {
 
   /** Returns whether the sum of {@code repliedAgents} may be opened. */
   public boolean permitsOpening(int[] repliedAgents) {
-    return findUnhiddenPart(repliedAgents).isEmpty() && hidesLocalCosts(repliedAgents);
+    return listUnhiddenParts(repliedAgents).isEmpty() && hidesLocalCosts(repliedAgents);
   }
 
   /** A member that changes no part changes its local cost. */
@@ -68,7 +82,7 @@ public final class UpdateSelection {
   }
 
   /** Reads each statement once, since round 0 has those of the whole zone. */
-  private Optional<Part> findUnhiddenPart(int[] agents) {
+  private List<Part> listUnhiddenParts(int[] agents) {
     int[] countsByChangedParts = new int[Change.ALL_PARTS + 1];
     int[] countsByNovelParts = new int[Change.ALL_PARTS + 1];
     for (int agent : agents) {
@@ -85,7 +99,7 @@ public final class UpdateSelection {
                   isSplit(part, agents) ? moverCount : sumCounts(countsByNovelParts, part);
               return moverCount > 0 && minMovers > 1 && hidingCount < minMovers;
             })
-        .findFirst();
+        .toList();
   }
 
   private static int sumCounts(int[] countsByParts, Part part) {
@@ -102,22 +116,29 @@ public final class UpdateSelection {
   }
 
   /**
-   * Returns a random split of the movers of {@code part}, or all if they are too few or have been
-   * split. Every mover changes its load, so that part's split is also a random part of this one.
+   * Returns random movers of {@code part} to leave out, or empty if they are too few or have been
+   * split. Those that the splits of other parts have left out are random too, and count toward it.
    */
-  private int[] selectLeftOut(Part part, RandomGenerator random) {
+  private Optional<int[]> drawSplit(Part part, RandomGenerator random) {
     int[] movers = filterMovers(part, members);
-    int[] earlier = filterMovers(part, leftOutByPart.getOrDefault(Part.LOAD, new int[0]));
+    int[] earlier =
+        filterMovers(
+            part,
+            leftOutByPart.values().stream().flatMapToInt(Arrays::stream).distinct().toArray());
     int splitSize = Math.max(minMovers, MIN_SPLIT_SIZE);
     int drawCount = Math.max(0, splitSize - earlier.length);
     if (leftOutByPart.containsKey(part) || movers.length - drawCount < splitSize) {
-      return movers;
+      return Optional.empty();
     }
     int[] drawn =
         random.ints(0, movers.length).distinct().limit(drawCount).map(row -> movers[row]).toArray();
     leftOutByPart.put(
         part, IntStream.concat(Arrays.stream(earlier), Arrays.stream(drawn)).toArray());
-    return drawn;
+    return Optional.of(drawn);
+  }
+
+  private static int[] subtract(int[] agents, int[] removed) {
+    return Arrays.stream(agents).filter(toPredicate(removed).negate()).toArray();
   }
 
   private int[] filterMovers(Part part, int[] agents) {

@@ -76,6 +76,9 @@ public final class Root {
 
   private static final long FIRST_PAUSE_NANOS = 5_000_000;
 
+  /** A revision is reported by the second roll call after it, so the last ones come faster. */
+  private static final long CLOSING_NANOS = 4 * Timeouts.IDLE_INTERVAL_NANOS;
+
   private final RunSpec spec;
   private final StartPolicy start;
   private final Gate gate;
@@ -201,7 +204,10 @@ public final class Root {
       }
       case PREPARING_UPDATE -> isGateClosed = true;
       case UPDATING -> {
-        updates.recordAttempt(task, !approved.isEmpty(), search.getIterationCount());
+        updates.recordAttempt(
+            task,
+            approved.isEmpty() ? 0 : outcome.orElseThrow().report().memberCount(),
+            search.getIterationCount());
         if (!approved.isEmpty()) {
           search.applyUpdate(approved);
         }
@@ -235,7 +241,9 @@ public final class Root {
     boolean isInterrupted = isUpdateRequired(task, false) && !updates.isBackingOff(task);
     notice = search.proposeRound(task.millisUntilFinal(), isBlocked || isInterrupted, withheld);
     boolean isStopped = isBlocked || loop.isStopped();
-    boolean needsUpdate = isUpdateRequired(task, isStopped);
+    // An update voids the proofs, so it does not wait for them.
+    boolean isOnlyProving = !loop.isSearching() && search.getRounds().isAtLastRound();
+    boolean needsUpdate = isInterrupted || isUpdateRequired(task, isStopped || isOnlyProving);
     if (needsUpdate && !updates.isBackingOff(task)) {
       // An update starts from the last round, so it is judged apart from any other.
       return search.getRounds().isAtLastRound() ? State.PREPARING_UPDATE : State.IDLE;
@@ -248,8 +256,9 @@ public final class Root {
 
   private boolean isUpdateRequired(RoleTask.Decide task, boolean isSearchStopped) {
     RoundSelector rounds = search.getRounds();
-    return updates.isRequired(
-        task, search.getIterationCount(), isSearchStopped, rounds.hasUpdate() && !rounds.hasBest());
+    boolean discardsSearch =
+        !rounds.hasBest() && !(rounds.isAtLastRound() && search.hasSearchRound());
+    return updates.isRequired(task, search.getIterationCount(), isSearchStopped, discardsSearch);
   }
 
   private State selectUpdateState() {
@@ -287,13 +296,14 @@ public final class Root {
             Timeouts.MAX_LATENCY_NANOS,
             TimeUnit.MILLISECONDS.toNanos(Math.max(1, task.millisUntilFinal())) / 4);
     long waitNanos = loop.isSynchronous() ? fullWaitNanos : 0;
+    boolean isClosing =
+        state == State.IDLE && untilCloseNanos > 0 && untilCloseNanos < CLOSING_NANOS;
     // A relay repeats a poll only once per second unless it is awaited, and so would miss a return.
     boolean pollsAbsentHomes =
-        state == State.IDLE
-            && untilCloseNanos > 0
+        isClosing
             && untilCloseNanos < 2 * Timeouts.IDLE_INTERVAL_NANOS
             && task.memberCounts().activeCount() < task.memberCounts().joinedCount();
-    if (pollsAbsentHomes) {
+    if (isClosing) {
       pauseNanos = Math.min(pauseNanos, Math.max(FIRST_PAUSE_NANOS, untilCloseNanos / 4));
     }
     if (state == State.WAITING && untilStartNanos > 0) {

@@ -39,6 +39,7 @@ final class UpdatePolicy {
   private long lastUpdateMillis;
   private int lastUpdateIteration;
   private long retryMillis = Long.MAX_VALUE;
+  private boolean hasOmittedMembers = true;
   private int openedCount;
   private int failedCount;
 
@@ -50,8 +51,10 @@ final class UpdatePolicy {
     lastUpdateMillis = windowMillis;
   }
 
-  void recordAttempt(RoleTask.Decide task, boolean hasOpened, int iterationCount) {
-    if (hasOpened) {
+  /** {@code memberCount} is 0 if the attempt has opened nothing. */
+  void recordAttempt(RoleTask.Decide task, int memberCount, int iterationCount) {
+    if (memberCount > 0) {
+      hasOmittedMembers = task.memberCounts().updateCount() > memberCount;
       openedCount++;
       failedCount = 0;
       lastUpdateMillis = task.millisUntilFinal();
@@ -63,9 +66,13 @@ final class UpdatePolicy {
     }
   }
 
-  /** Returns whether the first round of the search should wait for an update. */
+  /**
+   * Returns whether the first round of the search should wait for an update. Plans that arrive
+   * after a complete one have missed the gate.
+   */
   boolean isRequiredAtGate(RoleTask.Decide task) {
     return task.memberCounts().updateCount() > 0
+        && hasOmittedMembers
         && openedCount < PROMPT_UPDATE_COUNT
         && isAwaited();
   }
@@ -73,11 +80,10 @@ final class UpdatePolicy {
   /**
    * Returns whether an update is due now or after a backoff.
    *
-   * @param hasUnfitUpdate whether the search is still trying to fit an earlier update, which
-   *     another one would revert
+   * @param discardsSearch whether an update would discard a search that has no result yet
    */
   boolean isRequired(
-      RoleTask.Decide task, int iterationCount, boolean isSearchStopped, boolean hasUnfitUpdate) {
+      RoleTask.Decide task, int iterationCount, boolean isSearchStopped, boolean discardsSearch) {
     int updateCount = task.memberCounts().updateCount();
     if (updateCount == 0) {
       return false;
@@ -87,11 +93,11 @@ final class UpdatePolicy {
     }
     long nowMillis = task.millisUntilFinal();
     boolean isLast =
-        nowMillis <= closingMillis / (hasUnfitUpdate ? 2 : 1) && closingMillis < lastUpdateMillis;
+        nowMillis <= closingMillis / (discardsSearch ? 2 : 1) && closingMillis < lastUpdateMillis;
     boolean isSignificant =
         updateCount >= significantCount
             && (isSearchStopped
-                || (!hasUnfitUpdate
+                || (!discardsSearch
                     && iterationCount - lastUpdateIteration >= MIN_SEARCH_ITERATION_COUNT));
     boolean isSpaced = openedCount < PROMPT_UPDATE_COUNT || nowMillis <= lastUpdateMillis / 2;
     return isLast || isSignificant || (isSearchStopped && isSpaced);

@@ -36,11 +36,20 @@ class UpdatePolicyTest {
   }
 
   @Test
+  void theGateAwaitsAnotherUpdateOnlyForTheHomesThatOneHasOmitted() {
+    policy.recordAttempt(createTask(90, 400), 50, 0);
+    assertThat(policy.isRequiredAtGate(createTask(40, 399))).isTrue();
+
+    policy.recordAttempt(createTask(40, 398), 40, 1);
+    assertThat(policy.isRequiredAtGate(createTask(40, 397))).isFalse();
+  }
+
+  @Test
   void theGateAwaitsEightFailedAttempts() {
     RoleTask.Decide task = createTask(50, 400);
     for (int attempt = 0; attempt < 8; attempt++) {
       assertThat(policy.isRequiredAtGate(task)).isTrue();
-      policy.recordAttempt(task, false, 0);
+      policy.recordAttempt(task, 0, 0);
       assertThat(policy.isBackingOff(task)).isTrue();
     }
 
@@ -55,7 +64,7 @@ class UpdatePolicyTest {
     for (int seconds = 400; seconds > 0; seconds--) {
       RoleTask.Decide task = createTask(updateCount, seconds);
       if (policy.isRequired(task, 400 - seconds, isStopped, false)) {
-        policy.recordAttempt(task, true, 400 - seconds);
+        policy.recordAttempt(task, updateCount, 400 - seconds);
         times.add(seconds);
       }
     }

@@ -134,7 +134,8 @@ final class Knowledge {
       long count =
           movers.stream()
               .filter(reply -> !reply.isExposed() && reply.changedParts().contains(part))
-              .filter(reply -> part != Part.ENERGY || reply.isUpdate())
+              .filter(
+                  reply -> part != Part.ENERGY || (reply.isUpdate() && !reply.next().isOptOut()))
               .count();
       requireInvariant(
           count == 0 || count >= getMinMovers(movers),

@@ -5,12 +5,16 @@ import static org.treeplan.testkit.simulation.SimulatedDate.PEAK;
 import static org.treeplan.testkit.simulation.SimulatedDate.SLOT_COUNT;
 import static org.treeplan.testkit.simulation.SimulatedDate.addLoad;
 
+import java.util.Arrays;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.run.RunRequest;
+import org.treeplan.protocol.run.TreeSettings;
 import org.treeplan.testkit.privacy.PrivacyAudit;
 
 /** Revisions of homes whose candidates charge at different times of the night. */
@@ -35,6 +39,47 @@ class LookaheadUpdateTest {
 
     assertThat(date.getStatus().waitingCount()).isZero();
     assertThat(audit.verifyOpenableSums()).isNotEmpty();
+  }
+
+  /** Some of the homes have moved a charge past midnight, which changes the energy of their day. */
+  @ParameterizedTest
+  @ValueSource(ints = {100, 130})
+  void anAmendmentCountsAllButASplitOfTheOptOuts(int optOutCount) {
+    List<PlanSet> homes =
+        IntStream.range(0, HOME_COUNT).mapToObj(LookaheadUpdateTest::createEveningHome).toList();
+    SimulatedDate date = SimulatedDate.createEnrolled(homes);
+    PrivacyAudit audit = PrivacyAudit.observeCluster(date.cluster);
+    date.executeRun(createRequest(date));
+
+    date.setOptedOut(
+        IntStream.range(0, HOME_COUNT)
+            .filter(
+                agent -> !Arrays.equals(date.getCountedWatts(agent), homes.get(agent).getWatts(0)))
+            .limit(optOutCount),
+        true);
+    date.executeRun(createRequest(date));
+
+    assertThat(date.getStatus().waitingCount())
+        .isLessThanOrEqualTo(TreeSettings.DEFAULT_MIN_MOVERS);
+    assertThat(audit.verifyOpenableSums()).isNotEmpty();
+  }
+
+  /** It charges at 19:00 by default, and otherwise in the morning or the next night. */
+  private static PlanSet createEveningHome(int agent) {
+    SplittableRandom random = new SplittableRandom(agent);
+    int[] baseWatts = random.ints(PLAN_SLOT_COUNT, 200, 600).toArray();
+    int chargeWatts = random.nextInt(2_000, 4_000);
+    int firstSlot = agent % 5 < 2 ? SLOT_COUNT : 0;
+    return SimulatedDate.createPlans(
+        IntStream.range(0, 8)
+            .mapToObj(
+                index ->
+                    addLoad(
+                        baseWatts,
+                        index == 0 ? 76 : firstSlot + random.nextInt(42),
+                        6,
+                        chargeWatts))
+            .toArray(int[][]::new));
   }
 
   private static RunRequest createRequest(SimulatedDate date) {

@@ -115,13 +115,16 @@ class RevisionTest {
   void doesNotConfirmPlansThatAnUncommittedRevisionReplaces(boolean restartsHost) {
     revisePlans(1);
     run.waitUntil(() -> run.getTruth().getRounds().size() > 1);
-    BitSet updatingAgents = recordUpdateReplies();
+    UpdateRecorder updates = UpdateRecorder.attachTo(run.simulation);
     revisePlans(-1000);
     if (restartsHost) {
       run.getHost(AGENT).crashFor(SECOND / 2);
     }
-    run.waitUntil(() -> updatingAgents.get(AGENT));
-    run.runForSeconds(1);
+    run.waitUntil(
+        () ->
+            updates.listUpdates().stream()
+                .flatMapToInt(Arrays::stream)
+                .anyMatch(agent -> agent == AGENT));
     assertThat(run.getCountedWatts(AGENT)).isEqualTo(createWatts(1));
 
     Admission admission = revisePlans(1);

@@ -56,6 +56,18 @@ class UpdateOrderTest {
         .isEqualTo(IntStream.range(0, GROUP_SIZE).boxed().toList());
   }
 
+  @Test
+  void aRevisionJustBeforeTheCloseIsReported() {
+    date.startRun(PEAK, 120);
+    long closeMillis = date.cluster.getLatestRun().getSpec().getCloseAtMillis();
+    date.waitUntil(() -> date.simulation.getWallClockMillis() >= closeMillis - 400);
+    date.raisePlans(IntStream.range(0, 5), 100);
+
+    date.cluster.awaitFinalRuns();
+
+    assertThat(date.countWaitingAgents()).isEqualTo(5);
+  }
+
   /** Returns a list that gets the kind of each later poll of {@code agent}. */
   private List<IterationKind> recordPolls(int agent) {
     List<IterationKind> kinds = new ArrayList<>();

@@ -12,6 +12,14 @@ import org.treeplan.core.plan.PlanSet;
  * by identity; a reply without a change keeps the instance.
  */
 public final class CountedPlan {
+  /** How a home gets to a plan. */
+  enum Step {
+    MOVE,
+    /** An update between two candidates of one submission. */
+    OPT_OUT,
+    UPDATE
+  }
+
   /** Plan {@code index} of a submitted set. */
   public record Candidate(PlanSet plans, int index) {
     public int[] getWatts() {
@@ -26,7 +34,7 @@ public final class CountedPlan {
   private final int[] watts;
   private final @Nullable Candidate candidate;
   private final @Nullable CountedPlan previous;
-  private final boolean isUpdate;
+  private final Step step;
   private final long[] lookahead;
 
   private CountedPlan(
@@ -34,27 +42,27 @@ public final class CountedPlan {
       long[] lookahead,
       @Nullable Candidate candidate,
       @Nullable CountedPlan previous,
-      boolean isUpdate) {
+      Step step) {
     this.watts = watts;
     this.lookahead = lookahead;
     this.candidate = candidate;
     this.previous = previous;
-    this.isUpdate = isUpdate;
+    this.step = step;
   }
 
   static CountedPlan createProfile(int[] watts) {
-    return new CountedPlan(watts, new long[0], null, null, false);
+    return new CountedPlan(watts, new long[0], null, null, Step.MOVE);
   }
 
   /** Returns the plan that an update or a move to {@code next} makes of this one. */
   CountedPlan createSuccessor(
-      int[] nextWatts, long[] nextLookahead, Candidate next, boolean isUpdated) {
+      int[] nextWatts, long[] nextLookahead, Candidate next, Step nextStep) {
     return new CountedPlan(
         Arrays.equals(nextWatts, next.getWatts()) ? next.getWatts() : nextWatts,
         nextLookahead,
         next,
         this,
-        isUpdated);
+        nextStep);
   }
 
   /** Returns the backing array, with each slot of the run's horizon. */
@@ -75,6 +83,10 @@ public final class CountedPlan {
     return Optional.ofNullable(candidate);
   }
 
+  public boolean isOptOut() {
+    return step == Step.OPT_OUT;
+  }
+
   public boolean isJoined() {
     return candidate != null;
   }
@@ -93,7 +105,7 @@ public final class CountedPlan {
   public CountedPlan findEnergyUpdate(ToLongFunction<int[]> energy) {
     CountedPlan plan = this;
     while (plan.previous != null
-        && !(plan.isUpdate
+        && !(plan.step == Step.UPDATE
             && (!plan.previous.isJoined()
                 || energy.applyAsLong(plan.watts) != energy.applyAsLong(plan.previous.watts)))) {
       plan = plan.previous;
@@ -105,10 +117,10 @@ public final class CountedPlan {
   @SuppressWarnings("ReferenceEquality")
   boolean isUpdatedSince(CountedPlan ancestor) {
     CountedPlan plan = this;
-    while (plan != ancestor && plan.previous != null && !plan.isUpdate) {
+    while (plan != ancestor && plan.previous != null && plan.step == Step.MOVE) {
       plan = plan.previous;
     }
-    return plan != ancestor && plan.isUpdate;
+    return plan != ancestor && plan.step != Step.MOVE;
   }
 
   /** Adds this plan to an {@link Aggregate} of as many slots. */

@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.core.plan.Aggregate;
@@ -17,6 +18,7 @@ import org.treeplan.protocol.crypto.MaskKeys;
 import org.treeplan.protocol.message.CohortPoll;
 import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.message.LookaheadMode;
+import org.treeplan.protocol.message.MemberStatus;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.Party;
 import org.treeplan.protocol.message.Poll;
@@ -169,7 +171,7 @@ public final class ReplyDecoder implements Observer {
     CountedPlan next = previous;
     if (words.isPresent() && !isDryRun) {
       if (!previous.isJoined() || Arrays.stream(delta).anyMatch(word -> word != 0)) {
-        next = applyDelta(run, agent, polled, previous, delta);
+        next = applyDelta(run, answer, polled, previous, delta);
       }
       tokens.put(agent, answer.reply().orElseThrow().token(), next);
     }
@@ -178,8 +180,18 @@ public final class ReplyDecoder implements Observer {
     return new UnmaskedReply(polled.poll(), polled.cohort().holders(), base, watts, previous, next);
   }
 
+  private static boolean hasPlan(PlanSet plans, int[] watts, Freeze compared) {
+    return IntStream.range(0, plans.getPlanCount())
+        .anyMatch(index -> RunTruth.agreeInUnfrozenSlots(plans.getWatts(index), watts, compared));
+  }
+
   private CountedPlan applyDelta(
-      RunTruth run, int agent, Polled polled, CountedPlan previous, long[] delta) {
+      RunTruth run,
+      Message.MemberAnswer answer,
+      Polled polled,
+      CountedPlan previous,
+      long[] delta) {
+    int agent = answer.member().agent();
     int slotCount = Aggregate.getSlotCount(delta);
     Freeze freeze =
         polled.poll().hasRounds() ? run.getRequest().getFreeze() : new Freeze(0, slotCount);
@@ -202,6 +214,21 @@ public final class ReplyDecoder implements Observer {
             polled.cohort().lookaheadMode() == LookaheadMode.DAY_ONLY
                 ? run.getRequest().getDaySlotCount()
                 : freeze.endSlot());
+    boolean isOptOut =
+        answer.status() == MemberStatus.OPTED_OUT
+            && previous.isJoined()
+            && simulation
+                .getPopulation()
+                .getSubmittedPlans()
+                .getVersions(agent, run.getRequest().date())
+                .stream()
+                .anyMatch(
+                    plans ->
+                        hasPlan(plans, watts, compared)
+                            && hasPlan(plans, previous.getWatts(), compared));
+    CountedPlan.Step updateStep = isOptOut ? CountedPlan.Step.OPT_OUT : CountedPlan.Step.UPDATE;
+    CountedPlan.Step step =
+        polled.poll().kind().asksForUpdate() ? updateStep : CountedPlan.Step.MOVE;
     for (PlanSet plans :
         simulation
             .getPopulation()
@@ -211,10 +238,7 @@ public final class ReplyDecoder implements Observer {
         if (RunTruth.agreeInUnfrozenSlots(plans.getWatts(index), watts, compared)) {
           CountedPlan next =
               previous.createSuccessor(
-                  watts,
-                  lookahead,
-                  new CountedPlan.Candidate(plans, index),
-                  polled.poll().kind().asksForUpdate());
+                  watts, lookahead, new CountedPlan.Candidate(plans, index), step);
           if (Arrays.equals(
               next.toAggregate(), slotCount, sum.length, sum, slotCount, sum.length)) {
             require(

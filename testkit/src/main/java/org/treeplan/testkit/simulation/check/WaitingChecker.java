@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -25,6 +26,7 @@ import org.treeplan.protocol.message.RoleResult;
 import org.treeplan.protocol.message.RoundNotice;
 import org.treeplan.protocol.message.Scope;
 import org.treeplan.protocol.privacy.Part;
+import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.token.Token;
 import org.treeplan.testkit.simulation.ClusterShape;
 import org.treeplan.testkit.simulation.EventQueue;
@@ -217,11 +219,21 @@ final class WaitingChecker implements Observer {
     PlanParts parts = new PlanParts(run.getRequest());
     List<Integer> changing =
         agents.stream()
-            .filter(agent -> !mayChangeLookahead(run, agent))
+            .filter(agent -> !mayChangeLookahead(run, agent) || canKeepLookahead(run, agent))
             .filter(agent -> hasOtherEnergy(run, parts, agent, run.getCountedPlan(agent), 0))
             .toList();
     long novelCount = changing.stream().filter(agent -> isNovel(run, parts, agent)).count();
     int minMovers = run.getSpec().getMinMovers(zone);
+    List<Integer> novelAtNight =
+        agents.stream()
+            .filter(agent -> hasNovelLookahead(run, agent) && isNovel(run, parts, agent))
+            .toList();
+    require(
+        novelAtNight.size() < minMovers,
+        Invariant.LIVE,
+        () ->
+            "run %s never opened the novel lookaheads of agents %s in zone %s"
+                .formatted(run.getId(), novelAtNight, zone));
     require(
         novelCount < minMovers
             && changing.size() < minMovers + 2 * Math.max(minMovers, MIN_SPLIT_SIZE),
@@ -241,35 +253,85 @@ final class WaitingChecker implements Observer {
                 .anyMatch(candidate -> candidate.plans().getSlotCount() > daySlotCount));
   }
 
+  /** Returns whether the lookaheads of {@code agent} can be compared without a splice. */
+  private static boolean hasPlainLookaheads(RunTruth run, int agent) {
+    RunRequest request = run.getRequest();
+    return mayChangeLookahead(run, agent)
+        && request.getFreeze().equals(new Freeze(0, request.getSlotCount()))
+        && run.listCandidates(agent).stream()
+            .map(CountedPlan.Candidate::plans)
+            .allMatch(
+                plans ->
+                    plans.getSlotCount() == request.getSlotCount()
+                        && !plans.refusesHigherLocalCost());
+  }
+
+  private static boolean canKeepLookahead(RunTruth run, int agent) {
+    CountedPlan counted = run.getCountedPlan(agent);
+    return hasPlainLookaheads(run, agent)
+        && counted.isJoined()
+        && run.listCandidates(agent).stream()
+            .anyMatch(
+                candidate ->
+                    Arrays.equals(
+                        selectLookahead(run, candidate.getWatts()),
+                        selectLookahead(run, counted.getWatts())));
+  }
+
+  private boolean hasNovelLookahead(RunTruth run, int agent) {
+    return hasPlainLookaheads(run, agent)
+        && listSeenPlans(run, agent).stream()
+            .allMatch(plan -> plan.getWatts().length == run.getRequest().getSlotCount())
+        && isIndependent(run, agent, watts -> selectLookahead(run, watts));
+  }
+
+  /** Returns the slots after midnight, less those of the morning. */
+  private static double[] selectLookahead(RunTruth run, int[] watts) {
+    int daySlotCount = run.getRequest().getDaySlotCount();
+    return IntStream.range(daySlotCount, run.getRequest().getSlotCount())
+        .mapToDouble(slot -> watts[slot] - watts[slot - daySlotCount])
+        .toArray();
+  }
+
   /** Returns whether every candidate of {@code agent} is novel in its load and its energy. */
   private boolean isNovel(RunTruth run, PlanParts parts, int agent) {
     if (simulation.getLog().isRestored() || simulation.getHost(agent).getDisk().isDamaged()) {
       return false;
     }
-    List<CountedPlan> seen =
-        rounds.getRecordedTotals().stream()
-            .filter(total -> total.run().getRequest().date().equals(run.getRequest().date()))
-            .filter(total -> agent < total.plans().length)
-            .map(total -> total.plans()[agent])
-            .distinct()
-            .toList();
-    Freeze freeze = run.getRequest().getFreeze();
-    int slotCount = run.getRequest().getDaySlotCount() - freeze.firstSlot();
+    int firstSlot = run.getRequest().getFreeze().firstSlot();
+    int endSlot = run.getRequest().getDaySlotCount();
+    return listSeenPlans(run, agent).stream()
+            .allMatch(
+                plan ->
+                    hasOtherEnergy(run, parts, agent, plan, NOVEL_WATTS * (endSlot - firstSlot)))
+        && isIndependent(
+            run,
+            agent,
+            watts -> Arrays.stream(watts, firstSlot, endSlot).asDoubleStream().toArray());
+  }
+
+  private List<CountedPlan> listSeenPlans(RunTruth run, int agent) {
+    return rounds.getRecordedTotals().stream()
+        .filter(total -> total.run().getRequest().date().equals(run.getRequest().date()))
+        .filter(total -> agent < total.plans().length)
+        .map(total -> total.plans()[agent])
+        .distinct()
+        .toList();
+  }
+
+  /** Returns whether no combination of the seen plans is near a candidate, in one part. */
+  private boolean isIndependent(RunTruth run, int agent, Function<int[], double[]> selectPart) {
     List<double[]> basis = new ArrayList<>();
-    for (CountedPlan plan : seen) {
-      double[] residual = computeResidual(plan.getWatts(), freeze.firstSlot(), slotCount, basis);
+    for (CountedPlan plan : listSeenPlans(run, agent)) {
+      double[] residual = computeResidual(selectPart.apply(plan.getWatts()), basis);
       double norm = computeNorm(residual);
       if (plan.isJoined() && norm > 1e-6) {
         basis.add(Arrays.stream(residual).map(value -> value / norm).toArray());
       }
     }
-    return seen.stream()
-            .allMatch(plan -> hasOtherEnergy(run, parts, agent, plan, NOVEL_WATTS * slotCount))
-        && run.listCandidates(agent).stream()
-            .map(
-                candidate ->
-                    computeResidual(candidate.getWatts(), freeze.firstSlot(), slotCount, basis))
-            .allMatch(residual -> computeNorm(residual) > NOVEL_WATTS * Math.sqrt(slotCount));
+    return run.listCandidates(agent).stream()
+        .map(candidate -> computeResidual(selectPart.apply(candidate.getWatts()), basis))
+        .allMatch(residual -> computeNorm(residual) > NOVEL_WATTS * Math.sqrt(residual.length));
   }
 
   private static boolean hasOtherEnergy(
@@ -281,11 +343,11 @@ final class WaitingChecker implements Observer {
                 Math.abs(parts.computeEnergy(candidate.getWatts()) - energy) > minDifference);
   }
 
-  private static double[] computeResidual(int[] watts, int start, int count, List<double[]> basis) {
-    double[] residual = Arrays.stream(watts, start, start + count).asDoubleStream().toArray();
+  private static double[] computeResidual(double[] values, List<double[]> basis) {
+    double[] residual = values.clone();
     for (double[] axis : basis) {
       double factor =
-          IntStream.range(0, count).mapToDouble(slot -> residual[slot] * axis[slot]).sum();
+          IntStream.range(0, values.length).mapToDouble(slot -> residual[slot] * axis[slot]).sum();
       Arrays.setAll(residual, slot -> residual[slot] - factor * axis[slot]);
     }
     return residual;
