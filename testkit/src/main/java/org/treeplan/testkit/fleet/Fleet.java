@@ -3,8 +3,6 @@ package org.treeplan.testkit.fleet;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.time.Instant;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
@@ -32,8 +30,8 @@ final class Fleet {
   private static final int DISK_THREAD_COUNT = 32;
 
   private static final int MIN_ENROLLMENT_COUNT = 4;
-  private static final Duration CONNECTION_TIMEOUT = Duration.ofSeconds(5);
-  private static final long CONNECTION_POLL_MILLIS = 20;
+  private static final int MAX_CONNECTING_COUNT = 750;
+  private static final long CONNECTION_POLL_MILLIS = 100;
 
   /**
    * A home to enroll and start.
@@ -72,7 +70,8 @@ final class Fleet {
   }
 
   /** Enrolls each home unless it has a configuration, and starts it. */
-  void addHomes(List<NewHome> homes, int maxConcurrency) {
+  void addHomes(List<NewHome> homes, int maxConcurrency) throws InterruptedException {
+    awaitConnections();
     Optional<Path> gatewayFile =
         homesById.keySet().stream()
             .limit(1)
@@ -155,14 +154,13 @@ final class Fleet {
             id -> new FleetHome(id, homeDirectory, threads.get(added.index() % threads.size())));
     home.start();
     homesByIndex.put(added.index(), home);
-    awaitConnection(home);
     return home;
   }
 
   /** Makes the enrollment slow down when the gateways cannot keep up with the handshakes. */
-  private static void awaitConnection(FleetHome home) throws InterruptedException {
-    Instant deadline = Instant.now().plus(CONNECTION_TIMEOUT);
-    while (!home.getHost().getQueries().isConnected() && Instant.now().isBefore(deadline)) {
+  private void awaitConnections() throws InterruptedException {
+    while (listHosts().stream().filter(host -> !host.getQueries().isConnected()).count()
+        > MAX_CONNECTING_COUNT) {
       Thread.sleep(CONNECTION_POLL_MILLIS);
     }
   }

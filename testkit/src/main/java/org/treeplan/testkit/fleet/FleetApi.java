@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
@@ -58,6 +59,10 @@ final class FleetApi extends ControlApi {
           runningCount + other.runningCount,
           connectedCount + other.connectedCount);
     }
+  }
+
+  private interface Task {
+    void run() throws InterruptedException;
   }
 
   private final Fleet fleet;
@@ -152,10 +157,20 @@ final class FleetApi extends ControlApi {
   }
 
   /** Runs {@code task} after the earlier ones, because it can outlast an HTTP request. */
-  private synchronized void enqueueRequest(Runnable task) {
+  private synchronized void enqueueRequest(Task task) {
     pendingRequestCount.incrementAndGet();
     lastRequest =
-        lastRequest.thenRunAsync(task, executor).thenRun(pendingRequestCount::decrementAndGet);
+        lastRequest
+            .thenRunAsync(() -> runTask(task), executor)
+            .thenRun(pendingRequestCount::decrementAndGet);
+  }
+
+  private static void runTask(Task task) {
+    try {
+      task.run();
+    } catch (InterruptedException e) {
+      throw new CompletionException(e);
+    }
   }
 
   /** Throws the failure of an enqueued request. */
