@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.cli.command.LocalClusterOptions;
+import org.treeplan.cli.local.ClusterManifest;
 import org.treeplan.cli.local.ClusterSpec;
 import org.treeplan.cli.local.ExitCleanup;
 import org.treeplan.cli.local.PlanDirectory;
@@ -46,6 +47,12 @@ final class BenchmarkOptions {
   int roundTripMillis;
 
   @Option(
+      names = "--delay-only-homes",
+      description =
+          "Apply --round-trip-ms only to the hosts' links, as if the operator's processes shared one site.")
+  boolean delaysOnlyHomes;
+
+  @Option(
       names = "--run-options",
       paramLabel = "JSON",
       description =
@@ -71,6 +78,14 @@ final class BenchmarkOptions {
   @Nullable Path dataDirectory;
 
   @Mixin LocalClusterOptions cluster = new LocalClusterOptions();
+
+  /** Returns the delay of all that a process with {@code role} sends. */
+  int computeDelayMillis(ClusterManifest.Role role) {
+    if (!delaysOnlyHomes) {
+      return roundTripMillis / 2;
+    }
+    return role == ClusterManifest.Role.HOST ? roundTripMillis : 0;
+  }
 
   OpenRunBody createRunSettings() {
     return Json.parse(runOptionsJson.getBytes(StandardCharsets.UTF_8), OpenRunBody.class);

@@ -61,14 +61,14 @@ final class RunMeasurement {
       throws IOException, InterruptedException {
     this.workload = workload;
     if (options.roundTripMillis > 0) {
-      for (ProcessEntry process : cluster.getManifest().processes()) {
-        cluster
-            .getClient(process)
-            .sendRequest(
-                "PUT",
-                "/v1/faults/links",
-                new LinkFaultInjector.Request(null, options.roundTripMillis / 2, null, 0));
-      }
+      cluster.callHosts(
+          cluster.getManifest().processes(),
+          (process, client) ->
+              client.sendRequest(
+                  "PUT",
+                  "/v1/faults/links",
+                  new LinkFaultInjector.Request(
+                      null, options.computeDelayMillis(process.role()), null, 0)));
     }
     faults.injectInitialFaults();
     OpenRunBody settings = options.createRunSettings();
