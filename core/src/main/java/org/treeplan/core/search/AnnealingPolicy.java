@@ -69,6 +69,7 @@ record AnnealingPolicy(
     private final CohortSample sample = annealer.getSample();
     private final Annealer.Stage stage = annealer.getStage();
     private final boolean isAwaited = annealer.isAwaited();
+    private final boolean isCold = annealer.isCold();
     private final LogitPoint point = annealer.getPoint();
     private final double priceUnit = costTerms.computePriceUnit(point.prices()[0]);
     private final List<long[]> zoneTotals;
@@ -121,8 +122,8 @@ record AnnealingPolicy(
 
     @Override
     public BitSet approveProposals(List<IterationOutcome.Proposal> proposals) {
-      if (stage != Annealer.Stage.CORRECTING) {
-        BitSet all = new BitSet();
+      if (!isCold) {
+ BitSet all = new BitSet();
         all.set(0, proposals.size());
         return all;
       }

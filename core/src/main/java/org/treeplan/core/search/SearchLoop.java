@@ -322,6 +322,11 @@ public final class SearchLoop {
             && minimumGain.permitsRound(totals));
   }
 
+  /** Returns the phase of the next iteration and its rule for slow homes, for a log. */
+  public String describePhase() {
+    return phases.getSchedule().phase() + "/" + getSlowHomeRule();
+  }
+
   public boolean isStopped() {
     return phases.getReason().isPresent();
   }

@@ -212,7 +212,7 @@ public final class Root {
           search.applyUpdate(approved);
         }
       }
-      case SEARCHING, CERTIFYING -> outcome.ifPresent(search::applyMoves);
+      case SEARCHING, CERTIFYING -> outcome.ifPresent(moves -> search.applyMoves(moves, task.millisUntilFinal()));
       case WAITING, WARMING_UP, AWAITING_GATE, IDLE, FINISHED -> {}
     }
   }

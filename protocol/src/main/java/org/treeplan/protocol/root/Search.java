@@ -139,7 +139,8 @@ final class Search {
     restartAt(rounds.getWorking().addSums(sums, cohorts::getZone));
   }
 
-  void applyMoves(Collector.Outcome outcome) {
+  void applyMoves(Collector.Outcome outcome, long millisUntilFinal) {
+    String phase = loop.describePhase();
     SealedContent.Report report = outcome.report();
     hasPolledOtherTotals |= !rounds.isAtBest();
     hasCertifiedLastRound = rounds.isAtLastRound() && loop.needsAllReplies();
@@ -158,8 +159,13 @@ final class Search {
             memberCounts.lateReplyCount() > 0));
     advanceTo(next);
     LOG.debug(
-        "Iteration {} has a peak of {} W; the last round has {} W",
+        "Iteration {}, {} ms before the close, of {}: {} replies, {} movers, {}; peak {} W, last round {} W",
         iterationCount,
+        millisUntilFinal,
+        phase,
+        report.memberCount(),
+        ReplyLayout.getMoverCount(report.statistics()),
+        memberCounts,
         next.computeUnfrozenPeakWatts(),
         rounds.getLast().computeUnfrozenPeakWatts());
   }
