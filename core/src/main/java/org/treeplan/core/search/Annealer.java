@@ -44,7 +44,7 @@ final class Annealer {
   private static final double LEVEL_START_TEMPERATURE = 0.2;
 
   /** The first Hessian, relative to the covariance of the moves from those plans. */
-  private static final double COLD_START_RESPONSE = 0.02;
+  private static final double COLD_START_RESPONSE = 0.012;
 
   private static final double LEVEL_START_RESPONSE = 0.3;
 
@@ -71,7 +71,7 @@ final class Annealer {
   /** The longest step, the longest Newton step that ends the cooling, and that of a correction. */
   private static final double MAX_STEP = 0.7;
 
-  private static final double MAX_FINAL_STEP = 1.5;
+  private static final double MAX_FINAL_STEP = 2;
   private static final double CORRECTION_STEP = 0.26;
 
   /** The covariance from a step of length 1, relative to that of all homes' choices. */
@@ -84,7 +84,7 @@ final class Annealer {
   private static final double MIN_FREEZE_SHARE = 0.15;
 
   /** The bound's prices are extrapolated to this share of the temperature and the comfort price. */
-  private static final double BOUND_TEMPERATURE_SHARE = 0.5;
+  private static final double BOUND_TEMPERATURE_SHARE = 0.35;
 
   /** The final saving is taken to be at least these shares of the first peak and of the present. */
   private static final double MIN_SAVING_SHARE = 0.01;

@@ -13,7 +13,7 @@ record AnnealingGains(double stepGain, double keptShare, double redrawRate, doub
   static AnnealingGains select(Annealer.Stage stage) {
     return switch (stage) {
       case COOLING -> new AnnealingGains(1.1, 0.25, 2.5, 40);
-      case SWEEPING -> new AnnealingGains(0.8, 0.9, 0.9, 2.2);
+      case SWEEPING -> new AnnealingGains(0.8, 0.9, 0.7, 2);
       case CORRECTING -> new AnnealingGains(0.8, 0.9, 0.4, 1.8);
     };
   }

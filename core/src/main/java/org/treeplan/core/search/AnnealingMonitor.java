@@ -27,7 +27,7 @@ final class AnnealingMonitor {
   private static final int MAX_IDLE_COUNT = 4;
 
   /** The largest gap at which the search stops after one annealing, and after two. */
-  private static final double MAX_FIRST_GAP = 0.0025;
+  private static final double MAX_FIRST_GAP = 0.003;
 
   private static final double MAX_REPEATED_GAP = 0.004;
 

@@ -29,12 +29,12 @@ record AnnealingPolicy(
     double scaleWatts,
     double[] committedWatts) {
   /** The first prices fall by e to this power from the peak to the mean load, down to a floor. */
-  private static final double FIRST_PRICE_SLOPE = 5;
+  private static final double FIRST_PRICE_SLOPE = 8;
 
   private static final double FIRST_PRICE_FLOOR = 0.02;
 
-  /** See {@link Gains#approvalSmoothing}. Only a correction rejects proposals. */
-  private static final double APPROVAL_SMOOTHING = 0.002;
+  /** See {@link Gains#approvalSmoothing}. Proposals are rejected only once all homes are cold. */
+  private static final double APPROVAL_SMOOTHING = 0.004;
 
   /** {@code followsSearch} says whether the estimator has prices for the present homes. */
   void startCooling(List<long[]> zoneTotals, boolean followsSearch, Progress progress) {
@@ -123,7 +123,7 @@ record AnnealingPolicy(
     @Override
     public BitSet approveProposals(List<IterationOutcome.Proposal> proposals) {
       if (!isCold) {
- BitSet all = new BitSet();
+        BitSet all = new BitSet();
         all.set(0, proposals.size());
         return all;
       }
@@ -164,7 +164,9 @@ record AnnealingPolicy(
 
     @Override
     public AnnealingStatus getAnnealingStatus() {
-      if (annealer.lacksProposals()) {
+      boolean hasCooledNow = stage == Annealer.Stage.COOLING && annealer.hasCooled();
+      if (annealer.lacksProposals()
+          || (hasCooledNow && costTerms.hasBindingLimits(annealer.getPoint().prices()))) {
         return AnnealingStatus.UNUSABLE;
       }
       if (stage == Annealer.Stage.COOLING || !annealer.isCold()) {

@@ -26,6 +26,8 @@ final class CostTerms {
   /** A constant price changes few choices, so it counts only by this share. */
   private static final double CONSTANT_PRICE_SHARE = 0.05;
 
+  private static final double MIN_BINDING_SHARE = 0.02;
+
   private final SearchProblem problem;
   private final CostFunction function;
   private final BitSet allZones;
@@ -131,6 +133,16 @@ final class CostTerms {
       Vectors.addScaled(rises[zone], -1, from[0]);
     }
     return rises;
+  }
+
+  /** Returns whether the limits have more than a negligible share of the zones' {@code prices}. */
+  boolean hasBindingLimits(double[][] prices) {
+    double limitSum = 0;
+    for (int index = 0; index < limits.size(); index++) {
+      limitSum +=
+          limits.get(index).zones().cardinality() * Vectors.sumMagnitudes(prices[1 + index]);
+    }
+    return limitSum > MIN_BINDING_SHARE * allZones.cardinality() * Vectors.sumMagnitudes(prices[0]);
   }
 
   /** Returns whether a limit is violated although its price can rise no further. */

@@ -44,7 +44,7 @@ final class HessianEstimator {
   private static final int SECANT_COUNT = 4;
 
   /** The share of an observed response that replaces the predicted one. */
-  private static final double SECANT_SHARE = 0.45;
+  private static final double SECANT_SHARE = 0.55;
 
   /** Powell's lower limit on the ratio of an observed curvature to the predicted one. */
   private static final double MIN_CURVATURE_RATIO = 0.2;

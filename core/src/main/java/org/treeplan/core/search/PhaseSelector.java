@@ -96,6 +96,7 @@ final class PhaseSelector {
   private final StopPolicy stopPolicy;
   private final AnnealingMonitor annealingMonitor = new AnnealingMonitor();
   private boolean canAnneal;
+  private boolean isAnnealingUnusable;
   private double slowShare;
 
   /** By how much the last iteration of a descent has raised the lower bound. */
@@ -180,10 +181,16 @@ final class PhaseSelector {
     timeLimitCount = iterationCount;
   }
 
-  /** Replaces a descent that has not begun, if {@code share} of the homes are slow. */
+  /**
+   * Replaces a descent that has not begun, if {@code share} of the homes are slow. A violated limit
+   * is likely to bind, which would end the annealing.
+   */
   void setSlowShare(double share) {
     slowShare = share;
-    if (schedule.equals(DESCENT) && share > MAX_DESCENT_SLOW_SHARE && hasTimeToAnneal()) {
+    if (schedule.equals(DESCENT)
+        && share > MAX_DESCENT_SLOW_SHARE
+        && progress.best().meetsLimits()
+        && canStartAnnealing()) {
       schedule = COLD_ANNEALING;
     }
   }
@@ -232,7 +239,7 @@ final class PhaseSelector {
     if (resumes) {
       hasResumedTowardCost = true;
       reason = Optional.empty();
-      schedule = hasTimeToAnneal() ? ANNEALING : SLOW_CYCLE;
+      schedule = canStartAnnealing() ? ANNEALING : SLOW_CYCLE;
     }
     return resumes;
   }
@@ -244,6 +251,7 @@ final class PhaseSelector {
 
   void recordIteration(Measurement measurement) {
     double previousCost = progress.best().value();
+    isAnnealingUnusable = measurement.annealingStatus() == SignalPolicy.AnnealingStatus.UNUSABLE;
     double previousBound = progress.lowerBound();
     boolean isJump = recordProgress(measurement);
     boundRise =
@@ -340,7 +348,7 @@ final class PhaseSelector {
     return switch (schedule.phase()) {
       case DESCENT ->
           (schedule.share() == 1 && !isGaining)
-                  || (hasTimeToAnneal()
+                  || (canStartAnnealing()
                       && boundRise > 0
                       && progress.best().meetsLimits()
                       && isEstimatedWithinGap(progress.best().value(), ANNEALING_START_GAP))
@@ -366,11 +374,13 @@ final class PhaseSelector {
         && progress.isWithinShare(progress.computeGap(), 2 * StopPolicy.GOOD_GAP)) {
       return schedule.advanceShare(attendance, countRemaining());
     }
-    return hasTimeToAnneal() ? ANNEALING : CYCLE;
+    return canStartAnnealing() ? ANNEALING : CYCLE;
   }
 
-  private boolean hasTimeToAnneal() {
-    return canAnneal && countRemaining() >= AnnealingMonitor.MIN_ITERATION_COUNT;
+  private boolean canStartAnnealing() {
+    return canAnneal
+        && !isAnnealingUnusable
+        && countRemaining() >= AnnealingMonitor.MIN_ITERATION_COUNT;
   }
 
   private Schedule advanceAnnealing(Measurement measurement, boolean isGaining) {
@@ -474,7 +484,7 @@ final class PhaseSelector {
   }
 
   private Schedule selectResumedCycle() {
-    return hasTimeToAnneal() ? RESUMED_ANNEALING : RESUMED_CYCLE;
+    return canStartAnnealing() ? RESUMED_ANNEALING : RESUMED_CYCLE;
   }
 
   private Schedule selectRestart() {

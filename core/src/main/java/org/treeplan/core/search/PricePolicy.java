@@ -312,6 +312,13 @@ final class PricePolicy implements SignalPolicy {
       return lowerBound;
     }
 
+    @Override
+    public AnnealingStatus getAnnealingStatus() {
+      return costTerms.hasBindingLimits(estimator.getPrices())
+          ? AnnealingStatus.UNUSABLE
+          : AnnealingStatus.COOLING;
+    }
+
     private void updateWeightShare(List<long[]> nextTotals) {
       if (problem.getObjective().weights().isZero() || (hasMetLimits && weightShare == 1)) {
         return;

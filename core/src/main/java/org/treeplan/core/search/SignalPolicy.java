@@ -32,14 +32,17 @@ interface SignalPolicy {
       return SlowHomeRule.ACCEPT_LATE;
     }
 
-    /** Returns how far an annealing has come with this iteration. */
+    /** Returns how far an annealing has come with this iteration, or whether one could begin. */
     default AnnealingStatus getAnnealingStatus() {
       return AnnealingStatus.UNUSABLE;
     }
   }
 
   enum AnnealingStatus {
-    /** This is no annealing, or its proposals are too few. */
+    /**
+     * The proposals are too few, or limits bind. A zone at its limit responds unlike the others,
+     * whose Hessian it would have to share (journal/1501-annealing-under-limits.md).
+     */
     UNUSABLE,
     /** Some homes do not yet follow the final temperature. */
     COOLING,

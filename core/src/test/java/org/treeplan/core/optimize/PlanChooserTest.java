@@ -102,6 +102,28 @@ class PlanChooserTest {
         .containsOnly(0, 1);
   }
 
+  @Test
+  void aLogitChoiceFollowsThePricesAndKeepsItsNoiseUntilTheClockAdvances() {
+    PlanSet plans = new PlanSet(new int[][] {{30, 0}, {0, 40}}, new long[2], 0);
+    // The second plan is cheaper by 20, which is the temperature times the size of 50 W.
+    ChoiceRule rule = new ChoiceRule(0, 0, 0, 0, new LogitRule(0.4f, 3, 0));
+    ChoiceRule later = new ChoiceRule(0, 0, 0, 0, new LogitRule(0.4f, 3.5f, 0));
+    int cheaperCount = 0;
+    int changedCount = 0;
+
+    for (int seed = 0; seed < 4000; seed++) {
+      PlanChooser chooser = new PlanChooser(plans, PEAK, seed);
+      int choice = choosePlan(chooser, rule, 0, 0, NO_PLAN);
+      cheaperCount += choice;
+      assertThat(choosePlan(chooser, rule, 0, choice, NO_PLAN)).isEqualTo(choice);
+      changedCount += choosePlan(chooser, later, 0, choice, NO_PLAN) == choice ? 0 : 1;
+    }
+
+    double share = 1 / (1 + Math.exp(-1));
+    assertThat(cheaperCount / 4000.0).isBetween(share - 0.02, share + 0.02);
+    assertThat(changedCount / 4000.0 / (share * (1 - share))).isBetween(0.9, 1.1);
+  }
+
   /** The first slot costs 2 and the second 1. */
   private int choosePlan(
       PlanChooser chooser,

@@ -156,7 +156,7 @@ public final class Root {
             : 0;
     transitionTo(next);
     if (state == State.SEARCHING) {
-      search.recordSlowHomes();
+      search.recordSlowHomes(task.memberCounts());
     }
     RoundSelector rounds = search.getRounds();
     return new RoleResult.Decision(
@@ -212,7 +212,8 @@ public final class Root {
           search.applyUpdate(approved);
         }
       }
-      case SEARCHING, CERTIFYING -> outcome.ifPresent(moves -> search.applyMoves(moves, task.millisUntilFinal()));
+      case SEARCHING, CERTIFYING ->
+          outcome.ifPresent(moves -> search.applyMoves(moves, task.millisUntilFinal()));
       case WAITING, WARMING_UP, AWAITING_GATE, IDLE, FINISHED -> {}
     }
   }

@@ -128,8 +128,8 @@ final class Search {
   }
 
   /** Adapts the next move to the slow homes of the latest iteration. */
-  void recordSlowHomes() {
-    loop.setSlowShare((double) memberCounts.slowCount() / Math.max(1, memberCounts.activeCount()));
+  void recordSlowHomes(MemberCounts latest) {
+    loop.setSlowShare((double) latest.slowCount() / Math.max(1, latest.activeCount()));
   }
 
   void applyUpdate(List<SealedContent.Proposal> sums) {

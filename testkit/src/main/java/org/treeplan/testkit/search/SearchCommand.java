@@ -76,8 +76,8 @@ public final class SearchCommand implements Callable<Integer> {
   public Integer call() {
     PrintWriter output = Objects.requireNonNull(spec).commandLine().getOut();
     output.println(
-        "| workload | seed | iterations to 1% | iterations | excess | certificate below bound | mean local cost | moved | cost | limits met | stop reason |");
-    output.println("| --- ".repeat(11) + "|");
+        "| workload | seed | iterations to 1% | iterations | polls | gap | excess | certificate below bound | mean local cost | moved | cost | limits met | stop reason |");
+    output.println("| --- ".repeat(13) + "|");
     for (Path directory : directories) {
       List<PlanSet> distinct = readPlans(directory);
       double bound =
@@ -124,6 +124,7 @@ public final class SearchCommand implements Callable<Integer> {
             grid.grid(),
             grid::getZone);
 
+    model.enableDisclosureRule();
     model.setDropRate(dropRate);
     SplittableRandom random = new SplittableRandom(seed).split();
     int[] delays =
@@ -136,18 +137,22 @@ public final class SearchCommand implements Callable<Integer> {
       model.runUntilConverged();
       model.joinRemainingAgents();
     }
+    double earlierPollCount = model.getPollsPerAgent();
     List<long[]> totals = model.runUntilConverged();
     long[] result = model.getCommittedTotal();
 
-    double targetWatts = bound + 0.01 * (computeDefaultPeakWatts(plans) - bound);
+    long defaultPeakWatts = computeDefaultPeakWatts(plans);
+    double targetWatts = bound + 0.01 * (defaultPeakWatts - bound);
     long missCount =
         totals.stream().filter(total -> Aggregate.getPeakWatts(total) > targetWatts).count();
     return String.format(
         Locale.ROOT,
-        "%d | %s | %d | %s | %s | %.3f | %s | %s | %d of %d | %s |",
+        "%d | %s | %d | %.1f | %s | %s | %s | %.3f | %s | %s | %d of %d | %s |",
         seed,
         missCount < totals.size() ? String.valueOf(missCount + 1) : "never",
         totals.size(),
+        model.getPollsPerAgent() - earlierPollCount,
+        formatPercent((Aggregate.getPeakWatts(result) - bound) / (defaultPeakWatts - bound)),
         formatPercent((Aggregate.getPeakWatts(result) - bound) / Math.abs(bound)),
         model
             .getLoop()

@@ -217,8 +217,10 @@ class SearchModelTest {
     SearchModel model =
         new SearchModel(plans, plans.size(), PEAK, TreeSettings.create(12, 512, 32, 1));
 
+    double defaultPeak = getPeak(model);
     model.runUntilConverged();
-    assertThat(getPeak(model)).isLessThan(1.001 * copyCount * computeBound(distinct));
+    double bound = copyCount * computeBound(distinct);
+    assertThat(getPeak(model)).isLessThan(bound + 0.0015 * (defaultPeak - bound));
   }
 
   @Test

@@ -1,0 +1,143 @@
+package org.treeplan.testkit.search;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.treeplan.cli.generate.HomeGenerator;
+import org.treeplan.core.cost.Objective;
+import org.treeplan.core.optimize.Certificate;
+import org.treeplan.core.optimize.SearchSettings;
+import org.treeplan.core.plan.Aggregate;
+import org.treeplan.core.plan.PlanSet;
+import org.treeplan.core.search.SlowHomeRule;
+import org.treeplan.protocol.model.SearchModel;
+import org.treeplan.protocol.run.TreeSettings;
+
+/** The annealing of a large roster. Each gap is a proven one. */
+class SampledSearchTest {
+  private static final List<PlanSet> HOMES =
+      IntStream.range(0, 4096).mapToObj(index -> HomeGenerator.generateHome(8, index)).toList();
+
+  @Test
+  void fortyThousandHomesNeedFewerThanTwentyPolls() {
+    SearchModel model = createModel(10, 512, 1);
+    long defaultWatts = getPeakWatts(model);
+
+    model.runUntilConverged();
+
+    assertThat(model.getPollsPerAgent()).isLessThan(20);
+    assertThat(computeGap(model, defaultWatts)).isLessThan(0.002);
+  }
+
+  @Test
+  void aRosterOfManyCohortsLearnsItsPricesOnASample() {
+    SearchModel model = createModel(20, 160, 1);
+    long defaultWatts = getPeakWatts(model);
+
+    IntStream.range(0, 8).forEach(iteration -> model.runIteration());
+
+    assertThat(model.getPollsPerAgent()).isLessThan(1);
+    assertThat(model.getLoop().getCertificate()).as("a bound from a sample").isEmpty();
+
+    model.runUntilConverged();
+
+    assertThat(model.getPollsPerAgent()).isLessThan(12);
+    assertThat(computeGap(model, defaultWatts)).isLessThan(0.003);
+    assertThat(getCertificate(model).coveredAgentCount()).isEqualTo(20 * HOMES.size());
+  }
+
+  @Test
+  void slowHomesAreAwaitedOnceBeforeTheGapIsOnePercent() {
+    SearchModel model = createModel(8, 512, 1);
+    model.setReplyDelays(agent -> agent % 5 == 0 ? 1 + agent % 12 : 0);
+    long defaultWatts = getPeakWatts(model);
+    List<Long> peaks = new ArrayList<>();
+    List<SlowHomeRule> rules = new ArrayList<>();
+
+    while (!model.getLoop().isStopped()) {
+      rules.add(model.getLoop().getSlowHomeRule());
+      model.runIteration();
+      peaks.add(getPeakWatts(model));
+    }
+
+    long boundWatts = getCertificate(model).lowerBoundWatts();
+    double targetWatts = boundWatts + 0.01 * (double) (defaultWatts - boundWatts);
+    int iterationCount = 1 + (int) peaks.stream().filter(peak -> peak > targetWatts).count();
+    assertThat(iterationCount).isLessThan(20);
+    assertThat(rules.subList(0, iterationCount)).containsOnlyOnce(SlowHomeRule.AWAIT);
+  }
+
+  @Test
+  void anUpdateOfOnePercentOfTheHomesCostsFewPolls() {
+    SearchModel model = createModel(8, 512, 0.99);
+    long defaultWatts = getPeakWatts(model);
+    model.runUntilConverged();
+    double earlierPollCount = model.getPollsPerAgent();
+
+    model.joinRemainingAgents();
+    model.runUntilConverged();
+
+    assertThat(model.getPollsPerAgent() - earlierPollCount).isLessThan(8);
+    assertThat(computeGap(model, defaultWatts)).isLessThan(0.003);
+  }
+
+  @Test
+  void aLoopThatIsRestoredInEveryTenthIterationConverges() {
+    SearchModel model = createModel(4, 512, 1);
+    long defaultWatts = getPeakWatts(model);
+
+    for (int iteration = 1; !model.getLoop().isStopped(); iteration++) {
+      model.runIteration();
+      if (iteration % 10 == 0) {
+        model.restoreLoop();
+      }
+    }
+
+    assertThat(computeGap(model, defaultWatts)).isLessThan(0.005);
+  }
+
+  @Test
+  void homesWithoutAChoiceEndTheSearch() {
+    PlanSet fixed = new PlanSet(new int[][] {HOMES.get(0).getWatts(0)}, new long[1], 0);
+    SearchModel model = createModel(Collections.nCopies(13_000, fixed), 64, 1);
+
+    model.runUntilConverged();
+
+    assertThat(getCertificate(model).lowerBoundWatts()).isLessThanOrEqualTo(getPeakWatts(model));
+  }
+
+  private static SearchModel createModel(int copyCount, int cohortSize, double joinedShare) {
+    return createModel(
+        Collections.nCopies(copyCount, HOMES).stream().flatMap(List::stream).toList(),
+        cohortSize,
+        joinedShare);
+  }
+
+  private static SearchModel createModel(List<PlanSet> plans, int cohortSize, double joinedShare) {
+    SearchModel model =
+        new SearchModel(
+            plans,
+            (int) (joinedShare * plans.size()),
+            SearchSettings.create(Objective.of("peak")),
+            TreeSettings.create(12, cohortSize, 32, 1));
+    model.enableDisclosureRule();
+    return model;
+  }
+
+  private static double computeGap(SearchModel model, long defaultWatts) {
+    long boundWatts = getCertificate(model).lowerBoundWatts();
+    return (double) (getPeakWatts(model) - boundWatts) / (double) (defaultWatts - boundWatts);
+  }
+
+  private static Certificate getCertificate(SearchModel model) {
+    return model.getLoop().getCertificate().orElseThrow();
+  }
+
+  private static long getPeakWatts(SearchModel model) {
+    return Aggregate.getPeakWatts(model.getCommittedTotal());
+  }
+}
