@@ -11,7 +11,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
-import org.treeplan.node.devices.DeviceEvent.Type;
 
 /**
  * A described device and its recent events. Each event ends the session of the one before, and adds
@@ -77,8 +76,8 @@ public record Device(
     boolean isApplicable =
         description instanceof Car
             || (description instanceof Appliance
-                && (event.type() == Type.FINISHED
-                    || event.equals(DeviceEvent.of(Type.CHARGE_NOW))));
+                && (event.type() == DeviceEvent.Type.FINISHED
+                    || event.equals(DeviceEvent.of(DeviceEvent.Type.CHARGE_NOW))));
     if (!isApplicable) {
       throw new IllegalArgumentException(
           "%s takes no such event; an ev takes all, and a shiftable device finished and charge_now without energy_kwh"
@@ -91,8 +90,9 @@ public record Device(
           case CHARGE_NOW ->
               Optional.of(createImmediateSession(event, now, zone, current, dispatches));
           case FINISHED ->
-              current.map(session -> new Session(now, session.end(), 0, Type.FINISHED));
-          case UNPLUGGED -> Optional.of(new Session(now, now.plusSeconds(60), 0, Type.UNPLUGGED));
+              current.map(session -> new Session(now, session.end(), 0, DeviceEvent.Type.FINISHED));
+          case UNPLUGGED ->
+              Optional.of(new Session(now, now.plusSeconds(60), 0, DeviceEvent.Type.UNPLUGGED));
         };
     return added.map(session -> addSession(session, now)).orElse(this);
   }
@@ -100,13 +100,16 @@ public record Device(
   /** Empty if a bare event only repeats what is known, as after a charger has reconnected. */
   private Optional<Session> createPluggedSession(
       DeviceEvent event, Instant now, ZoneId zone, Optional<Session> current) {
-    if (event.equals(DeviceEvent.of(Type.PLUGGED_IN))
-        && current.map(Session::event).filter(type -> type != Type.UNPLUGGED).isPresent()) {
+    if (event.equals(DeviceEvent.of(DeviceEvent.Type.PLUGGED_IN))
+        && current
+            .map(Session::event)
+            .filter(type -> type != DeviceEvent.Type.UNPLUGGED)
+            .isPresent()) {
       return Optional.empty();
     }
     Optional<Session> stated =
         current
-            .filter(session -> session.event() == Type.PLUGGED_IN)
+            .filter(session -> session.event() == DeviceEvent.Type.PLUGGED_IN)
             .or(() -> findRegularSession(now, zone));
     Instant start =
         event.departure() == null
@@ -128,7 +131,7 @@ public record Device(
         event.energyKwh() == null
             ? requireSession(stated, "energy_kwh").wattMinutes()
             : Session.toWattMinutes(event.energyKwh());
-    return Optional.of(new Session(start, end, wattMinutes, Type.PLUGGED_IN));
+    return Optional.of(new Session(start, end, wattMinutes, DeviceEvent.Type.PLUGGED_IN));
   }
 
   private Session createImmediateSession(
@@ -157,7 +160,8 @@ public record Device(
       wattMinutes = requireSession(findRegularSession(now, zone), "energy_kwh").wattMinutes();
     }
     var session =
-        new Session(now, current.map(Session::end).orElse(now), wattMinutes, Type.CHARGE_NOW);
+        new Session(
+            now, current.map(Session::end).orElse(now), wattMinutes, DeviceEvent.Type.CHARGE_NOW);
     return session.withEnd(
         Collections.max(
             List.of(session.end(), session.computeEarliestEnd(description.computeMaxWatts()))));

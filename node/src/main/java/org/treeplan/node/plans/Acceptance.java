@@ -125,8 +125,9 @@ public record Acceptance(
   private Optional<String> findElapsedDifference(PlanVersion draft, int index, PlanCurve curve) {
     int from = Math.max(comparedSecond, draft.getSubmitted().getAnnotation(index).startSecond());
     int to = draft.findStepStart(index, fixedSecond, getDay().slotSeconds());
-    // Plans that replace the other date's runs answer for those that have elapsed too.
-    boolean isReplacing = draft.getTerms().source().overlap() == Overlap.REPLACE;
+    // A date that replaces the other's runs answers for those that have elapsed too.
+    boolean isReplacing =
+        draft.getTerms().source().overlap() == Overlap.REPLACE || dates.hasReplacedNextDate();
     PlanCurve shared = isReplacing ? sharedNights : PlanCurve.EMPTY;
     return instruction
         .map(served -> shared.fillGaps(served))

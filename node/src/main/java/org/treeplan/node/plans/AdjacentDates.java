@@ -24,7 +24,8 @@ public record AdjacentDates(
   public record NextPlan(PlanVersion version, int planIndex) {}
 
   /** One candidate's runs of a device and the other date's, in seconds of the later date. */
-  private record SharedDevice(String name, StepSeries earlier, StepSeries later, Overlap overlap) {}
+  private record SharedDevice(
+      String name, StepSeries earlier, StepSeries later, Overlap overlap, boolean outlastsNight) {}
 
   /** Returns the part of a curve of {@code day} that the next date shares. */
   public PlanCurve extractNight(PlanCurve curve) {
@@ -107,6 +108,12 @@ public record AdjacentDates(
                     .formatted(
                         FollowedPlan.describeSlot(day, endSlot * day.slotSeconds()),
                         getNextDay().date()));
+  }
+
+  boolean hasReplacedNextDate() {
+    return next.flatMap(plan -> plan.version().getTerms().carryOver())
+        .filter(CarryOver::isReplaced)
+        .isPresent();
   }
 
   /** Like {@link #findReplacedNight}, for the runs that the previous date has replaced. */
@@ -209,10 +216,17 @@ public record AdjacentDates(
                                   : stored.omitReplacedOwn(name, submitted))
                       .orElse(submitted)
                       .crop(start, nightSeconds);
+              boolean outlastsNight =
+                  StepSeries.isRunning(
+                      own.getValue(nightSeconds - 1) * plan.getSeries(name).getValue(nightSeconds));
               return overlap == Overlap.ADD
-                  ? new SharedDevice(name, earlier, own, overlap)
+                  ? new SharedDevice(name, earlier, own, overlap, outlastsNight)
                   : new SharedDevice(
-                      name, earlier.removeRuns(submitted), own.removeRuns(earlier), overlap);
+                      name,
+                      earlier.removeRuns(submitted),
+                      own.removeRuns(earlier),
+                      overlap,
+                      outlastsNight);
             })
         .toList();
   }
@@ -237,13 +251,16 @@ public record AdjacentDates(
                       .formatted(device.name(), describeStart(laterDay, both), otherDate));
     }
     return Optional.of(
-        "%s runs from %s by %s and from %s by %s; submit with overlap=replace to move the run, or with overlap=add for a second run"
+        "%s runs from %s by %s and from %s by %s; %s, or submit with overlap=add for a second run"
             .formatted(
                 device.name(),
                 describeStart(laterDay, earlier.get(0)),
                 "the plans for " + laterDay.date().minusDays(1),
                 describeStart(laterDay, later.get(0)),
-                "those for " + laterDay.date()));
+                "those for " + laterDay.date(),
+                device.outlastsNight() && otherDate.equals("next")
+                    ? "to move the run, which outlasts the night, first remove it from that date"
+                    : "submit with overlap=replace to move the run"));
   }
 
   private static String describeStart(DeliveryDay day, StepSeries run) {

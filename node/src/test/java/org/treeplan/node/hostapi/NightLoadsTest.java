@@ -640,8 +640,18 @@ class NightLoadsTest extends HomeRoutesFixture {
     assertThat(submitRefused(TODAY, REPLACE, planCharge(TODAY, 0, DEVICE, 30)))
         .contains("slot 100");
     submitPlans(200, TODAY, REPLACE, planCharge(TODAY, 0, DEVICE, 25));
+    submitRefused(TODAY, "", planCharge(TODAY, 0, DEVICE, 30));
 
     assertChargingHours(25);
+  }
+
+  @Test
+  void noRefusalOffersToReplaceARunThatOutlastsTheNight() throws IOException {
+    submitPlans(200, TOMORROW, "", planCharge(TOMORROW, 0, DEVICE, 11, 12));
+
+    assertThat(submitRefused(TODAY, "", planCharge(TODAY, 0, DEVICE, 26, 27)))
+        .contains("first remove it")
+        .doesNotContain("overlap=replace");
   }
 
   private int fetchWatts(int slot) {
