@@ -2,7 +2,6 @@ package org.treeplan.node.ledgerapi;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.OffsetDateTime;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +19,4 @@ public record AgentView(
     @Nullable OffsetDateTime lastSeen,
     @Nullable String version,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer missedDays,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String reason) {
-  /** The response of {@code GET /v1/runs/{id}/agents}. */
-  public record Listing(List<AgentView> agents) {}
-}
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String reason) {}

@@ -6,8 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -18,7 +16,6 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Pattern;
@@ -36,10 +33,6 @@ import org.treeplan.protocol.registry.ReplicaRecord;
 final class TestCluster implements Closeable {
   private static final String LOOPBACK = "127.0.0.1";
 
-  /** Below the ephemeral range, so that no connection takes the port of a stopped replica. */
-  private static final AtomicInteger NEXT_PORT =
-      new AtomicInteger(ThreadLocalRandom.current().nextInt(10_000, 19_000));
-
   final CertificateAuthority authority = CertificateAuthority.create();
   private final List<RaftConfig> configs = new ArrayList<>();
   private final List<TcpProxy> proxies = new ArrayList<>();
@@ -55,7 +48,7 @@ final class TestCluster implements Closeable {
 
   TestCluster(Path directory, int replicaCount) throws IOException {
     this.directory = directory;
-    int[] ports = IntStream.generate(TestCluster::allocatePort).limit(replicaCount).toArray();
+    int[] ports = IntStream.generate(TestPorts::allocatePort).limit(replicaCount).toArray();
     for (int index = 0; index < replicaCount; index++) {
       List<String> addresses = new ArrayList<>();
       for (int target = 0; target < replicaCount; target++) {
@@ -77,15 +70,6 @@ final class TestCluster implements Closeable {
     cluster.commitCommands(0);
     cluster.assertConfirmedCommands();
     return cluster;
-  }
-
-  private static int allocatePort() {
-    try (var socket =
-        new ServerSocket(NEXT_PORT.getAndIncrement(), 0, InetAddress.getLoopbackAddress())) {
-      return socket.getLocalPort();
-    } catch (IOException e) {
-      return allocatePort();
-    }
   }
 
   private int openLink(int source, int target, int port) throws IOException {
@@ -126,7 +110,7 @@ final class TestCluster implements Closeable {
 
   /** Changes the address of {@code index} in every configuration, for the next start. */
   void assignNewAddress(int index) {
-    int port = allocatePort();
+    int port = TestPorts.allocatePort();
     configs.replaceAll(
         config -> {
           List<String> addresses = new ArrayList<>(config.addresses());
@@ -220,7 +204,7 @@ final class TestCluster implements Closeable {
   int addReplica() throws Exception {
     int number = configs.size();
     List<ReplicaRecord> replicas = new ArrayList<>(listReplicas());
-    replicas.add(new ReplicaRecord(number, "", "", LOOPBACK + ":" + allocatePort()));
+    replicas.add(new ReplicaRecord(number, "", "", LOOPBACK + ":" + TestPorts.allocatePort()));
     Path credentials = directory.resolve("config-" + number);
     authority.issueCredentials(Certificates.getReplicaPeer(number), List.of()).write(credentials);
     configs.add(
