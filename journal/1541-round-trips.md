@@ -33,4 +33,12 @@ I had told others that the merge was coming before I saw the first row.
 - **Masks are released as a seed and a remainder.** The holder seals a 32-byte seed to the collector, and returns its masks less that seed's expansion in the clear. The coordinator subtracts those.
   A collector's input falls from four vectors per pool to one and three seeds. Without this, a root that opens 12 pools would pass 2 MB in about 45 iterations.
 
+Sending the holders their keys during the poll was also considered. It would hide 0.7 s of a fleet's round 0 only if its homes had idle threads, and a scheduled run has agreed them in its dry runs. Not built.
+
 With seeds, the root could open all 78 pools of 40,000 homes itself, for 1.4 times its traffic and 234 openings (20 ms on a server core), and save the collect step. That gives up the tree, and a small device would lose what the round trip saves. Not built.
+
+## What stands in the way
+
+At 16,000 homes on 12 shared cores (d2d9aca4, warm, one run), the first move began 3.9 s after the opening, and a move took 630 ms: the poll 280 and four steps of 87. The leader's own share was under 10 ms.
+Half of each step is the benchmark's 40 ms between the leader and the gateways. Under field conditions, the gate's update waits for the slowest of 234 holders twice, 0.5 s in the check and 0.9 s in forwarding.
+Starting to forward when the prompt holders have answered would overlap the two.
