@@ -23,7 +23,7 @@ final class CheckStep {
 
   /** What all holders of {@code cohort} are told about each of its replies. */
   private record MemberList(
-      PollStep.Result cohort, int[] memberIndexes, long[] nonceAges, int[] keyIds) {}
+      PollStep.Result cohort, int[] memberIndexes, int[] lateRows, long[] lateAges, int[] keyIds) {}
 
   private final IterationContext context;
   private final Attendance attendance;
@@ -53,12 +53,16 @@ final class CheckStep {
 
   private MemberList createList(PollStep.Result cohort) {
     int[] agents = cohort.sum().agents();
+    int[] lateRows =
+        IntStream.range(0, agents.length)
+            .filter(row -> context.getReplyAge(cohort.sum(), row) != 0)
+            .toArray();
+    long[] lateAges =
+        Arrays.stream(lateRows).mapToLong(row -> context.getReplyAge(cohort.sum(), row)).toArray();
     MemberList list =
-        new MemberList(
-            cohort, new int[agents.length], new long[agents.length], new int[agents.length]);
+        new MemberList(cohort, new int[agents.length], lateRows, lateAges, new int[agents.length]);
     for (int row = 0; row < agents.length; row++) {
       list.memberIndexes()[row] = context.layout().getMemberIndex(agents[row]);
-      list.nonceAges()[row] = context.getReplyAge(cohort.sum(), row);
       list.keyIds()[row] = attendance.getKeyId(agents[row]);
     }
     return list;
@@ -83,7 +87,8 @@ final class CheckStep {
         new RoleTask.CheckList(
             context.createScope(sum.cohort()),
             memberIndexes,
-            list.nonceAges(),
+            list.lateRows(),
+            list.lateAges(),
             newKeys,
             newKeyRows,
             side),

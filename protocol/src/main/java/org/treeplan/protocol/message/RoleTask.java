@@ -1,5 +1,6 @@
 package org.treeplan.protocol.message;
 
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -21,7 +22,8 @@ public sealed interface RoleTask {
    * To a holder: the list of an iteration's replies.
    *
    * @param memberIndexes the members' indexes in the cohort
-   * @param nonceAges per member, the iteration minus the reply's nonce; 0 unless it is late
+   * @param lateRows the indexes in {@code memberIndexes} of late replies, in ascending order
+   * @param lateAges for each of those, the iteration minus the reply's nonce
    * @param side the rank of this holder among those of the cohort
    * @param newKeys the listed members whose current key the holder may not have
    * @param newKeyRows their indexes in {@code memberIndexes}
@@ -29,11 +31,18 @@ public sealed interface RoleTask {
   record CheckList(
       Scope scope,
       int[] memberIndexes,
-      long[] nonceAges,
+      int[] lateRows,
+      long[] lateAges,
       List<Party> newKeys,
       BitSet newKeyRows,
       int side)
-      implements RoleTask {}
+      implements RoleTask {
+    /** Returns the iteration minus the nonce of the reply in {@code row}. */
+    public long getNonceAge(int row) {
+      int rank = Arrays.binarySearch(lateRows, row);
+      return rank < 0 ? 0 : lateAges[rank];
+    }
+  }
 
   /** Where a holder's masks go. */
   enum Release {

@@ -133,7 +133,7 @@ public final class Holder {
             .filter(row -> hidingMembers.get(list.memberIndexes()[row]))
             .toArray();
     int lateCount =
-        (int) Arrays.stream(hidingRows).filter(row -> list.nonceAges()[row] > 0).count();
+        (int) Arrays.stream(hidingRows).filter(row -> list.getNonceAge(row) > 0).count();
     int replyCount = list.memberIndexes().length;
     if (Arrays.stream(task.countMasks()).noneMatch(mask -> mask == own.result().countMask())) {
       return Optional.empty();
@@ -282,12 +282,12 @@ public final class Holder {
       }
       listed.set(memberIndex);
     }
-    return list.nonceAges().length == list.memberIndexes().length;
+    return list.lateAges().length == list.lateRows().length;
   }
 
   private boolean hasOnlyUnreleasedNonces(RoleTask.CheckList list) {
     for (int row = 0; row < list.memberIndexes().length; row++) {
-      if (list.nonceAges()[row] < 0
+      if (list.getNonceAge(row) < 0
           || getNonce(list, row) <= releasedNonces[list.memberIndexes()[row]]) {
         return false;
       }
@@ -296,7 +296,7 @@ public final class Holder {
   }
 
   private static long getNonce(RoleTask.CheckList list, int row) {
-    return list.scope().iteration() - list.nonceAges()[row];
+    return list.scope().iteration() - list.getNonceAge(row);
   }
 
   private RoleResult decline(DropReason reason) {

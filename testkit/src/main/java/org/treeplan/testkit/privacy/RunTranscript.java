@@ -270,7 +270,7 @@ final class RunTranscript {
             row ->
                 replies.getReply(
                     topology.getMember(scope.cohort(), list.memberIndexes()[row]),
-                    scope.iteration() - list.nonceAges()[row]))
+                    scope.iteration() - list.getNonceAge(row)))
         .toList();
   }
 

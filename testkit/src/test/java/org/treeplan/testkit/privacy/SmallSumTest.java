@@ -108,7 +108,7 @@ class SmallSumTest {
           if (message instanceof Message.Forwarded forwarded
               && forwarded.call() instanceof Call.RoleRequest request
               && request.task() instanceof RoleTask.CheckList list
-              && Arrays.stream(list.nonceAges()).anyMatch(age -> age > 0)) {
+              && list.lateRows().length > 0) {
             lateLists.add(list);
           }
         });
@@ -116,7 +116,8 @@ class SmallSumTest {
     assertThat(audited.executeRuns()).anyMatch(sum -> !sum.isUpdate());
     assertThat(lateLists)
         .isNotEmpty()
-        .allSatisfy(list -> assertThat(list.nonceAges()).contains(0L));
+        .allSatisfy(
+            list -> assertThat(list.lateRows()).hasSizeLessThan(list.memberIndexes().length));
   }
 
   /** The first root opens the joins, its decision is lost, and one home then changes its plans. */

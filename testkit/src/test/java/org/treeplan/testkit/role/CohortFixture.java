@@ -204,7 +204,15 @@ final class CohortFixture {
       holders
           .get(side)
           .checkList(
-              new RoleTask.CheckList(scope, memberIndexes, ages, keys, rows, side), results::add);
+              new RoleTask.CheckList(
+                  scope,
+                  memberIndexes,
+                  IntStream.range(0, ages.length).toArray(),
+                  ages,
+                  keys,
+                  rows,
+                  side),
+              results::add);
     }
     return results;
   }
