@@ -34,9 +34,11 @@ final class CheckStep {
     attendance = context.run().attendance;
   }
 
+  /** While slow holders are awaited, {@code onPrompt} gets a prefix of the final list. */
   static void start(
       IterationContext context,
       List<PollStep.Result> cohorts,
+      Consumer<List<CheckedSum>> onPrompt,
       Consumer<List<CheckedSum>> onFinished) {
     CheckStep step = new CheckStep(context);
     context.callHolderSets(
@@ -48,6 +50,7 @@ final class CheckStep {
         step::assignList,
         RoleResult.ListChecked.class,
         (list, checks) -> step.verifyReplies(list.cohort(), checks),
+        () -> onPrompt.accept(List.copyOf(step.checkedSums)),
         () -> onFinished.accept(step.checkedSums));
   }
 

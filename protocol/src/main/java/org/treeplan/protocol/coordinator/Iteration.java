@@ -1,9 +1,11 @@
 package org.treeplan.protocol.coordinator;
 
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -136,11 +138,7 @@ final class Iteration {
   }
 
   private void pollMembers(int height, Map<Integer, long[]> feedback) {
-    pollStep =
-        new PollStep(
-            context,
-            height,
-            sums -> CheckStep.start(context, sums, cohorts -> planPools(height, cohorts)));
+    pollStep = new PollStep(context, height, sums -> releaseSums(height, sums));
     pollStep.start(
         IntStream.range(0, tree.getCohortCount())
             .filter(cohort -> !awaitsSubtrees || tree.getHeight(cohort) == height)
@@ -149,10 +147,31 @@ final class Iteration {
         feedback);
   }
 
-  private void planPools(int height, List<CheckedSum> cohorts) {
+  private void releaseSums(int height, List<PollStep.Result> sums) {
+    ReleaseStep step = new ReleaseStep(context);
+    Consumer<List<Pool>> release =
+        pools -> step.releaseMasks(pools, released -> addPools(height, released));
+    if (isWholeUpdate()) {
+      UpdateForwarding forwarding =
+          new UpdateForwarding(
+              step, this::planPools, pools -> release.accept(updates.selectPools(context, pools)));
+      CheckStep.start(context, sums, forwarding::addPromptCohorts, forwarding::addAllCohorts);
+    } else {
+      CheckStep.start(
+          context, sums, prompt -> {}, cohorts -> step.forwardMasks(planPools(cohorts), release));
+    }
+  }
+
+  private List<Pool> planPools(List<CheckedSum> cohorts) {
     boolean isWhole = isWholeUpdate();
     List<List<CheckedSum>> groups =
-        groupByZone(cohorts, checked -> checked.sum().cohort()).entrySet().stream()
+        groupByZone(
+                cohorts.stream()
+                    .sorted(Comparator.comparingInt(checked -> checked.sum().cohort()))
+                    .toList(),
+                checked -> checked.sum().cohort())
+            .entrySet()
+            .stream()
             .flatMap(
                 zone ->
                     isWhole
@@ -160,18 +179,10 @@ final class Iteration {
                         : formPools(zone.getKey(), zone.getValue()).stream())
             .toList();
     int[] nodes = assignNodes(groups);
-    List<Pool> planned =
-        IntStream.range(0, nodes.length)
-            .mapToObj(index -> planPool(groups.get(index), nodes[index]))
-            .flatMap(Optional::stream)
-            .toList();
-    ReleaseStep step = new ReleaseStep(context);
-    step.forwardMasks(
-        planned,
-        pools ->
-            step.releaseMasks(
-                isWhole ? updates.selectPools(context, pools) : pools,
-                released -> addPools(height, released)));
+    return IntStream.range(0, nodes.length)
+        .mapToObj(index -> planPool(groups.get(index), nodes[index]))
+        .flatMap(Optional::stream)
+        .toList();
   }
 
   private <T> Map<Integer, List<T>> groupByZone(List<T> items, ToIntFunction<T> getCohort) {

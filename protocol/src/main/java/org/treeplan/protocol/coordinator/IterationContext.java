@@ -87,17 +87,17 @@ record IterationContext(
       List<RoleCalls.Assignment> assignments,
       Class<T> resultType,
       Consumer<List<Optional<T>>> onResults) {
-    calls.callAll(
-        step,
-        assignments,
-        resultType,
-        new StepWait(getCompleteness(), getWaitNanos(), scheduler.getNanoTime() - startNanos),
-        onResults);
+    calls.callAll(step, assignments, resultType, createStepWait(), onResults);
+  }
+
+  private StepWait createStepWait() {
+    return new StepWait(getCompleteness(), getWaitNanos(), scheduler.getNanoTime() - startNanos);
   }
 
   /**
    * Gives each holder of each item's holder set a task, and passes an item to {@code onAnswered}
-   * only if all its holders have answered.
+   * only if all its holders have answered. If slow holders are awaited, {@code onPrompt} runs after
+   * the other items have been passed on.
    */
   <I, T extends RoleResult> void callHolderSets(
       CoordinatedRun.Step step,
@@ -105,9 +105,24 @@ record IterationContext(
       BiFunction<I, Integer, RoleCalls.Assignment> assignSide,
       Class<T> resultType,
       BiConsumer<I, List<T>> onAnswered,
+      Runnable onPrompt,
       Runnable onFinished) {
     int sideCount = run.rosterPolicy.getHolderCount();
-    callAll(
+    BitSet answeredIndexes = new BitSet();
+    Consumer<List<Optional<T>>> passAnswers =
+        results -> {
+          for (int index = 0; index < items.size(); index++) {
+            List<T> answers =
+                results.subList(index * sideCount, (index + 1) * sideCount).stream()
+                    .flatMap(Optional::stream)
+                    .toList();
+            if (answers.size() == sideCount && !answeredIndexes.get(index)) {
+              answeredIndexes.set(index);
+              onAnswered.accept(items.get(index), answers);
+            }
+          }
+        };
+    calls.callAll(
         step,
         items.stream()
             .flatMap(
@@ -115,17 +130,8 @@ record IterationContext(
                     IntStream.range(0, sideCount).mapToObj(side -> assignSide.apply(item, side)))
             .toList(),
         resultType,
-        results -> {
-          for (int index = 0; index < items.size(); index++) {
-            List<T> answers =
-                results.subList(index * sideCount, (index + 1) * sideCount).stream()
-                    .flatMap(Optional::stream)
-                    .toList();
-            if (answers.size() == sideCount) {
-              onAnswered.accept(items.get(index), answers);
-            }
-          }
-          onFinished.run();
-        });
+        createStepWait(),
+        passAnswers.andThen(results -> onPrompt.run()),
+        passAnswers.andThen(results -> onFinished.run()));
   }
 }

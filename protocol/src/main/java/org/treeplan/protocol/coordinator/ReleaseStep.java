@@ -64,6 +64,28 @@ final class ReleaseStep {
         onFinished);
   }
 
+  /**
+   * Like {@link #forwardMasks}, into the {@code forwarded} pool of the same zone if there is one.
+   */
+  void extendPools(List<Pool> forwarded, List<Pool> planned, Consumer<List<Pool>> onFinished) {
+    List<Branch> branches = new ArrayList<>();
+    forwarded.forEach(pool -> branches.add(getBranch(pool)));
+    planned.forEach(
+        pool -> pool.cohorts().forEach(checked -> branches.add(new Branch(pool, checked))));
+    mergeBranches(
+        List.copyOf(
+            context
+                .layout()
+                .getZoneCohorts()
+                .groupByZone(branches, branch -> branch.planned().getNumber())
+                .values()),
+        onFinished);
+  }
+
+  private Branch getBranch(Pool pool) {
+    return Objects.requireNonNull(branchesByPool.get(pool.getNumber()));
+  }
+
   /** Forwards masks round by round, until each pool has a single branch. */
   private void mergeBranches(List<List<Branch>> pools, Consumer<List<Pool>> onFinished) {
     List<List<Branch>> remaining = new ArrayList<>();
@@ -90,6 +112,7 @@ final class ReleaseStep {
         this::assignForwarding,
         RoleResult.SealedOutput.class,
         ReleaseStep::addFollower,
+        () -> {},
         () -> mergeBranches(remaining, onFinished));
   }
 
@@ -122,6 +145,7 @@ final class ReleaseStep {
             findVerdict(pool, outputs)
                 .filter(verdict -> verifyRemainders(pool, outputs))
                 .ifPresent(verdict -> released.add(addMasks(pool, outputs, verdict))),
+        () -> {},
         () -> onFinished.accept(released));
   }
 
@@ -206,7 +230,7 @@ final class ReleaseStep {
 
   private RoleCalls.Assignment assignRelease(Pool pool, int side) {
     return assignTask(
-        Objects.requireNonNull(branchesByPool.get(pool.getNumber())),
+        getBranch(pool),
         side,
         asksForDelta(pool) ? RoleTask.Release.DELTA : RoleTask.Release.STATISTICS,
         pool.node(),

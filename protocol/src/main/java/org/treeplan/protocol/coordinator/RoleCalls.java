@@ -135,10 +135,22 @@ final class RoleCalls {
       Class<T> resultType,
       StepWait wait,
       Consumer<List<Optional<T>>> onResults) {
+    callAll(step, assignments, resultType, wait, results -> {}, onResults);
+  }
+
+  /** If the step goes on to await slow roles, {@code onPrompt} first gets the other results. */
+  <T extends RoleResult> void callAll(
+      CoordinatedRun.Step step,
+      List<Assignment> assignments,
+      Class<T> resultType,
+      StepWait wait,
+      Consumer<List<Optional<T>>> onPrompt,
+      Consumer<List<Optional<T>>> onResults) {
     if (assignments.isEmpty()) {
       onResults.accept(List.of());
     } else {
-      new StepCall<>(run.getDetector(step), resultType, wait, onResults).start(step, assignments);
+      new StepCall<>(run.getDetector(step), resultType, wait, onResults)
+          .start(step, assignments, onPrompt);
     }
   }
 
@@ -185,7 +197,10 @@ final class RoleCalls {
       this.onResults = onResults;
     }
 
-    void start(CoordinatedRun.Step step, List<Assignment> assignments) {
+    void start(
+        CoordinatedRun.Step step,
+        List<Assignment> assignments,
+        Consumer<List<Optional<T>>> onPrompt) {
       int sentCount = 0;
       int unsuspectedCount = 0;
 
@@ -222,6 +237,9 @@ final class RoleCalls {
                     .values()
                     .forEach(request -> detector.recordMiss(request.agent(), startNanos));
                 awaitSlowRoles();
+                if (onResults != null) {
+                  onPrompt.accept(List.copyOf(results));
+                }
               });
     }
 

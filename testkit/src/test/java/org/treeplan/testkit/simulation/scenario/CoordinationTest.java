@@ -178,6 +178,37 @@ class CoordinationTest {
     assertThat(holderHosts).isNotEmpty().doesNotContain(deadHost[0]);
   }
 
+  @Test
+  void anUpdateForwardsThePromptCohortsWhileItAwaitsASlowHolder() {
+    long[] firstNanosByStep = {0, 0};
+    observeTasks(
+        task -> {
+          if (task instanceof RoleTask.ReleaseMasks && firstNanosByStep[1] == 0) {
+            firstNanosByStep[1] = getNanos();
+          }
+        });
+    simulation
+        .getNetwork()
+        .addFilter(
+            (from, to, message) -> {
+              if (!(message instanceof Message.Forwarded forwarded
+                  && forwarded.call() instanceof Call.RoleRequest request
+                  && request.task() instanceof RoleTask.CheckList list)) {
+                return false;
+              }
+              firstNanosByStep[0] = firstNanosByStep[0] == 0 ? getNanos() : firstNanosByStep[0];
+              return list.scope().cohort() == 0
+                  && list.side() == 0
+                  && getNanos() - firstNanosByStep[0] < SECOND * 3 / 4;
+            },
+            60 * SECOND);
+
+    executeRun(/* cohortSize= */ 100);
+
+    assertThat(firstNanosByStep[1] - firstNanosByStep[0]).isLessThan(SECOND / 2);
+    assertThat(cluster.getLatestRun().getRounds().get(0).round().standardProfileCount()).isZero();
+  }
+
   private long getNanos() {
     return simulation.getEvents().getNanos();
   }
