@@ -26,15 +26,18 @@ final class AnnealingMonitor {
   /** It has converged after this many of the smallest corrections in a row without a gain. */
   private static final int MAX_IDLE_COUNT = 4;
 
-  /** The largest gap at which the search stops after one annealing, and after two. */
-  private static final double MAX_FIRST_GAP = 0.003;
-
-  private static final double MAX_REPEATED_GAP = 0.004;
+  /** A converged annealing with a larger gap is repeated once, and then abandoned. */
+  private static final double MAX_FINAL_GAP = 0.004;
 
   private int idleCount;
 
-  /** Whether the best total is from the final temperature, and so has a low local cost. */
-  private boolean hasColdBest;
+  /** Whether the best total is from a descent or a cooling, and so has a high local cost. */
+  private boolean hasHotBest;
+
+  /** Notes that an iteration has reached the best cost so far. */
+  void recordBest(boolean isHot) {
+    hasHotBest = isHot;
+  }
 
   /**
    * Judges an iteration that has led to {@code progress}.
@@ -42,20 +45,17 @@ final class AnnealingMonitor {
    * @param isLast whether it was the last of {@link #MAX_ITERATION_COUNT}
    */
   Verdict judgeIteration(
-      PhaseSelector.Measurement measurement,
+      AnnealingStatus status,
       Progress progress,
       boolean isGaining,
       boolean isLast,
       int remainingCount) {
-    AnnealingStatus status = measurement.annealingStatus();
     boolean isCooling = status == AnnealingStatus.COOLING;
     if (status == AnnealingStatus.UNUSABLE
         || (isCooling && remainingCount < CLOSING_ITERATION_COUNT)) {
       return Verdict.ABANDON;
     }
-    hasColdBest =
-        !isCooling
-            && (hasColdBest || measurement.cost().filter(progress.best()::equals).isPresent());
+    boolean hasColdBest = !isCooling && !hasHotBest;
     idleCount = status == AnnealingStatus.CONVERGING && !isGaining ? idleCount + 1 : 0;
     boolean meetsLimits = progress.best().meetsLimits();
     if (hasColdBest
@@ -70,13 +70,14 @@ final class AnnealingMonitor {
       return Verdict.ABANDON;
     }
     double gap = progress.computeGap();
-    if (progress.cycleCount() > 0) {
-      return progress.isWithinShare(gap, MAX_REPEATED_GAP) ? Verdict.STOP : Verdict.ABANDON;
-    }
-    if (hasColdBest
-        && (progress.isWithinShare(gap, MAX_FIRST_GAP) || gap <= progress.cycleEndGap())) {
+    boolean isRepetition = progress.cycleCount() > 0;
+    boolean isAsGoodAsBefore = !isRepetition && gap <= progress.cycleEndGap();
+    if ((hasColdBest || isRepetition)
+        && (progress.isWithinShare(gap, MAX_FINAL_GAP) || isAsGoodAsBefore)) {
       return Verdict.STOP;
     }
-    return remainingCount >= MIN_ITERATION_COUNT ? Verdict.REPEAT : Verdict.ABANDON;
+    return !isRepetition && remainingCount >= MIN_ITERATION_COUNT
+        ? Verdict.REPEAT
+        : Verdict.ABANDON;
   }
 }

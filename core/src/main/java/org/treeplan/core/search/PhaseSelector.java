@@ -260,6 +260,12 @@ final class PhaseSelector {
                 && previousBound > -Double.MAX_VALUE
             ? Math.max(0, progress.lowerBound() - previousBound)
             : 0;
+    if (measurement.hasMoved() && measurement.cost().filter(progress.best()::equals).isPresent()) {
+      annealingMonitor.recordBest(
+          schedule.phase() == Phase.DESCENT
+              || (schedule.phase() == Phase.ANNEALING
+                  && measurement.annealingStatus() == SignalPolicy.AnnealingStatus.COOLING));
+    }
     hasRefinementGained |=
         schedule.phase() == Phase.REFINEMENT && progress.best().value() < previousCost;
     if (slowHomes == SlowHomes.NONE_MISSED && schedule.isSearching() && !measurement.isComplete()) {
@@ -385,7 +391,11 @@ final class PhaseSelector {
 
   private Schedule advanceAnnealing(Measurement measurement, boolean isGaining) {
     return switch (annealingMonitor.judgeIteration(
-        measurement, progress, isGaining, schedule.share() == 1, countRemaining())) {
+        measurement.annealingStatus(),
+        progress,
+        isGaining,
+        schedule.share() == 1,
+        countRemaining())) {
       case CONTINUE -> schedule.advanceShare(1, Integer.MAX_VALUE);
       case STOP -> {
         progress = progress.endCycle();

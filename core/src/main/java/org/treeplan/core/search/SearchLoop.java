@@ -307,9 +307,13 @@ public final class SearchLoop {
     phases.setTimeLimit(iterationCount);
   }
 
-  /** Returns whether a few homes may resume the search after {@code elapsedShare} of the window. */
+  /**
+   * Returns whether a few homes may resume the search after {@code elapsedShare} of the window. A
+   * roster that is large enough to anneal has no polls to spare: some home always comes or goes.
+   */
   public boolean isWithinPollBudget(double elapsedShare) {
-    return StopPolicy.isWithinPollBudget(phases.getProgress(), elapsedShare);
+    return !problem.canAnneal(Aggregate.getSlotCount(zoneTotals.get(0)))
+        && StopPolicy.isWithinPollBudget(phases.getProgress(), elapsedShare);
   }
 
   /**

@@ -46,12 +46,16 @@ final class ResumptionPolicy {
 
   /**
    * Returns whether a stopped search awaits its silent homes again, with an exponential backoff. A
-   * pending resumption will do that anyway.
+   * pending resumption will do that anyway. With a bound, it shares the budget of resumptions.
    */
-  boolean claimRetry(RoleTask.Decide task) {
-    if (returnedCount > 0 || task.millisUntilFinal() > nextRetryMillis) {
+  boolean claimRetry(RoleTask.Decide task, SearchLoop loop) {
+    if (returnedCount > 0
+        || task.millisUntilFinal() > nextRetryMillis
+        || (loop.getCertificate().isPresent() && !isDue(task, loop))) {
       return false;
     }
+    lastResumptionMillis =
+        isWithinBudget(task, loop) ? lastResumptionMillis : task.millisUntilFinal();
     nextRetryMillis = task.millisUntilFinal() - retryBackoffMillis;
     retryBackoffMillis =
         Math.max(
@@ -65,10 +69,14 @@ final class ResumptionPolicy {
    * half of the time that was left at the last resumption has passed. So each still gets a turn.
    */
   private boolean isDue(RoleTask.Decide task, SearchLoop loop) {
-    double elapsedShare = 1 - Math.min(1, (double) task.millisUntilFinal() / windowMillis);
     return loop.isStopped()
         && (finalizesWhenConverged
             || task.millisUntilFinal() <= lastResumptionMillis / 2
-            || loop.isWithinPollBudget(elapsedShare));
+            || isWithinBudget(task, loop));
+  }
+
+  private boolean isWithinBudget(RoleTask.Decide task, SearchLoop loop) {
+    return loop.isWithinPollBudget(
+        1 - Math.min(1, (double) task.millisUntilFinal() / windowMillis));
   }
 }

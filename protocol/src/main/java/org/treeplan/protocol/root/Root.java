@@ -235,7 +235,9 @@ public final class Root {
     if (resumption.shouldResume(task, loop)) {
       loop.resume();
     }
-    if (loop.lacksReplies() && memberCounts.activeCount() > 0 && resumption.claimRetry(task)) {
+    if (loop.lacksReplies()
+        && memberCounts.activeCount() > 0
+        && resumption.claimRetry(task, loop)) {
       loop.awaitAllReplies();
     }
     boolean isBlocked = isBlocked(memberCounts);
