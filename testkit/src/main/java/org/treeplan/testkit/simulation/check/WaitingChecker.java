@@ -36,7 +36,7 @@ import org.treeplan.testkit.simulation.Violation.Invariant;
 
 /**
  * Checks that a final run reports exactly the homes that do not follow their counted plan, and that
- * it has left out no update that could be opened and would fit.
+ * it has left out no update that could be opened and would fit. No root may open one twice.
  */
 final class WaitingChecker implements Observer {
   /** A residual that is novel beyond doubt, in watts per slot. */
@@ -48,7 +48,7 @@ final class WaitingChecker implements Observer {
   private static final long RESULT_TIMEOUT_NANOS = 60 * SECOND;
 
   /** An agent's latest reply to an update. It is opened once a poll has its token. */
-  private record Update(int attempt, Token token, CountedPlan plan) {}
+  private record Update(int attempt, Token token, CountedPlan plan, int announcementId) {}
 
   /** The updates of a run's latest epoch, by agent. */
   private static final class Updates {
@@ -76,7 +76,13 @@ final class WaitingChecker implements Observer {
           .getReplies()
           .findCurrentReply()
           .filter(reply -> reply.isUpdate() && reply.poll().hasRounds())
-          .map(reply -> new Update(0, answer.reply().orElseThrow().token(), reply.next()))
+          .map(
+              reply ->
+                  new Update(
+                      0,
+                      answer.reply().orElseThrow().token(),
+                      reply.next(),
+                      answer.member().computeId()))
           .ifPresent(
               update ->
                   getUpdates(rounds.getRun(answer.run()))
@@ -113,7 +119,17 @@ final class WaitingChecker implements Observer {
       Update sent = updates.sent.get(agent);
       if (sent != null && namesSamePlan(sent.token(), cohort.tokens().get(row))) {
         updates.sent.remove(agent);
-        updates.opened.put(agent, new Update(updates.attempt, sent.token(), sent.plan()));
+        Update earlier =
+            updates.opened.put(
+                agent,
+                new Update(updates.attempt, sent.token(), sent.plan(), sent.announcementId()));
+        // The difference of two such sums could leave the root with another home's change.
+        require(
+            earlier == null || earlier.announcementId() != sent.announcementId(),
+            Invariant.PRIVATE,
+            () ->
+                "the root of epoch %s opens the same plans of agent %s in two updates"
+                    .formatted(updates.epoch, agent));
       }
     }
   }
