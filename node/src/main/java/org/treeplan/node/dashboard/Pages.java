@@ -80,7 +80,13 @@ public final class Pages {
     return renderPage(
         "household",
         List.of(
-            "session.js", "progress.js", "plan-text.js", "day.js", "devices.js", "household.js"),
+            "session.js",
+            "progress.js",
+            "plan-text.js",
+            "day.js",
+            "devices.js",
+            "device-form.js",
+            "household.js"),
         Map.of());
   }
 

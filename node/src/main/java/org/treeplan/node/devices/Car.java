@@ -42,10 +42,15 @@ public record Car(Integer maxPowerWatts, Integer minPowerWatts, List<WeeklySessi
     Arguments.requireRange("min_power_watts", minPowerWatts, 1, maxPowerWatts);
     sessions = sessions == null ? List.of() : sessions;
     Arguments.requireRange("the length of sessions", sessions.size(), 0, MAX_SESSION_COUNT);
-    for (WeeklySession session : sessions) {
+    for (int index = 0; index < sessions.size(); index++) {
+      WeeklySession session = sessions.get(index);
       Arguments.requirePresent("an element of sessions", session);
-      Session.requireCapacity(
-          session.energyKwh(), maxPowerWatts, session.toWindow().countMinutes());
+      try {
+        Session.requireCapacity(
+            session.energyKwh(), maxPowerWatts, session.toWindow().countMinutes());
+      } catch (IllegalArgumentException e) {
+        throw new IllegalArgumentException("sessions[" + index + "]: " + e.getMessage(), e);
+      }
     }
     int[] minutes =
         sessions.stream()

@@ -233,7 +233,7 @@ document.addEventListener("click", ({ target }) => ACTIONS[target.dataset.action
 document.addEventListener("change", ({ target }) => {
   if (target.id === "agent") {
     Object.assign(session, { agentId: target.value, comparedIndex: undefined });
-    if (getElement("add-device").hidden) showDeviceForm();
+    closeDeviceForm();
     pollHost();
   } else if (target.name === "compared") {
     session.comparedIndex = Number(target.value);

@@ -47,6 +47,8 @@ function formatRoundedPower(watts) {
 function formatPeriod({ start, end }, { date, status }) {
   const isNextDay = (millis) => formatTime(millis, status.time_zone, { dateStyle: "short" })
     !== formatTime(date, "UTC", { dateStyle: "short" });
+  const isWholeDay = !isNextDay(start) && isNextDay(start - 1) && !isNextDay(end - 1) && isNextDay(end);
+  if (isWholeDay) return "All day";
   const suffix = isNextDay(start) ? " after midnight" : isNextDay(end - 1) ? " the next day" : "";
   return `${formatClockTime(start, status.time_zone)} to ${formatClockTime(end, status.time_zone)}${suffix}`;
 }

@@ -107,8 +107,9 @@ class HouseholdSetupIT {
     browser.page.click("#add-device");
     browser.page.fill("#device-form [name=energy_kwh]", "200");
     browser.page.click("#save-device");
-    browser.assertText("#device-note", "at most 96.2 kWh");
+    assertFieldError(browser, "[name=energy_kwh]", "7.4 kW deliver at most 96.2 kWh");
     browser.page.fill("#device-form [name=energy_kwh]", "22.2");
+    verifyFieldErrors(browser);
     browser.usePhoneViewport();
     browser.saveScreenshot("household-device-form");
     browser.page.click("#save-device");
@@ -122,9 +123,15 @@ class HouseholdSetupIT {
       browser.assertText("#device-note", "Saved");
     }
     browser.assertText("#device-list", "Runs tomorrow at 10:00 until 12:00, at 2 kW");
-    browser.page.click("[aria-label='Edit: boiler']");
+    browser.assertText("#devices", "heat-pumpAll day: runs at 1.2 kW");
+    browser.page.press("[aria-label='Edit: boiler']", "Enter");
+    browser.page.fill("#device-form [name=duration]", "900");
+    browser.page.keyboard().press("Enter");
+    assertFieldError(browser, "[name=duration]", "Running time is 900 minutes");
     browser.page.fill("#device-form [name=duration]", "90");
-    browser.page.click("#save-device");
+    browser.page.keyboard().press("Enter");
+    PlaywrightAssertions.assertThat(browser.page.locator("[aria-label='Edit: boiler']"))
+        .isFocused();
     browser.assertText("#device-list", "Runs tomorrow at 10:00 until 11:30, at 2 kW");
 
     browser.page.click("[aria-label='Plugged in…: car']");
@@ -134,6 +141,9 @@ class HouseholdSetupIT {
         LocalTime.now(ZoneOffset.UTC).plusHours(5).truncatedTo(ChronoUnit.MINUTES).toString());
     browser.page.click("#save-plug-in");
     browser.assertText("#device-list", "Needs 4.5 kWh");
+    browser.page.click("[aria-label='Charge now: car']");
+    browser.assertText(".device:first-child", "You asked for an immediate start");
+    browser.assertText(".device:first-child [role=status]", "Saved");
     browser.usePhoneViewport();
     browser.saveScreenshot("household-devices");
 
@@ -141,6 +151,46 @@ class HouseholdSetupIT {
     browser.page.click("[aria-label='Edit: boiler']");
     browser.page.click("#remove-device");
     PlaywrightAssertions.assertThat(browser.page.locator("#device-list h3")).hasCount(3);
+
+    browser.page.click("#add-device");
+    PlaywrightAssertions.assertThat(browser.page.locator("#device-name")).hasValue("car-2");
+    browser.page.fill("#device-name", "..");
+    browser.page.click("#save-device");
+    assertFieldError(browser, "#device-name", "needs a letter");
+    browser.page.fill("#device-name", "Zo\u00eb's <car>");
+    browser.page.click("#save-device");
+    browser.assertText("#device-list", "zoe-s-car");
+  }
+
+  /** Each error of the API is at its field, with the form's label and unit. */
+  private static void verifyFieldErrors(TestBrowser browser) {
+    browser.page.fill("[name=max_power_watts]", "7400");
+    browser.page.click("#save-device");
+    assertFieldError(browser, "[name=max_power_watts]", "but its limit is 100 kW");
+    browser.page.fill("[name=max_power_watts]", "7.4");
+    browser.page.fill("[name=min_power_watts]", "11");
+    browser.page.click("#save-device");
+    assertFieldError(browser, "[name=min_power_watts]", "Lowest power is 11 kW");
+    browser.page.fill("[name=min_power_watts]", "1.4");
+
+    String second = "#device-sessions > :nth-child(2) ";
+    browser.page.click("#add-session");
+    browser.page.click("#save-device");
+    assertFieldError(browser, second + "[value='1']", "Choose at least one");
+    browser.page.check(second + "[value='6']");
+    browser.page.click("#save-device");
+    assertFieldError(browser, second + "[value='1']", "overlap on Sat at 18:00");
+    browser.page.fill(second + "[name=energy_kwh]", "0");
+    browser.page.click("#save-device");
+    assertFieldError(browser, second + "[name=energy_kwh]", "expected more than 0");
+    browser.page.click(second + "button");
+  }
+
+  private static void assertFieldError(TestBrowser browser, String selector, String expectedText) {
+    browser.assertText("#field-error", expectedText);
+    PlaywrightAssertions.assertThat(
+            browser.page.locator(selector + "[aria-describedby=field-error]"))
+        .isFocused();
   }
 
   /** The host executes the exchange, and the page gets a network error instead of the response. */
