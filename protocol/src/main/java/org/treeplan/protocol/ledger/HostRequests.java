@@ -154,7 +154,7 @@ final class HostRequests {
     long agentCount =
         state.readRegistry(
             registry ->
-                registry.findHost(host).isPresent()
+                host >= 0 && host < registry.getHostCount()
                     ? registry.streamAgentNumbers(host).count()
                     : Integer.MAX_VALUE);
     return (int)

@@ -114,6 +114,10 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
 
   @Override
   public synchronized void readSnapshot(InputStream input) throws IOException {
+    // The heap need not hold two states. A replica that cannot read its snapshot stops.
+    runs.getAll().forEach(run -> run.getBackupTable().clear());
+    runs = new RunCatalog(bufferFactory, false, 0);
+    registry = new Registry();
     replaceContent(LedgerFormat.readSnapshot(input, bufferFactory));
   }
 

@@ -3,10 +3,8 @@ package org.treeplan.protocol.registry;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -63,10 +61,10 @@ public final class Registry {
 
   private static final int[] NO_FALLBACK = {};
 
-  private final List<HostEntry> hosts = new ArrayList<>();
+  private final HostTable hosts = new HostTable();
 
-  private final Map<String, Integer> hostsByKey = new HashMap<>();
-  private final Map<String, Integer> agentsById = new HashMap<>();
+  private final NumberIndex hostsByKey = new NumberIndex(this::hasKey);
+  private final NumberIndex agentsById = new NumberIndex(this::isEnrolledAs);
   private final BitSet removedAgents;
   private final Set<String> revokedKeys;
   private final InvitationStore invitations;
@@ -113,7 +111,7 @@ public final class Registry {
 
   public Snapshot createSnapshot() {
     return new Snapshot(
-        List.copyOf(hosts),
+        hosts.listEntries(),
         (BitSet) removedAgents.clone(),
         List.copyOf(revokedKeys),
         invitations.listPending(),
@@ -176,7 +174,7 @@ public final class Registry {
     invitations.removeExpired(nowMillis);
     reinvitedIds.addAll(eraseUnlistedAgents(listedAgents));
     Set<String> erasedIds = eraseInvitations(reinvitedIds);
-    reinvitedIds.removeIf(id -> erasedIds.contains(id) || agentsById.containsKey(id));
+    reinvitedIds.removeIf(id -> erasedIds.contains(id) || isEnrolled(id));
     return erasedIds;
   }
 
@@ -190,7 +188,7 @@ public final class Registry {
   private Set<String> eraseInvitations(Set<String> ids) {
     invitations.eraseAgents(ids);
     return ids.stream()
-        .filter(id -> !agentsById.containsKey(id) && invitations.listPending(id).isEmpty())
+        .filter(id -> !isEnrolled(id) && invitations.listPending(id).isEmpty())
         .collect(Collectors.toSet());
   }
 
@@ -202,7 +200,7 @@ public final class Registry {
 
   /** An enrolled home's host has its agent's id as its name. */
   private void eraseAgents(int host, List<AgentRecord> agents) {
-    HostEntry entry = hosts.get(host);
+    HostEntry entry = hosts.getEntry(host);
     AgentTable table =
         entry
             .agents()
@@ -212,8 +210,8 @@ public final class Registry {
         table.isErased()
             ? new HostRecord(host, AgentRecord.ERASED_ID, Optional.empty(), Optional.empty())
             : entry.host();
-    hosts.set(host, new HostEntry(record, entry.firstAgent(), table));
-    indexAgents(hosts.get(host));
+    hosts.replaceEntry(new HostEntry(record, entry.firstAgent(), table));
+    indexAgents(hosts.getEntry(host));
   }
 
   /** Returns all agents that are not removed. */
@@ -245,7 +243,7 @@ public final class Registry {
 
   /** Returns the agent with {@code number}, even if it is removed. */
   public AgentRecord getAgent(int number) {
-    HostEntry entry = hosts.get(getHostNumber(number));
+    HostEntry entry = hosts.getEntry(getHostNumber(number));
     AgentTable agents = entry.agents();
     int index = number - entry.firstAgent();
     return new AgentRecord(
@@ -265,8 +263,7 @@ public final class Registry {
   }
 
   public String getAgentId(int number) {
-    HostEntry entry = hosts.get(getHostNumber(number));
-    return entry.agents().ids().get(number - entry.firstAgent());
+    return hosts.getAgentId(getHostNumber(number), number);
   }
 
   public long getDailyWattHours(int number) {
@@ -275,17 +272,25 @@ public final class Registry {
 
   public int[] getFallbackWatts(int number) {
     return agentsWithFallback.get(number)
-        ? hosts.get(hostsByAgent[number]).agents().fallbackWatts()
+        ? hosts.getEntry(hostsByAgent[number]).agents().fallbackWatts()
         : NO_FALLBACK;
   }
 
   /** Returns the agent that is currently enrolled as {@code agentId}. */
   public Optional<AgentRecord> findAgent(String agentId) {
-    return Optional.ofNullable(agentsById.get(agentId)).map(this::getAgent);
+    return agentsById.findNumber(agentId).map(this::getAgent);
   }
 
   public boolean isEnrolled(String agentId) {
-    return agentsById.containsKey(agentId);
+    return agentsById.findNumber(agentId).isPresent();
+  }
+
+  private boolean isEnrolledAs(int number, String agentId) {
+    return !isRemoved(number) && getAgentId(number).equals(agentId);
+  }
+
+  private boolean hasKey(int host, String keyFingerprint) {
+    return hosts.getEntry(host).host().keyFingerprint().equals(Optional.of(keyFingerprint));
   }
 
   /** Returns up to {@code limit} enrolled agents with numbers from {@code firstNumber}. */
@@ -302,11 +307,10 @@ public final class Registry {
    * unknown.
    */
   public IntStream streamAgentNumbers(int host) {
-    if (host < 0 || host >= hosts.size()) {
+    if (host < 0 || host >= hosts.getSize()) {
       return IntStream.empty();
     }
-    HostEntry entry = hosts.get(host);
-    return IntStream.range(entry.firstAgent(), entry.getEndAgent());
+    return hosts.streamAgentNumbers(host);
   }
 
   public boolean isRevokedKey(String keyFingerprint) {
@@ -328,18 +332,18 @@ public final class Registry {
   }
 
   public int getAgentCount() {
-    return agentsById.size();
+    return nextAgent - removedAgents.cardinality();
   }
 
   public Optional<HostRecord> findHost(int number) {
-    return number >= 0 && number < hosts.size()
-        ? Optional.of(hosts.get(number).host())
+    return number >= 0 && number < hosts.getSize()
+        ? Optional.of(hosts.getEntry(number).host())
         : Optional.empty();
   }
 
   /** Returns the host for which the TLS key with {@code keyFingerprint} currently speaks. */
   public Optional<HostEntry> findHostByKey(String keyFingerprint) {
-    return Optional.ofNullable(hostsByKey.get(keyFingerprint)).map(hosts::get);
+    return hostsByKey.findNumber(keyFingerprint).map(hosts::getEntry);
   }
 
   /** Like {@link #findHostByKey}, but refuses with {@code FORBIDDEN} if there is no such host. */
@@ -383,7 +387,10 @@ public final class Registry {
     agents.ids().forEach(invitations::closeInvitations);
     HostRecord host =
         new HostRecord(
-            hosts.size(), command.name(), command.address(), Optional.of(command.keyFingerprint()));
+            hosts.getSize(),
+            command.name(),
+            command.address(),
+            Optional.of(command.keyFingerprint()));
     insertHost(new HostEntry(host, nextAgent, agents));
   }
 
@@ -401,12 +408,12 @@ public final class Registry {
 
   private void insertHost(HostEntry entry) {
     int host = entry.host().number();
-    hosts.add(entry);
+    hosts.addEntry(entry);
     indexAgents(entry);
-    entry.host().keyFingerprint().ifPresent(key -> hostsByKey.put(key, host));
+    entry.host().keyFingerprint().ifPresent(key -> hostsByKey.addNumber(key, host));
     for (String agentId : entry.agents().ids()) {
       if (!removedAgents.get(nextAgent)) {
-        agentsById.put(agentId, nextAgent);
+        agentsById.addNumber(agentId, nextAgent);
       }
       nextAgent++;
     }
@@ -447,7 +454,7 @@ public final class Registry {
             .withFallback(command.fallbackWatts());
     Optional<AgentRecord> previous = findAgent(agentId);
     if (previous.isPresent() && Arrays.equals(previous.get().publicKey(), command.publicKey())) {
-      HostEntry entry = hosts.get(previous.get().host());
+      HostEntry entry = hosts.getEntry(previous.get().host());
       Reason.CONFLICT.require(
           entry.agents().ids().size() == 1,
           "agent '%s' shares host '%s' with other agents; enroll it with a new secret",
@@ -477,39 +484,39 @@ public final class Registry {
   private void replaceKey(HostRecord host, Optional<String> address, String keyFingerprint) {
     host.keyFingerprint().ifPresent(this::revokeKey);
     updateHost(host.number(), address, Optional.of(keyFingerprint));
-    hostsByKey.put(keyFingerprint, host.number());
+    hostsByKey.addNumber(keyFingerprint, host.number());
   }
 
   private void removeAgent(AgentRecord agent) {
-    if (!agentsById.remove(agent.id(), agent.number())) {
+    if (isRemoved(agent.number())) {
       return;
     }
     removedAgents.set(agent.number());
     invitations.closeInvitations(agent.id());
-    HostEntry entry = hosts.get(agent.host());
+    HostEntry entry = hosts.getEntry(agent.host());
     if (removedAgents.nextClearBit(entry.firstAgent()) >= entry.getEndAgent()) {
       entry.host().keyFingerprint().ifPresent(this::revokeKey);
     }
   }
 
   private void revokeKey(String keyFingerprint) {
-    Integer host = hostsByKey.remove(keyFingerprint);
-    if (host != null) {
+    Optional<Integer> host = hostsByKey.findNumber(keyFingerprint);
+    if (host.isPresent()) {
       revokedKeys.add(keyFingerprint);
-      updateHost(host, Optional.empty(), Optional.empty());
+      updateHost(host.get(), Optional.empty(), Optional.empty());
     } else if (gateways.hasKey(keyFingerprint)) {
       revokedKeys.add(keyFingerprint);
     }
   }
 
   private void updateHost(int number, Optional<String> address, Optional<String> keyFingerprint) {
-    HostEntry entry = hosts.get(number);
+    HostEntry entry = hosts.getEntry(number);
     HostRecord host = new HostRecord(number, entry.host().name(), address, keyFingerprint);
-    hosts.set(number, new HostEntry(host, entry.firstAgent(), entry.agents()));
+    hosts.replaceEntry(new HostEntry(host, entry.firstAgent(), entry.agents()));
   }
 
   private boolean isKnownKey(String keyFingerprint) {
-    return hostsByKey.containsKey(keyFingerprint)
+    return hostsByKey.findNumber(keyFingerprint).isPresent()
         || revokedKeys.contains(keyFingerprint)
         || gateways.hasKey(keyFingerprint);
   }
@@ -518,13 +525,13 @@ public final class Registry {
       String id, long dailyWattHours, boolean replacesDevice, Set<String> distinctIds) {
     Checks.requireAgent(id, dailyWattHours);
     Reason.INVALID.require(distinctIds.add(id), "agent_id '%s' occurs twice", id);
-    boolean isEnrolled = agentsById.containsKey(id);
+    boolean isEnrolled = isEnrolled(id);
     Reason.NOT_FOUND.require(isEnrolled || !replacesDevice, "agent '%s' is not enrolled", id);
     Reason.CONFLICT.require(!isEnrolled || replacesDevice, "agent '%s' is already enrolled", id);
   }
 
   /** Includes removed hosts. */
   public int getHostCount() {
-    return hosts.size();
+    return hosts.getSize();
   }
 }
