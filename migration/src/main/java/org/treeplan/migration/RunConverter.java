@@ -25,6 +25,7 @@ import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.run.RunState;
 import org.treeplan.protocol.run.TreeHealth;
 import org.treeplan.protocol.run.ZoneTotals;
+import org.treeplan.protocol.topology.Roster;
 
 /** Converts a run that is final, abandoned or without a round. */
 final class RunConverter {
@@ -126,14 +127,20 @@ final class RunConverter {
         spec,
         RunSpec.class,
         Map.of(
-            "request", convertRequest(request, gateClosureMillis),
+            "request",
+            convertRequest(request, gateClosureMillis),
             "runGrid",
-                mapRecord(
-                    spec.runGrid(),
-                    RunGrid.class,
-                    Map.of("zoneMinMovers", new int[0], "ownZones", Optional.empty())),
-            "windowStartMillis", spec.getWindowStartMillis(),
-            "lookaheadZones", lookaheadZones));
+            mapRecord(
+                spec.runGrid(),
+                RunGrid.class,
+                Map.of("zoneMinMovers", new int[0], "ownZones", Optional.empty())),
+            "roster",
+            mapRecord(
+                spec.roster(), Roster.class, Map.of("agentCount", spec.roster().getAgentCount())),
+            "windowStartMillis",
+            spec.getWindowStartMillis(),
+            "lookaheadZones",
+            lookaheadZones));
   }
 
   /** The earlier releases did not store how many homes a bound or a proof took as waiting. */

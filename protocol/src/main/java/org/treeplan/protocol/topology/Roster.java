@@ -9,7 +9,12 @@ import java.util.stream.IntStream;
  * roster index is its rank in that order. A host gets a copy that is {@link #compactFrom
  * compacted}.
  */
-public record Roster(List<Range> ranges) {
+public record Roster(List<Range> ranges, int agentCount) {
+  /** Counts the agents once, because each removed home adds a range. */
+  public Roster(List<Range> ranges) {
+    this(ranges, ranges.stream().mapToInt(Range::agentCount).sum());
+  }
+
   /** Consecutively numbered agents that fill consecutively numbered hosts. */
   public record Range(int firstAgent, int agentCount, int firstHost, int agentsPerHost) {
     int getHost(int offset) {
@@ -78,7 +83,7 @@ public record Roster(List<Range> ranges) {
   }
 
   public int getAgentCount() {
-    return ranges.stream().mapToInt(Range::agentCount).sum();
+    return agentCount;
   }
 
   /** Returns the agent numbers in roster order. */

@@ -80,6 +80,33 @@ class RegistryTest {
         .containsExactly("c", "d", "f");
   }
 
+  /** The ids have equal hash codes, and the last has more bytes than characters. */
+  @Test
+  void findsEachEnrolledHomeByItsCurrentIdAndKey() {
+    List<String> ids = List.of("AaAa", "AaBB", "BBAa", "BBBB", "Zoë");
+    for (int repetition = 0; repetition < 10; repetition++) {
+      for (String id : ids) {
+        applyCommands(
+            createInvite(id + repetition, id, repetition > 0),
+            createRedeem(id + repetition, id + "-key" + repetition, repetition));
+      }
+    }
+
+    for (Registry copy : List.of(registry, new Registry(CODEC.decode(encodeState(registry))))) {
+      assertThat(copy.getAgentCount()).isEqualTo(ids.size());
+      for (String id : ids) {
+        int number = 9 * ids.size() + ids.indexOf(id);
+        assertThat(copy.findAgent(id).orElseThrow())
+            .usingRecursiveComparison()
+            .isEqualTo(
+                new AgentRecord(
+                    number, id, number, Arrays.copyOf(new byte[] {9}, 32), 8000, new int[0]));
+        assertThat(copy.getHostByKey(id + "-key9").firstAgent()).isEqualTo(number);
+        assertThat(copy.findHostByKey(id + "-key8")).isEmpty();
+      }
+    }
+  }
+
   @Test
   void refusesDuplicateAndUnsafeAgentIds() {
     applyCommands(createHost("first", "a"));
