@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -56,6 +57,9 @@ final class RoundSynchronizer {
 
     /** The agent numbers whose backups lack their latest home state. */
     final Set<Integer> revisedAgents = new HashSet<>();
+
+    /** When this host first asked for the last round. */
+    OptionalLong closedNanos = OptionalLong.empty();
 
     boolean isComplete;
   }
@@ -238,6 +242,9 @@ final class RoundSynchronizer {
   private void fetchRound(Message.RunSummary run) {
     isFetching = true;
     RunState state = getState(run.run());
+    if (run.isClosed() && state.closedNanos.isEmpty()) {
+      state.closedNanos = OptionalLong.of(scheduler.getNanoTime());
+    }
 
     var unused =
         fetchTokens(new Query.RoundSelector(run.id(), false, Optional.empty()))
@@ -303,12 +310,14 @@ final class RoundSynchronizer {
     boolean isFirst = agents.length == 1 && !state.isComplete && reply.backedUpRows().isEmpty();
     int turn = isFirst ? agents[0] % Math.max(1, agentCount) / HOMES_PER_BACKUP_TURN : 0;
     var isDue = new CompletableFuture<Boolean>();
-    if (turn == 0) {
+    long nowNanos = scheduler.getNanoTime();
+    long delayNanos =
+        Timeouts.BACKUP_NANOS_PER_HOME * HOMES_PER_BACKUP_TURN * turn
+            - (nowNanos - state.closedNanos.orElse(nowNanos));
+    if (delayNanos <= 0) {
       isDue.complete(true);
     } else {
-      scheduler.schedule(
-          Timeouts.BACKUP_NANOS_PER_HOME * HOMES_PER_BACKUP_TURN * turn,
-          () -> isDue.complete(true));
+      scheduler.schedule(delayNanos, () -> isDue.complete(true));
     }
     return isDue;
   }

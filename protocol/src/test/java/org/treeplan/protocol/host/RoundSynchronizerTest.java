@@ -44,7 +44,7 @@ class RoundSynchronizerTest {
   private static final PlanSet PLANS = createPlans(DAY, BASE_WATTS, 18, 3);
 
   private final ManualScheduler scheduler = new ManualScheduler();
-  private final AgentIdentity identity = createIdentity(AGENT);
+  private AgentIdentity identity = createIdentity(AGENT);
   private final List<Request> requests = new ArrayList<>();
   private final LedgerClient ledger =
       new LedgerClient(
@@ -54,6 +54,7 @@ class RoundSynchronizerTest {
   private List<Command.Backup> backups = List.of();
   private Token token = createMovedToken();
   private boolean isLedgerUp = true;
+  private int agentCount = 1;
   private RoundSynchronizer synchronizer;
 
   @Test
@@ -101,6 +102,25 @@ class RoundSynchronizerTest {
     store.homeState = new byte[] {3};
     startHost();
     assertThat(readBackup().homeState()).containsExactly(3);
+  }
+
+  /** The turn of agent 500,000 is 10 s after the close, however late its selection arrives. */
+  @Test
+  void aHomeOfALargeRosterStoresItsBackupInItsTurn() {
+    agentCount = 1_000_000;
+    identity = createIdentity(500_000);
+    token = Token.STANDARD_PROFILE;
+    store.homeState = new byte[] {1};
+    isLedgerUp = false;
+    startHost();
+    scheduler.runFor(Duration.ofSeconds(3));
+    isLedgerUp = true;
+
+    scheduler.runFor(Duration.ofMillis(5900));
+    assertThat(store.getRounds(REQUEST.date()).findInForce(0)).isPresent();
+    assertThat(backups).isEmpty();
+    scheduler.runFor(Duration.ofMillis(200));
+    assertThat(readBackup().homeState()).containsExactly(1);
   }
 
   @Test
@@ -156,10 +176,13 @@ class RoundSynchronizerTest {
   private void startHost() {
     HostEnvironment environment = store.createEnvironment(scheduler, (agent, date) -> versions);
     var service =
-        new BackupService(environment, ledger, Map.of(AGENT, identity), (date, agent) -> {});
+        new BackupService(
+            environment, ledger, Map.of(identity.getNumber(), identity), (date, agent) -> {});
     synchronizer = new RoundSynchronizer(environment, ledger, service, () -> 0);
     synchronizer.receiveRunList(
-        List.of(new Message.RunSummary(1, "run", RunPhase.FINAL, 1, false, true, Optional.of(1))));
+        List.of(
+            new Message.RunSummary(
+                1, "run", RunPhase.FINAL, agentCount, false, true, Optional.of(1))));
     scheduler.runFor(Duration.ofSeconds(1));
   }
 
@@ -186,7 +209,7 @@ class RoundSynchronizerTest {
         REQUEST,
         1,
         true,
-        new int[] {AGENT},
+        new int[] {identity.getNumber()},
         new long[1],
         TestHome.createTable(List.of(token)),
         0,
