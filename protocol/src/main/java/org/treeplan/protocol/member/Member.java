@@ -4,6 +4,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.treeplan.core.optimize.PlanChooser;
 import org.treeplan.protocol.agent.AgentContext;
 import org.treeplan.protocol.authority.DropReason;
@@ -184,7 +186,9 @@ public final class Member {
     // An opt-out is a change between two candidates, whose energy is exempt as in a move.
     changedParts &= plans.getStatus() == MemberStatus.OPTED_OUT ? MOVE_PARTS : Change.ALL_PARTS;
     return new Change(
-        changedParts, changedParts & findNovelParts(poll, parts, next), plans.isExposed());
+        changedParts,
+        changedParts & findNovelParts(poll, parts, next, plans::streamOfferedWatts),
+        plans.isExposed());
   }
 
   private MaskedReply createMove(MemberPoll poll, Token base) {
@@ -207,7 +211,7 @@ public final class Member {
     if (!countsTowardMinMovers()) {
       return maskDelta(poll, base, next, statistics, Change.NONE);
     }
-    int novelParts = changedParts & findNovelParts(poll, parts, next);
+    int novelParts = changedParts & findNovelParts(poll, parts, next, Stream::empty);
     boolean abstains = novelParts != changedParts && (seed & 1) == 0;
     return abstains
         ? maskDelta(poll, base, counted, statistics, new Change(0, changedParts, false))
@@ -215,7 +219,8 @@ public final class Member {
   }
 
   /** No part is novel if the operator may have a total whose plan this member does not know. */
-  private int findNovelParts(MemberPoll poll, PlanParts parts, NamedPlan next) {
+  private int findNovelParts(
+      MemberPoll poll, PlanParts parts, NamedPlan next, Supplier<Stream<int[]>> laterPlans) {
     if (!requiresPrivacy()) {
       return MOVE_PARTS | JOIN_PARTS;
     }
@@ -230,7 +235,9 @@ public final class Member {
           return found.contains(Optional.<CountedPlan>empty())
               ? 0
               : parts.findNovelParts(
-                  found.stream().map(plan -> plan.orElseThrow().watts()).toList(), next.getWatts());
+                  found.stream().map(plan -> plan.orElseThrow().watts()).toList(),
+                  next.getWatts(),
+                  laterPlans.get());
         });
   }
 

@@ -6,6 +6,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -151,6 +152,12 @@ final class MemberPlans {
   /** Requires a status that can update. */
   NamedPlan getUpdateTarget() {
     return Objects.requireNonNull(updateTarget);
+  }
+
+  /** Returns the candidates to which the run may take the home. Requires that it has plans. */
+  Stream<int[]> streamOfferedWatts() {
+    FollowRule known = Objects.requireNonNull(rule);
+    return known.streamOfferedIndexes().mapToObj(known.getCandidates().plans()::getWatts);
   }
 
   /** Requires a status that can move. Returns the counted plan if the member prefers that. */

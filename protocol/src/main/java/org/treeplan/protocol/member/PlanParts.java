@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.treeplan.core.plan.Freeze;
 import org.treeplan.protocol.privacy.Change;
 import org.treeplan.protocol.privacy.Part;
@@ -54,8 +55,13 @@ record PlanParts(RunSlots slots, int loadEndSlot, int lookaheadEndSlot, boolean 
     return parts | (energyChange == 0 ? 0 : Change.getBit(Part.ENERGY));
   }
 
-  /** Returns the parts in which no combination of the {@code seen} plans gives {@code next}. */
-  int findNovelParts(List<int[]> seen, int[] next) {
+  /**
+   * Returns the parts in which no combination of the {@code seen} plans gives {@code next}.
+   *
+   * @param laterPlans those to which the home may move before the next total. No rule covers the
+   *     energy of those moves, so it must be novel too
+   */
+  int findNovelParts(List<int[]> seen, int[] next, Stream<int[]> laterPlans) {
     int parts = 0;
     if (computeResidual(seen, next, this::selectLoad) >= MIN_RESIDUAL_WATTS) {
       parts |= Change.getBit(Part.LOAD);
@@ -63,8 +69,14 @@ record PlanParts(RunSlots slots, int loadEndSlot, int lookaheadEndSlot, boolean 
     if (computeResidual(seen, next, this::selectLookahead) >= MIN_RESIDUAL_WATTS) {
       parts |= Change.getBit(Part.LOOKAHEAD);
     }
-    long energy = sumEnergy(next);
-    if (seen.stream().allMatch(plan -> Math.abs(sumEnergy(plan) - energy) >= MIN_RESIDUAL_WATTS)) {
+    long[] seenEnergies = seen.stream().mapToLong(this::sumEnergy).toArray();
+    if (seen.isEmpty()
+        || Stream.concat(Stream.of(next), laterPlans)
+            .mapToLong(this::sumEnergy)
+            .allMatch(
+                energy ->
+                    Arrays.stream(seenEnergies)
+                        .allMatch(known -> Math.abs(known - energy) >= MIN_RESIDUAL_WATTS))) {
       parts |= Change.getBit(Part.ENERGY);
     }
     return parts;

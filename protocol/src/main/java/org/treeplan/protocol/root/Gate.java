@@ -31,13 +31,23 @@ final class Gate {
     RunRequest request = spec.request();
     boolean isReached =
         task.millisUntilGate() <= 0 || request.gateClosureMillis() <= request.startAtMillis();
-    int agentCount = spec.roster().getAgentCount();
     boolean isPostponed =
         !isAmendment
             && !request.finalizeWhenConverged()
-            && agentCount - task.memberCounts().presentCount() > MAX_DISCONNECTED_SHARE * agentCount
+            && lacksManyHomes(task.memberCounts().presentCount())
             && leavesTimeToWait(task);
     return isReached && !isPostponed;
+  }
+
+  /** Returns whether round 0, which has {@code joinedCount} homes, was the update at the gate. */
+  boolean isClosedByRoundZero(int joinedCount) {
+    return spec.request().gateClosureMillis() <= spec.request().startAtMillis()
+        && !lacksManyHomes(joinedCount);
+  }
+
+  private boolean lacksManyHomes(int homeCount) {
+    int agentCount = spec.roster().getAgentCount();
+    return agentCount - homeCount > MAX_DISCONNECTED_SHARE * agentCount;
   }
 
   /** Returns whether there is just the time left to hear from a slow home, and to poll it again. */

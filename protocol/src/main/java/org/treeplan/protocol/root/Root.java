@@ -193,7 +193,11 @@ public final class Root {
         RoleTask.Baseline baseline = task.baseline().orElseThrow();
         hasRounds = baseline.state() != RunState.JOINING;
         search = new Search(spec, baseline);
-        isGateClosed |= search.hasSearchRound();
+        isGateClosed |=
+            search.hasSearchRound()
+                || (baseline.state() == RunState.OPTIMIZING
+                    && spec.request().findBase().isEmpty()
+                    && gate.isClosedByRoundZero(task.memberCounts().joinedCount()));
       }
       case JOINING -> {
         if (!approved.isEmpty()) {

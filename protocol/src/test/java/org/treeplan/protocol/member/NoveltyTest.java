@@ -92,6 +92,18 @@ class NoveltyTest {
   }
 
   @Test
+  void anEnergyIsNotNovelIfAMoveCanReturnToAnEarlierOne() {
+    home.commitUpdate().submitPlans(createPlans(DAY, 400, 18));
+    int[][] watts = {
+      createPlans(DAY, 420, 17).getWatts(0), createPlans(DAY, BASE_WATTS, 7).getWatts(0)
+    };
+    home.commitUpdate().submitPlans(new PlanSet(watts, new long[2], 0));
+
+    assertThat(home.pollStatus().message().update())
+        .isEqualTo(new Change(LOAD | ENERGY, LOAD, false));
+  }
+
+  @Test
   void anEarlierEnergyIsNotNovelInAnotherShape() {
     home.commitUpdate().submitPlans(createPlans(DAY, 400, 18));
     home.commitUpdate().submitPlans(createPlans(DAY, BASE_WATTS, 7));

@@ -33,6 +33,8 @@ class RootTest {
       new MemberCounts(AGENT_COUNT, 0, 0, 0, AGENT_COUNT, AGENT_COUNT, 0, 0, 0, 0);
   private static final MemberCounts JOINED =
       new MemberCounts(AGENT_COUNT, AGENT_COUNT, AGENT_COUNT, 0, 0, 0, 0, 0, 0, 0);
+  private static final MemberCounts PARTLY_JOINED =
+      new MemberCounts(AGENT_COUNT, 80, 80, 0, 0, 0, 0, 0, 0, 0);
   private static final MemberCounts REVISED =
       new MemberCounts(AGENT_COUNT, AGENT_COUNT, 60, 0, 40, 40, 0, 0, 0, 0);
 
@@ -81,9 +83,14 @@ class RootTest {
   }
 
   @Test
+  void aNewRootSearchesAtOnceIfRoundZeroWasTheUpdateAtTheGate() {
+    assertThat(decideKind(createLoadTask(true, JOINED))).isEqualTo(IterationKind.MOVE);
+  }
+
+  @Test
   void aNewRootAwaitsEveryHomeAndOpensTheirUpdateBeforeItSearches() {
     Order rollCall =
-        root.decide(createLoadTask(true, JOINED), Optional.empty()).order().orElseThrow();
+        root.decide(createLoadTask(true, PARTLY_JOINED), Optional.empty()).order().orElseThrow();
 
     assertThat(rollCall.kind()).isEqualTo(IterationKind.UPDATE_ROLL_CALL);
     assertThat(rollCall.waitNanos()).isEqualTo(Timeouts.MAX_LATENCY_NANOS);
@@ -152,7 +159,8 @@ class RootTest {
   }
 
   private void assertSearchStartsAfterARollCall() {
-    assertThat(decideKind(createLoadTask(true, JOINED))).isEqualTo(IterationKind.UPDATE_ROLL_CALL);
+    assertThat(decideKind(createLoadTask(true, PARTLY_JOINED)))
+        .isEqualTo(IterationKind.UPDATE_ROLL_CALL);
     assertThat(decideKind(createTask(JOINED, 0))).isEqualTo(IterationKind.MOVE);
   }
 

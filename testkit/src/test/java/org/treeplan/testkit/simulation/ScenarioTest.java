@@ -58,7 +58,8 @@ class ScenarioTest {
     "RANDOM_ENROLLED, 500742",
     "RANDOM_GRID, 500813",
     "RANDOM_GRID, 500670",
-    "RANDOM_DATE, 500103"
+    "RANDOM_DATE, 500103",
+    "RANDOM_ENROLLED, 610090"
   })
   void invariantsHoldInSeedsThatOnceFailed(Name name, long seed) {
     assertFinalRun(name, seed);
