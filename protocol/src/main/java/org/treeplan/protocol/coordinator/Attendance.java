@@ -52,6 +52,9 @@ final class Attendance {
   /** The members whose status is current, so that a roll call can skip them. */
   private final BitSet settledAgents = new BitSet();
 
+  /** The unsettled members whose only news is their own update, so that they cannot be waiting. */
+  private final BitSet updatedAgents = new BitSet();
+
   /** The members that could not take part in a move, and have not answered since. */
   private final BitSet absentAgents = new BitSet();
 
@@ -89,14 +92,17 @@ final class Attendance {
   /** Returns whether an iteration of {@code kind} polls {@code agent}, and records it if so. */
   boolean beginPoll(int agent, int gateway, IterationKind kind, long nowNanos) {
 
-    boolean isSettled = settledAgents.get(agent) && pollingGateways[agent] == gateway;
+    boolean isSettled =
+        (settledAgents.get(agent)
+                || (kind == IterationKind.UPDATE_ROLL_CALL && updatedAgents.get(agent)))
+            && pollingGateways[agent] == gateway;
     boolean isAsked =
         !kind.isRollCall() || (kind.asksForUpdate() && run.waitingMembers.isUnopened(agent));
     if (isSettled && (!isAsked || isFaulty(agent))) {
       return false;
     }
     pollingGateways[agent] = gateway;
-    settledAgents.clear(agent);
+    unsettleAgent(agent);
     promptAgents.clear(agent);
     if (!silentAgents.get(agent)) {
       silentAgents.set(agent);
@@ -135,17 +141,23 @@ final class Attendance {
       }
     }
     for (int agent : reply.lateAgents()) {
-      settledAgents.clear(agent);
+      unsettleAgent(agent);
       // Its answer is reported with its cohort's next poll, which a sample may put off.
       silentAgents.clear(agent);
     }
-    Arrays.stream(reply.requestingAgents()).forEach(settledAgents::clear);
+    Arrays.stream(reply.requestingAgents()).forEach(this::unsettleAgent);
+  }
+
+  private void unsettleAgent(int agent) {
+    settledAgents.clear(agent);
+    updatedAgents.clear(agent);
   }
 
   /** Sets the status that follows from a change of the working token, until the next answer. */
   void assumeStatus(int agent, MemberStatus status) {
     if (!isFaulty(agent)) {
       statuses.setStatus(agent, status);
+      updatedAgents.set(agent, status == MemberStatus.ACTIVE && settledAgents.get(agent));
       settledAgents.clear(agent);
       absentAgents.clear(agent);
     }
@@ -163,6 +175,7 @@ final class Attendance {
   /** Makes the next roll call poll everyone, since another horizon may have changed any report. */
   void unsettleAll() {
     unsettleAgents(settledAgents);
+    updatedAgents.clear();
   }
 
   private void unsettleGateway(int gateway) {
@@ -173,6 +186,7 @@ final class Attendance {
       }
     }
     unsettleAgents(agents);
+    updatedAgents.andNot(agents);
   }
 
   /** Returns a new set of the members whose status passes {@code filter}. */

@@ -3,7 +3,9 @@ package org.treeplan.protocol.coordinator;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.treeplan.protocol.authority.DropReason;
@@ -21,9 +23,16 @@ import org.treeplan.protocol.privacy.SumSize;
  */
 final class CheckStep {
 
-  /** What all holders of {@code cohort} are told about each of its replies. */
+  /**
+   * What all holders of {@code cohort} are told about each of its replies. Most lack the same keys.
+   */
   private record MemberList(
-      PollStep.Result cohort, int[] memberIndexes, int[] lateRows, long[] lateAges, int[] keyIds) {}
+      PollStep.Result cohort,
+      int[] memberIndexes,
+      int[] lateRows,
+      long[] lateAges,
+      int[] keyIds,
+      Map<BitSet, List<Party>> keysByRows) {}
 
   private final IterationContext context;
   private final Attendance attendance;
@@ -63,7 +72,13 @@ final class CheckStep {
     long[] lateAges =
         Arrays.stream(lateRows).mapToLong(row -> context.getReplyAge(cohort.sum(), row)).toArray();
     MemberList list =
-        new MemberList(cohort, new int[agents.length], lateRows, lateAges, new int[agents.length]);
+        new MemberList(
+            cohort,
+            new int[agents.length],
+            lateRows,
+            lateAges,
+            new int[agents.length],
+            new HashMap<>());
     for (int row = 0; row < agents.length; row++) {
       list.memberIndexes()[row] = context.layout().getMemberIndex(agents[row]);
       list.keyIds()[row] = attendance.getKeyId(agents[row]);
@@ -76,15 +91,19 @@ final class CheckStep {
     int[] memberIndexes = list.memberIndexes();
     int[] keyIds = list.keyIds();
     int[] deliveredKeyIds = context.layout().getSeat(sum.cohort(), side).getDeliveredKeyIds();
-    List<Party> newKeys = new ArrayList<>();
     BitSet newKeyRows = new BitSet();
     for (int row = 0; row < memberIndexes.length; row++) {
       if (deliveredKeyIds[memberIndexes[row]] != keyIds[row]) {
         deliveredKeyIds[memberIndexes[row]] = 0;
-        newKeys.add(attendance.getParty(sum.agents()[row]));
         newKeyRows.set(row);
       }
     }
+    List<Party> newKeys =
+        list.keysByRows()
+            .computeIfAbsent(
+                newKeyRows,
+                rows ->
+                    rows.stream().mapToObj(row -> attendance.getParty(sum.agents()[row])).toList());
     return new RoleCalls.Assignment(
         list.cohort().holders().get(side),
         new RoleTask.CheckList(

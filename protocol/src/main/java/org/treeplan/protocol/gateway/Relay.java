@@ -78,8 +78,10 @@ final class Relay {
       if (member != null) {
         // A held reply may come from plans or from a key that has been replaced.
         member.heldAnswer = null;
-
         requestingAgents.set(agent);
+        if (member.row != null) {
+          Objects.requireNonNull(current).repeatPoll(member.row);
+        }
       }
     }
   }

@@ -128,6 +128,13 @@ final class RelayIteration {
     }
   }
 
+  /** A member that asks for a poll while it is awaited has restarted since it was sent one. */
+  void repeatPoll(Row row) {
+    if (row.isAwaited && rules.waitNanos() > 0) {
+      sendPolls(List.of(row));
+    }
+  }
+
   void close() {
     if (reply == null) {
       AnswerGroups answers = new AnswerGroups();

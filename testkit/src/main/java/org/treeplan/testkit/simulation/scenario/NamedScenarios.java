@@ -109,8 +109,13 @@ public final class NamedScenarios {
     int minMovers =
         Math.max(
             1, cohortSize * TreeSettings.DEFAULT_MIN_MOVERS / TreeSettings.DEFAULT_COHORT_SIZE);
+    // The root opens up to fanout pools itself, which would leave no collector to fail.
     int fanout =
-        name == Name.DEEP_TREE || name == Name.SUBTREE_LOSS ? 4 : TreeSettings.DEFAULT_FANOUT;
+        name == Name.DEEP_TREE
+                || name == Name.SUBTREE_LOSS
+                || (name == Name.GRID && agentCount < 4_000)
+            ? 4
+            : TreeSettings.DEFAULT_FANOUT;
     // A run that starts at once has no warm-up iterations.
     boolean isShort = name == Name.SHORT_RUN;
     Objective peak = Objective.of("peak");
