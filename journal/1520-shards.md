@@ -28,7 +28,15 @@ A timer used to run after the input that had arrived, so a pause was not taken f
 
 ## Gains
 
-A poll of all 15,000 homes on two cores, three alternating runs. The new side includes 1522 and 1524; the shards alone took 470 ms in one run.
+The shards alone, 31ca4c7b against its parent: `fleet benchmark` with 24,000 homes on the three replicas, a round trip of 40 ms, all data on tmpfs and 12 iterations, on 32 quiet cores.
+
+| three alternating runs, warm | before | after |
+| --- | --- | --- |
+| From round 0 to a 1% gap, s | 11.7, 10.5, 10.1 | 7.4, 7.5, 7.1 |
+| From the opening to round 0, s | 9.5, 8.4, 8.0 | 8.0, 8.0, 7.5 |
+| Polls per home | 17.0 | 17.7, 18.8, 18.7 |
+
+A poll of all 15,000 homes of the gateway benchmark on two cores, three alternating runs. The new side includes 1522 and 1524; the shards alone took 470 ms in one run.
 
 | | before | after |
 | --- | --- | --- |

@@ -7,7 +7,7 @@
 | --- | --- |
 | A fixed window of unanswered polls | Not built. That queue allows about 280 per gateway, while 100,000 homes with a round trip of 100 ms need 13,000. Slow homes would also hold it |
 | A configured rate | Not built: few operators know their packet rate, and gateways share machines |
-| **A rate that follows TCP's retransmissions** | Built. One in 16 messages reads its socket's counter, and again after 400 ms. Above 10% of 96 samples the rate falls below what got through; below 5% it rises by a tenth |
+| **A rate that follows TCP's retransmissions** | Built. One in 16 messages reads its socket's counter, and again after 400 ms. Above 10% of 96 samples the rate falls by 15%, and if that repeats, below what got through. Below 5% it rises by a fifth |
 
 The rate starts above what the cores can send, so a network that keeps up costs only the samples: 1% of the CPU. Peers that acknowledge nothing are not counted, because an outage of homes is no congestion.
 Role requests and single replies are not paced.
@@ -20,9 +20,15 @@ That is 12,000 packets a second. A poll is two packets, itself and the acknowled
 | | successive polls, s | dropped packets |
 | --- | --- | --- |
 | Unpaced | 3.1, 2.6, 4.4, 4.5, then ten at the timeout of 8.0-8.2 | 439,306 |
-| Paced | 3.0, 2.8, then fourteen of 1.7-2.5 | 77,678, the handshakes' included |
+| Paced, first rule | 3.0, 2.8, then fourteen of 1.7-2.5 | 77,678, the handshakes' included |
+| Paced | 3.2, 2.5, then fourteen of 1.9-3.1 | 100,548 |
 
 I expected the unpaced polls to stay at 3 s. They got worse, probably because the relay repeats unanswered polls into sockets that are backing off.
+
+A relay now repeats at most 2,500 polls a second.
+
+The first rule cut the rate by the loss at once, and raised it by a tenth. With 1,000,000 homes it fell to 3,600 a second at some gateways although almost nothing was dropped: stalls of the virtual
+machines caused retransmissions. In the model of `RateControllerTest`, with one stall per poll, it uses 52% of the capacity and the present rule 95%. Behind a real bottleneck the present rule is 8% slower.
 
 ## Consequences
 

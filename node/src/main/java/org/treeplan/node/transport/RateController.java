@@ -24,7 +24,7 @@ final class RateController {
   /** The rate rises only below this loss. */
   private static final double LOW_LOSS_SHARE = 0.05;
 
-  private static final double INCREASE_FACTOR = 1.1;
+  private static final double INCREASE_FACTOR = 1.2;
   private static final double DECREASE_FACTOR = 0.85;
   private static final double MAX_COUNTED_LOSS_SHARE = 0.5;
 
@@ -40,6 +40,7 @@ final class RateController {
   private long changedNanos;
   private int sampleCount;
   private int lossCount;
+private boolean hadLoss;
 
   RateController(double maxRate, long nowNanos) {
     this.maxRate = maxRate;
@@ -71,8 +72,12 @@ final class RateController {
   private double computeNextRate() {
     double lossShare = (double) lossCount / sampleCount;
     double usedRate = Math.min(rate, measureRate());
-    if (lossShare > MAX_LOSS_SHARE) {
-      return usedRate * (1 - Math.min(MAX_COUNTED_LOSS_SHARE, lossShare)) * DECREASE_FACTOR;
+    boolean isLossPersistent = hadLoss;
+    hadLoss = lossShare > MAX_LOSS_SHARE;
+    if (hadLoss) {
+      // A stall of a machine on the path causes many retransmissions once, at any rate.
+      double deliveredShare = isLossPersistent ? 1 - Math.min(MAX_COUNTED_LOSS_SHARE, lossShare) : 1;
+      return usedRate * deliveredShare * DECREASE_FACTOR;
     }
     // A rate that was not used has not been tested.
     return lossShare < LOW_LOSS_SHARE ? Math.max(rate, usedRate * INCREASE_FACTOR) : rate;
