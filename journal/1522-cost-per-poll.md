@@ -13,6 +13,7 @@ Three alternating runs of everything, pacing included, while the machine was bus
 The first eight polls of a new process cost 66-75 us before and 59-61 after, because of the JIT.
 
 Each poll stores new objects in the old ones of its connection. G1 spent 15% of the CPU scanning those cards, the parallel collector 5%.
+An adaptive young generation stayed at 64 MB on separate machines, with a pause of 60-580 ms every 7 s on three quarters of a core, so its size is fixed.
 The cost is memory: 560-570 MB resident with 15,000 homes, against 456-642 MB. The live heap is 6.1 KB per home in both. A full collection stops the
 gateway; with 100,000 homes that is not measured, because a process here has 20,000 file descriptors.
 
@@ -29,7 +30,14 @@ gateway; with 100,000 homes that is not measured, because a process here has 20,
 
 No function has more than 2% of its own. The samples fall on the first access to each of a connection's 40 objects, so this is memory latency.
 
-A probe costs 27 us. During a run, a home that is not polled sends one every 9.5 s: 2.8 cores for 1,000,000 homes. That is the price of leaving a silent gateway within 19 s.
+## Probes
+
+A probe costs 27 us here. A home that was not polled sent one every 9.5 s during a run, and I took 2.8 cores per 1,000,000 homes for a fair price of leaving a silent gateway within 19 s.
+That was wrong. On separate machines the probes took 7-10 cores and 30% of the gateways' packets. One announcement had started every home's silence, so they came in waves
+that saturated a machine for 3-4 s, and an iteration inside a wave took 3.2 s instead of 1.2.
+
+The interval now grows by 50 us per host up to 50 s, and each home takes its own share between a half and all of that: 27,000 probes a second instead of 105,000, by calculation.
+**The cost:** at 1,000,000 homes, those of a gateway that loses power move after 35-60 s instead of 19. A killed process still closes its connections at once.
 
 ## Not built
 

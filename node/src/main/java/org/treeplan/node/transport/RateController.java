@@ -40,7 +40,7 @@ final class RateController {
   private long changedNanos;
   private int sampleCount;
   private int lossCount;
-private boolean hadLoss;
+  private boolean hadLoss;
 
   RateController(double maxRate, long nowNanos) {
     this.maxRate = maxRate;
@@ -76,7 +76,8 @@ private boolean hadLoss;
     hadLoss = lossShare > MAX_LOSS_SHARE;
     if (hadLoss) {
       // A stall of a machine on the path causes many retransmissions once, at any rate.
-      double deliveredShare = isLossPersistent ? 1 - Math.min(MAX_COUNTED_LOSS_SHARE, lossShare) : 1;
+      double deliveredShare =
+          isLossPersistent ? 1 - Math.min(MAX_COUNTED_LOSS_SHARE, lossShare) : 1;
       return usedRate * deliveredShare * DECREASE_FACTOR;
     }
     // A rate that was not used has not been tested.

@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 class RateControllerTest {
   private static final double MAX_RATE = 400_000;
   private static final int BURST_SIZE = 16_000;
-private static final long PAUSE_NANOS = 1_000_000_000;
+  private static final long PAUSE_NANOS = 1_000_000_000;
 
   private final RateController controller = new RateController(MAX_RATE, 0);
   private final Random random = new Random(1);
@@ -31,17 +31,20 @@ private static final long PAUSE_NANOS = 1_000_000_000;
 
   @Test
   void usesMostOfTheCapacityDespiteStalls() {
- long sendingNanos = 0;
- for (int burst = 0; burst < 50; burst++) {
+    long sendingNanos = 0;
+    for (int burst = 0; burst < 50; burst++) {
       sendingNanos -= nowNanos + PAUSE_NANOS;
-long stallNanos = nowNanos + 1_000_000_000;
-      sendBursts(1, rate -> Math.abs(nowNanos - stallNanos) < 100_000_000 ? 1 : Math.max(0, 1 - 8000 / rate));
+      long stallNanos = nowNanos + 1_000_000_000;
+      sendBursts(
+          1,
+          rate -> Math.abs(nowNanos - stallNanos) < 100_000_000 ? 1 : Math.max(0, 1 - 8000 / rate));
       sendingNanos += nowNanos;
-}
- assertThat(50.0 * BURST_SIZE * 1e9 / sendingNanos).isGreaterThan(0.7 * 8000);
+    }
+    assertThat(50.0 * BURST_SIZE * 1e9 / sendingNanos).isGreaterThan(0.7 * 8000);
   }
 
-  @Test void keepsAMinimumOnLinksThatLoseMuchAtAnyRate() {
+  @Test
+  void keepsAMinimumOnLinksThatLoseMuchAtAnyRate() {
     sendBursts(20, rate -> 0.3);
     assertThat(controller.getRate()).isEqualTo(2000);
   }

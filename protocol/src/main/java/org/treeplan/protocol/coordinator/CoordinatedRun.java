@@ -132,8 +132,11 @@ final class CoordinatedRun {
 
   /** Returns how long a host may be silent during a run. Many hosts probe less often. */
   long getHostSilenceNanos() {
+    int hostCount = getState().readRegistry(Registry::getHostCount);
     return Timeouts.MAX_LATENCY_NANOS
-        + Timeouts.computeQueueingNanos(getState().readRegistry(Registry::getHostCount));
+        + Math.max(
+            Timeouts.computeQueueingNanos(hostCount),
+            Timeouts.computeProbeIntervalNanos(hostCount));
   }
 
   String getAgentId(int agent) {

@@ -22,6 +22,9 @@ import org.treeplan.protocol.token.Token;
 final class RelayIteration {
   private static final long WAIT_TICK_NANOS = 50_000_000;
 
+  /** Limits repeated polls to 2,500 a second. */
+  private static final long REPOLL_NANOS_PER_HOST = 400_000;
+
   /** One polled member. */
   static final class Row {
     private final MemberState member;
@@ -276,9 +279,14 @@ final class RelayIteration {
     if (awaited.stream()
         .anyMatch(row -> isBusy || getWaitedNanos(row.member, nowNanos) < rules.waitNanos())) {
       if (!isBusy) {
+        // Thousands of silent hosts are overloaded or behind a full queue, and have lost nothing.
+        long dueNanos =
+            nowNanos
+                - REPOLL_NANOS_PER_HOST
+                    * awaited.stream().mapToInt(row -> row.member.host).distinct().count();
         sendPolls(
             awaited.stream()
-                .filter(row -> row.member.needsPoll(row.basis, row.viewId, 0, nowNanos))
+                .filter(row -> row.member.needsPoll(row.basis, row.viewId, 0, dueNanos))
                 .toList());
       }
       relay.scheduler.schedule(WAIT_TICK_NANOS, this::awaitSlowMembers);

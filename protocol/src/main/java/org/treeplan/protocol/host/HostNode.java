@@ -304,7 +304,7 @@ public final class HostNode implements HostQueries {
     setRevoked(false);
     ledgerClockOffset = OptionalLong.of(list.ledgerTimeMillis() - getMonotonicMillis());
     long queueingNanos = Timeouts.computeQueueingNanos(list.hostCount());
-    uplink.setQueueingNanos(queueingNanos);
+    uplink.setHostCount(list.hostCount());
     ledger.setQueueingNanos(queueingNanos, uplink::isAttached);
     gatewayWatcher.ifPresent(watcher -> watcher.compareHash(list.gatewayListHash()));
     secretCheck.compareRevocationHash(list.revocationHash());

@@ -7,6 +7,7 @@ import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.runtime.Network;
 import org.treeplan.protocol.runtime.Peers;
 import org.treeplan.protocol.runtime.Scheduler;
+import org.treeplan.protocol.timing.Timeouts;
 
 /**
  * A host's one connection. It probes its gateway when either side is quiet, and moves on to the
@@ -73,6 +74,7 @@ final class Uplink {
   private long chosenNanos;
   private long lastUrgentNanos;
   private long queueingNanos;
+  private long minProbeDelayNanos;
   private long timeoutNanos = FIRST_TIMEOUT_NANOS;
 
   /** Counted in ticks, so that a pause of this process is not taken for the gateway's silence. */
@@ -114,9 +116,11 @@ final class Uplink {
     scheduler.schedule(TICK_NANOS, this::checkGateway);
   }
 
-  /** Extends the wait for a handshake and for an answer. */
-  void setQueueingNanos(long nanos) {
-    queueingNanos = nanos;
+  /** Extends the wait for a handshake, for an answer and between probes. */
+  void setHostCount(int hostCount) {
+    queueingNanos = Timeouts.computeQueueingNanos(hostCount);
+    long halfNanos = Timeouts.computeProbeIntervalNanos(hostCount) / 2;
+    minProbeDelayNanos = halfNanos + Math.floorMod(SplitMix.mix(3, host), halfNanos + 1);
   }
 
   /** Returns whether the gateway has recently shown that the ledger has a leader. Thread-safe. */
@@ -186,6 +190,9 @@ final class Uplink {
     if (!isUrgent) {
       isUrgent = true;
       silenceNanos = isAttached ? getProbeDelayNanos() - TICK_NANOS : silenceNanos;
+    } else if (isAttached) {
+      silenceNanos =
+          Math.max(silenceNanos, minProbeDelayNanos - URGENT_PROBE_NANOS - queueingNanos);
     }
   }
 
@@ -297,7 +304,9 @@ final class Uplink {
   private long getProbeDelayNanos() {
     long idleNanos =
         isUrgent ? 0 : Math.max(0, scheduler.getNanoTime() - silenceNanos - lastUrgentNanos);
-    return Math.min(IDLE_PROBE_NANOS, URGENT_PROBE_NANOS + queueingNanos + idleNanos);
+    return Math.max(
+        minProbeDelayNanos,
+        Math.min(IDLE_PROBE_NANOS, URGENT_PROBE_NANOS + queueingNanos + idleNanos));
   }
 
   /**

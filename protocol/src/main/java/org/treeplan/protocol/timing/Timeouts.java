@@ -37,7 +37,21 @@ public final class Timeouts {
 
   private static final long QUEUEING_NANOS_PER_HOST = 100_000;
 
+  /** Limits the probes of all hosts to about 27,000 a second. */
+  private static final long PROBE_INTERVAL_NANOS_PER_HOST = 50_000;
+
+  /** Less than the interval of a host's keepalives, which would otherwise come on top. */
+  private static final long MAX_PROBE_INTERVAL_NANOS = 50_000_000_000L;
+
   private Timeouts() {}
+
+  /**
+   * Returns the longest interval between a host's probes that {@code hostCount} causes. Each host
+   * takes between half and all of it, because one announcement starts the silence of all.
+   */
+  public static long computeProbeIntervalNanos(int hostCount) {
+    return Math.min(MAX_PROBE_INTERVAL_NANOS, PROBE_INTERVAL_NANOS_PER_HOST * hostCount);
+  }
 
   /**
    * Returns how long a request may be queued when {@code hostCount} hosts send one at once. A host

@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.treeplan.core.optimize.ZoneSignal;
 import org.treeplan.protocol.authority.DropCounter;
 import org.treeplan.protocol.authority.DropReason;
@@ -73,6 +76,24 @@ class RelayTest {
 
     assertThat(awaitSummedWatts()).containsExactly(100L);
     assertThat(relay.getMember(HOST, AGENT).latencyNanos).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 8", "16000, 2"})
+  void repeatsAnAwaitedPollLessOftenTheMoreHostsAreSilent(int hostCount, int expectedPollCount) {
+    int[] agents = IntStream.range(0, hostCount).toArray();
+    relay.startPoll(
+        RecordingNetwork.REPLICA,
+        new Message.RelayPoll(
+            createPoll(2, IterationKind.MOVE),
+            0,
+            List.of(createCohort(agents, TokenTable.create(hostCount))),
+            agents,
+            new int[hostCount],
+            new Message.RelayRules(SLOT_COUNT, 0, 1, Timeouts.MAX_LATENCY_NANOS)));
+
+    assertThat(awaitSummedWatts()).isEmpty();
+    assertThat(network.listMessages(0, Message.HostPoll.class)).hasSize(expectedPollCount);
   }
 
   @Test
@@ -177,11 +198,15 @@ class RelayTest {
   private static CohortPoll createCohort(Token token) {
     TokenTable tokens = TokenTable.create(1);
     tokens.set(0, token);
+    return createCohort(new int[] {AGENT}, tokens);
+  }
+
+  private static CohortPoll createCohort(int[] agents, TokenTable tokens) {
     return new CohortPoll(
         0,
         List.of(),
         new long[0],
-        new int[] {AGENT},
+        agents,
         tokens,
         ZoneSignal.NONE,
         Optional.empty(),

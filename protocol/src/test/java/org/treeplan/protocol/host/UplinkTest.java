@@ -17,7 +17,6 @@ import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.runtime.ManualScheduler;
 import org.treeplan.protocol.runtime.Network;
 import org.treeplan.protocol.runtime.Peers;
-import org.treeplan.protocol.timing.Timeouts;
 
 class UplinkTest {
   private static final int HOST_COUNT = 1000;
@@ -124,6 +123,29 @@ class UplinkTest {
   }
 
   @Test
+  void spreadsTheProbesOfAMillionHostsAfterAnAnnouncement() {
+    List<Uplink> uplinks = IntStream.range(0, HOST_COUNT).mapToObj(this::startUplink).toList();
+    uplinks.forEach(uplink -> uplink.setHostCount(1_000_000));
+    answerForOneSecond(uplinks, true);
+    sentMessageCount = 0;
+    scheduler.runFor(Duration.ofSeconds(23));
+    assertThat(sentMessageCount).isZero();
+    scheduler.runFor(Duration.ofSeconds(4));
+    assertThat(sentMessageCount).isBetween(HOST_COUNT / 20, HOST_COUNT / 5);
+  }
+
+  @Test
+  void probesWithinTenSecondsOfAnUnansweredRequestAmongAMillionHosts() {
+    Uplink uplink = startUplink(0);
+    uplink.setHostCount(1_000_000);
+    answerForOneSecond(List.of(uplink), true);
+    uplink.suspectGateway();
+    sentMessageCount = 0;
+    scheduler.runFor(Duration.ofSeconds(10));
+    assertThat(sentMessageCount).isOne();
+  }
+
+  @Test
   void waitsForAQueuedHandshake() {
     Uplink uplink = startUplink(0);
     int gateway = uplink.getGateway();
@@ -165,7 +187,7 @@ class UplinkTest {
   @Test
   void probesSoonAfterARunAndRarelyLater() {
     Uplink uplink = startUplink(0);
-    uplink.setQueueingNanos(0);
+    uplink.setHostCount(0);
     answerForOneSecond(List.of(uplink), true);
     List<Integer> delaySeconds = new ArrayList<>();
     while (delaySeconds.size() < 6) {
@@ -204,7 +226,7 @@ class UplinkTest {
 
   private Uplink startUplink(int host) {
     Uplink uplink = new Uplink(scheduler, network, host, false, () -> {});
-    uplink.setQueueingNanos(Timeouts.computeQueueingNanos(40_000));
+    uplink.setHostCount(40_000);
     uplink.start();
     return uplink;
   }
