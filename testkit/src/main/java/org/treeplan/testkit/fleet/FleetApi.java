@@ -47,17 +47,26 @@ final class FleetApi extends ControlApi {
 
   record Import(PlanOrigin origin, List<LocalDate> dates) {}
 
-  record Status(int pendingRequestCount, int runningCount, int connectedCount) {
+  /**
+   * The state of one or more fleets.
+   *
+   * @param startingCount the homes that have not reached the ledger since their start
+   * @param disconnectedCount those that have no gateway now. After a fault, some are always on
+   *     their way back to their first one
+   */
+  record Status(
+      int pendingRequestCount, int runningCount, int startingCount, int disconnectedCount) {
     @JsonIgnore
     boolean isReady() {
-      return pendingRequestCount == 0 && connectedCount == runningCount;
+      return pendingRequestCount == 0 && startingCount == 0;
     }
 
     Status add(Status other) {
       return new Status(
           pendingRequestCount + other.pendingRequestCount,
           runningCount + other.runningCount,
-          connectedCount + other.connectedCount);
+          startingCount + other.startingCount,
+          disconnectedCount + other.disconnectedCount);
     }
   }
 
@@ -183,7 +192,11 @@ final class FleetApi extends ControlApi {
     return new Status(
         requestCount,
         hosts.size(),
-        (int) hosts.stream().filter(host -> host.getQueries().isConnected()).count());
+        (int)
+            hosts.stream()
+                .filter(host -> host.getQueries().getLedgerTimeMillis().isEmpty())
+                .count(),
+        (int) hosts.stream().filter(host -> !host.getQueries().isConnected()).count());
   }
 
   private void damageDevice(String agentId, DeviceFault fault) throws IOException {

@@ -100,7 +100,10 @@ public abstract class FleetCluster extends ClusterClient {
     waitForFleets();
   }
 
-  /** Waits until the fleets have carried out all requests, and every running home is connected. */
+  /**
+   * Waits until the fleets have carried out all requests, and every running home has reached the
+   * ledger.
+   */
   public final void waitForFleets() throws IOException, InterruptedException {
     FleetApi.Status reported = fetchStatus();
     Instant reportTime = Instant.now();
@@ -122,8 +125,7 @@ public abstract class FleetCluster extends ClusterClient {
 
   /** Returns the number of running homes that have no gateway. */
   public final int countDisconnectedHomes() {
-    FleetApi.Status status = fetchStatus();
-    return status.runningCount() - status.connectedCount();
+    return fetchStatus().disconnectedCount();
   }
 
   /** Returns the replicas and the standalone gateways. */
