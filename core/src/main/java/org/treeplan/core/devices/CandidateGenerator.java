@@ -32,7 +32,7 @@ public record CandidateGenerator(
    * Returns distinct candidates, each with one schedule per device.
    *
    * @param keepsSchedules whether every second candidate keeps the tasks that {@code schedules}
-   *     completes, so that a revision changes no more than it must
+   *     completes, and runs the others near their planned time, so that a revision changes no more than it must
    */
   public List<int[][]> generateCandidates(long seed, boolean keepsSchedules) {
     var seeds = new SplittableRandom(seed);
@@ -44,10 +44,11 @@ public record CandidateGenerator(
         attempt++) {
       SplittableRandom random = seeds.split();
       PriceCurve prices = PriceCurve.drawPrices(baseWatts, random);
+      boolean isNear = keepsSchedules && attempt % 2 == 0;
       int[][] candidate =
           createCandidate(
-              keepsSchedules && attempt % 2 == 0,
-              (task, schedule) -> task.writeCheapest(schedule, nowMinute, prices, random));
+              isNear,
+              (task, schedule) -> task.writeCheapest(schedule, nowMinute, isNear ? prices.discountMinutes(schedules[task.device()]) : prices, random));
       if (candidates.stream().noneMatch(other -> Arrays.deepEquals(other, candidate))) {
         candidates.add(candidate);
       }

@@ -1,5 +1,6 @@
 package org.treeplan.node.hostapi;
 
+import java.util.stream.DoubleStream;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Optional;
@@ -26,9 +27,10 @@ import org.treeplan.protocol.member.Candidates;
 record CandidateChooser(
     Eligibility eligibility,
     Function<Candidates, Instruction> rule,
+    Optional<KnownRound> round,
     Optional<KnownRound> nextRound,
     LongSupplier nightSeed) {
-  /** The mean weight of a night's distance from the instructed one, against its price. */
+  /** The mean weight of a plan's distance from the instructed one, against its price. */
   private static final double DISTANCE_WEIGHT = 0.3;
 
   /**
@@ -65,9 +67,7 @@ record CandidateChooser(
 
   /**
    * Returns the candidates that keep the night of {@code served}. If a revision has none, it
-   * returns those with the night x that has the least {@code p.x / |p| + w |x - served|}, for the
-   * next date's prices p without their mean. The weight w is private noise, so that homes do not
-   * herd.
+   * returns those with the night of the plan x that has the least {@code p.x + w |x - served|}. Each date's prices p have a mean of 0 and a norm of 1. The weight w is private noise, so that homes do not herd.
    */
   private int[] selectNight(int[] eligible, PlanCurve served, KnownRound next) {
     int[] sharing = eligibility.selectSharingNight(eligible, served);
@@ -75,8 +75,11 @@ record CandidateChooser(
       return sharing;
     }
     int slotSeconds = eligibility.slotSeconds();
-    double[] prices = computeCenteredPrices(next);
-    int[] current = eligibility.dates().extractNight(served).power().computeSlotMeans(slotSeconds);
+    int daySlotCount = eligibility.dates().day().getSlotCount();
+    double[] dayPrices = round.map(CandidateChooser::computeCenteredPrices).orElse(new double[0]);
+    double[] prices =
+        DoubleStream.concat(Arrays.stream(Arrays.copyOf(dayPrices, daySlotCount)), Arrays.stream(computeCenteredPrices(next))).toArray();
+    int[] current = served.power().computeSlotMeans(slotSeconds);
     double weight =
         DISTANCE_WEIGHT * (0.5 + new SplittableRandom(nightSeed.getAsLong()).nextDouble());
     int best =
@@ -85,12 +88,11 @@ record CandidateChooser(
             .min(
                 Comparator.comparingDouble(
                     index -> {
-                      int[] night =
-                          eligibility.getNight(index).power().computeSlotMeans(slotSeconds);
+                      int[] watts = eligibility.version().getPlans().getWatts(index);
                       double cost = 0;
                       double squares = 0;
-                      for (int slot = 0; slot < night.length; slot++) {
-                        double change = night[slot] - (slot < current.length ? current[slot] : 0.0);
+                      for (int slot = 0; slot < watts.length; slot++) {
+                        double change = watts[slot] - (slot < current.length ? current[slot] : 0.0);
                         cost += slot < prices.length ? prices[slot] * change : 0;
                         squares += change * change;
                       }

@@ -18,7 +18,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.Period;
 import java.time.ZonedDateTime;
-import java.time.zone.ZoneRules;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -214,7 +213,7 @@ public final class JsonPlans {
     if (duration.equals(Duration.ofDays(1))
         && !durationText.matches("P1DT[1-9].*")
         && day.hasTransition()
-        && precedesTransition(start)) {
+        && start.equals(day.getStart())) {
       throw timeline.createMismatchError(
           "ignore the daylight saving time transition (send the day's own hours, or 25 hours or more)",
           day);
@@ -232,12 +231,6 @@ public final class JsonPlans {
                   double value = sign * InputText.parseNumber(cells.get(slot));
                   return PlanValues.checkWatts(unit.convertToWatts(value, stepSeconds), maxWatts);
                 }));
-  }
-
-  private boolean precedesTransition(Instant start) {
-    ZoneRules rules = day.timeZone().getRules();
-    return !start.isAfter(day.getStart())
-        || !rules.getOffset(start).equals(rules.getOffset(start.plus(Duration.ofDays(1))));
   }
 
   /**

@@ -654,6 +654,21 @@ class NightLoadsTest extends HomeRoutesFixture {
         .doesNotContain("overlap=replace");
   }
 
+  @Test
+  void theHostDoesNotEscapeADearNightIntoADearerEvening() throws IOException {
+    putPlans(TODAY, -1, 26);
+    ledger.setTotalWatts(IntStream.range(0, 144).mapToLong(slot -> slot >= 72 && slot < 120 ? 1_000_000 : 0).toArray());
+    commitPlan(0);
+    submitPlans(200, TOMORROW, "", planTomorrow().addPower(2, 3, CAR_WATTS));
+    nextLedger.setTotalWatts(IntStream.range(0, 144).mapToLong(slot -> slot < 24 || slot >= 72 ? 1_000_000 : 0).toArray());
+    commitNextPlan(0);
+    setHour(18);
+
+    submitPlans(200, TODAY, "", planCharge(TODAY, 18, DEVICE, 19, 20), planCharge(TODAY, 18, DEVICE, 26, 27));
+
+    assertChargingHours(26, 27);
+  }
+
   private int fetchWatts(int slot) {
     return api.getInstructions().listSlots(AGENT, TOMORROW.date()).get(slot).watts();
   }

@@ -133,6 +133,17 @@ class PlannerRecipesTest extends HomeRoutesFixture {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"2027-03-28,-0.5", "2027-03-28,0.5", "2027-10-31,1.5"})
+  void aRollingScheduleOf24HoursMayContainAClockChange(LocalDate date, double hour) throws IOException {
+    var day = new DeliveryDay(date, ZONE, 900);
+    setTime(day.getStart().plusSeconds((long) (3600 * hour)));
+
+    submitPlans(200, day, "?elapsed=ignore&overlap=replace", new PlanBuilder(day, hour, hour + 24));
+
+    assertThat(fetchSlots(day)).hasSize(day.getSlotCount());
+  }
+
   /** At 14:00, dry runs plan from then until the noon after the delivery day. */
   @Test
   void theDailyEmhassRecipeRunsEachLoadOnce() throws IOException {
