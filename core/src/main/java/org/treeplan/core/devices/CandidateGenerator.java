@@ -32,7 +32,8 @@ public record CandidateGenerator(
    * Returns distinct candidates, each with one schedule per device.
    *
    * @param keepsSchedules whether every second candidate keeps the tasks that {@code schedules}
-   *     completes, and runs the others near their planned time, so that a revision changes no more than it must
+   *     completes, and runs the others near their planned time, so that a revision changes no more
+   *     than it must
    */
   public List<int[][]> generateCandidates(long seed, boolean keepsSchedules) {
     var seeds = new SplittableRandom(seed);
@@ -48,7 +49,12 @@ public record CandidateGenerator(
       int[][] candidate =
           createCandidate(
               isNear,
-              (task, schedule) -> task.writeCheapest(schedule, nowMinute, isNear ? prices.discountMinutes(schedules[task.device()]) : prices, random));
+              (task, schedule) ->
+                  task.writeCheapest(
+                      schedule,
+                      nowMinute,
+                      isNear ? prices.discountMinutes(schedules[task.device()]) : prices,
+                      random));
       if (candidates.stream().noneMatch(other -> Arrays.deepEquals(other, candidate))) {
         candidates.add(candidate);
       }

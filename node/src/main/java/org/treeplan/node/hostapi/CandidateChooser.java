@@ -1,12 +1,12 @@
 package org.treeplan.node.hostapi;
 
-import java.util.stream.DoubleStream;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import org.treeplan.core.optimize.RecommendationChooser;
 import org.treeplan.node.plans.Eligibility;
@@ -67,7 +67,9 @@ record CandidateChooser(
 
   /**
    * Returns the candidates that keep the night of {@code served}. If a revision has none, it
-   * returns those with the night of the plan x that has the least {@code p.x + w |x - served|}. Each date's prices p have a mean of 0 and a norm of 1. The weight w is private noise, so that homes do not herd.
+   * returns those with the night of the plan x that has the least {@code p.x + w |x - served|}.
+   * Each date's prices p have a mean of 0 and a norm of 1. The weight w is private noise, so that
+   * homes do not herd.
    */
   private int[] selectNight(int[] eligible, PlanCurve served, KnownRound next) {
     int[] sharing = eligibility.selectSharingNight(eligible, served);
@@ -78,7 +80,10 @@ record CandidateChooser(
     int daySlotCount = eligibility.dates().day().getSlotCount();
     double[] dayPrices = round.map(CandidateChooser::computeCenteredPrices).orElse(new double[0]);
     double[] prices =
-        DoubleStream.concat(Arrays.stream(Arrays.copyOf(dayPrices, daySlotCount)), Arrays.stream(computeCenteredPrices(next))).toArray();
+        DoubleStream.concat(
+                Arrays.stream(Arrays.copyOf(dayPrices, daySlotCount)),
+                Arrays.stream(computeCenteredPrices(next)))
+            .toArray();
     int[] current = served.power().computeSlotMeans(slotSeconds);
     double weight =
         DISTANCE_WEIGHT * (0.5 + new SplittableRandom(nightSeed.getAsLong()).nextDouble());

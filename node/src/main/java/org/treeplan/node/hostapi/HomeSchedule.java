@@ -142,7 +142,8 @@ record HomeSchedule(ClusterConfig cluster, HostQueries host, PlanStore store, Ro
     var chooser =
         new CandidateChooser(
             eligibility,
-            candidates -> applyRound(agent, round, candidates), round,
+            candidates -> applyRound(agent, round, candidates),
+            round,
             findRound(createDay(day.date().plusDays(1))),
             () -> agent.toIdentity().deriveNightSeed(day.date().toString()));
 

@@ -395,12 +395,8 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
     PlanCurve inherited =
         schedule
             .findPlan(agent, day)
-            .flatMap(
-                plan ->
-                    plan.getVersion()
-                        .getTerms()
-                        .carryOver()
-                        .map(current -> current.findReplacedRuns(plan.curve())))
+            .flatMap(plan -> plan.getVersion().getTerms().carryOver())
+            .map(CarryOver::findReplacedRuns)
             .orElse(PlanCurve.EMPTY);
     return CarryOver.create(
             previous.map(plan -> plan.getNight(Optional.empty())), agent.powerLimitWatts())

@@ -53,19 +53,11 @@ public record CarryOver(
         isReplaced);
   }
 
-  /**
-   * Returns the coverage of the night's runs that this date has replaced in {@code instruction}.
-   */
-  public PlanCurve findReplacedRuns(PlanCurve instruction) {
+  /** Returns the coverage of the night's runs that this date has replaced. */
+  public PlanCurve findReplacedRuns() {
     return selectRuns(
         getCurve(night),
-        (name, run) ->
-            run.findDifference(getNightSeries(name), 0, run.getEndSecond()).isPresent()
-                && !instruction
-                    .getSeries(name)
-                    .crop(0, getCurve(night).getEndSecond())
-                    .listRuns()
-                    .contains(run));
+        (name, run) -> run.findDifference(getNightSeries(name), 0, run.getEndSecond()).isPresent());
   }
 
   /**

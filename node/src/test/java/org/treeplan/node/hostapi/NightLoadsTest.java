@@ -657,16 +657,39 @@ class NightLoadsTest extends HomeRoutesFixture {
   @Test
   void theHostDoesNotEscapeADearNightIntoADearerEvening() throws IOException {
     putPlans(TODAY, -1, 26);
-    ledger.setTotalWatts(IntStream.range(0, 144).mapToLong(slot -> slot >= 72 && slot < 120 ? 1_000_000 : 0).toArray());
+    ledger.setTotalWatts(
+        IntStream.range(0, 144)
+            .mapToLong(slot -> slot >= 72 && slot < 120 ? 1_000_000 : 0)
+            .toArray());
     commitPlan(0);
     submitPlans(200, TOMORROW, "", planTomorrow().addPower(2, 3, CAR_WATTS));
-    nextLedger.setTotalWatts(IntStream.range(0, 144).mapToLong(slot -> slot < 24 || slot >= 72 ? 1_000_000 : 0).toArray());
+    nextLedger.setTotalWatts(
+        IntStream.range(0, 144)
+            .mapToLong(slot -> slot < 24 || slot >= 72 ? 1_000_000 : 0)
+            .toArray());
     commitNextPlan(0);
     setHour(18);
 
-    submitPlans(200, TODAY, "", planCharge(TODAY, 18, DEVICE, 19, 20), planCharge(TODAY, 18, DEVICE, 26, 27));
+    submitPlans(
+        200,
+        TODAY,
+        "",
+        planCharge(TODAY, 18, DEVICE, 19, 20),
+        planCharge(TODAY, 18, DEVICE, 26, 27));
 
     assertChargingHours(26, 27);
+  }
+
+  @Test
+  void aRunStaysReplacedByAnEqualOne() throws IOException {
+    putPlans(TODAY, -1, 26);
+    putPlans(TOMORROW, REPLACE, -1, 2, 13);
+    putPlans(TOMORROW, -1, 2, 14);
+    assertChargingHours(26);
+
+    commitNextPlan(1);
+
+    assertChargingHours(38);
   }
 
   private int fetchWatts(int slot) {

@@ -135,7 +135,8 @@ class PlannerRecipesTest extends HomeRoutesFixture {
 
   @ParameterizedTest
   @CsvSource({"2027-03-28,-0.5", "2027-03-28,0.5", "2027-10-31,1.5"})
-  void aRollingScheduleOf24HoursMayContainAClockChange(LocalDate date, double hour) throws IOException {
+  void aRollingScheduleOf24HoursMayContainAClockChange(LocalDate date, double hour)
+      throws IOException {
     var day = new DeliveryDay(date, ZONE, 900);
     setTime(day.getStart().plusSeconds((long) (3600 * hour)));
 
