@@ -13,7 +13,7 @@ import org.treeplan.core.optimize.Vectors;
  * that rule a sample of cohorts predicts the answer of all others.
  *
  * <pre>
- * COOLING -> SWEEPING -> CORRECTING;  CORRECTING -> SWEEPING, after an update or a return
+ * COOLING -> SETTLING -> SWEEPING -> CORRECTING;  CORRECTING -> SWEEPING, after an update or a return
  * </pre>
  *
  * <p>The constants were fitted (journal/1500-sampled-annealing.md). Published scalars are rounded,
@@ -23,6 +23,8 @@ final class Annealer {
   enum Stage {
     /** Lowers the temperature on a sample, whose change is extrapolated to the whole roster. */
     COOLING,
+    /** Keeps a small sample at the final temperature, which saves polls of all cohorts. */
+    SETTLING,
     /** Polls every cohort at the final temperature. */
     SWEEPING,
     /** Levels the total with the fewest cohorts for which a short step suffices. */
@@ -32,11 +34,14 @@ final class Annealer {
   /** The cohorts that learn the prices. */
   private static final double SAMPLE_COHORT_COUNT = 44;
 
+  /** The iterations of settling per factor e by which the roster exceeds the sample. */
+  private static final double SETTLING_RATE = 1.3;
+
   /** A correction needs no fewer, because the root opens this many pools without a collector. */
   private static final int MIN_COHORT_COUNT = 12;
 
   /** A correction polls at least this share of the last one's cohorts. */
-  private static final double MIN_SHRINK_SHARE = 0.62;
+  private static final double MIN_SHRINK_SHARE = 0.52;
 
   /** The first temperature in mean prices: at the default plans, and after a descent. */
   private static final double COLD_START_TEMPERATURE = 0.5;
@@ -72,13 +77,13 @@ final class Annealer {
   private static final double MAX_STEP = 0.7;
 
   private static final double MAX_FINAL_STEP = 2;
-  private static final double CORRECTION_STEP = 0.26;
+  private static final double CORRECTION_STEP = 0.33;
 
   /** The covariance from a step of length 1, relative to that of all homes' choices. */
   private static final double COVARIANCE_PER_STEP = 1.3;
 
   /** The scale of the Hessian is the observed one, within this factor of the expected one. */
-  private static final double MAX_SCALE_ERROR = 5;
+  private static final double MAX_SCALE_ERROR = 8;
 
   /** No change below this share of a typical one is frozen. */
   private static final double MIN_FREEZE_SHARE = 0.15;
@@ -125,6 +130,7 @@ final class Annealer {
   private double sweepGain;
 
   private boolean hasMissedGain;
+  private int settlingCount;
 
   /** The last prices that all cohorts have answered. */
   private LogitPoint sweptPoint;
@@ -200,7 +206,7 @@ final class Annealer {
 
   /** Returns whether this object has completed a cooling, whose prices {@link #startSweep} uses. */
   boolean hasCooled() {
-    return stage != Stage.COOLING;
+    return stage == Stage.SWEEPING || stage == Stage.CORRECTING;
   }
 
   /**
@@ -283,7 +289,7 @@ final class Annealer {
 
   /** Returns whether all homes follow the final temperature and comfort price. */
   boolean isCold() {
-    return stage != Stage.COOLING && !hasMissedGain;
+    return hasCooled() && !hasMissedGain;
   }
 
   boolean hasSmallestSample() {
@@ -333,7 +339,7 @@ final class Annealer {
     if (stage != Stage.CORRECTING && sample.isComplete()) {
       recordSweep(weights, offered);
     }
-    for (int zone = 0; zone < expected.length && stage == Stage.COOLING; zone++) {
+    for (int zone = 0; zone < expected.length && !hasCooled(); zone++) {
       expected[zone] =
           Vectors.interpolate(baseFeatures[zone], expected[zone], 1 / getMovingShare(zone));
     }
@@ -349,10 +355,10 @@ final class Annealer {
             hessian.computeMatrix(Features.combineRows(weights, sizeShares), gains.stepGain()),
             sizeShares,
             Arrays.stream(zoneSizes).sum());
-    if (stage == Stage.COOLING) {
-      coolModel(model, watts, Features.sumRows(expected), initialCost);
-    } else {
-      correctModel(model, watts);
+    switch (stage) {
+      case COOLING -> coolModel(model, watts, Features.sumRows(expected), initialCost);
+      case SETTLING -> settleModel(model, watts);
+      case SWEEPING, CORRECTING -> correctModel(model, watts);
     }
   }
 
@@ -430,13 +436,29 @@ final class Annealer {
     if (hasFinalComfort
         && point.temperature() <= TEMPERATURE_TOLERANCE * finalTemperature
         && step.length() < MAX_FINAL_STEP) {
-      extrapolateBoundPrices(model, zoneWatts);
-      stage = Stage.SWEEPING;
-      if (!sample.isComplete() || punctualShare < 1) {
-        clock -= redrawnShare;
-        redrawnShare = 0;
-        startSweep(true);
-      }
+      stage = Stage.SETTLING;
+      settlingCount = (int) (-SETTLING_RATE * StrictMath.log(sample.computePolledShare()));
+      sweepIfSettled(model, zoneWatts);
+    }
+  }
+
+  private void settleModel(LogitModel model, double[][] zoneWatts) {
+    takeStep(
+        model, model.solveStep(zoneWatts, zone -> 1, point.comfortPrice(), point.temperature()), 1);
+    settlingCount--;
+    sweepIfSettled(model, zoneWatts);
+  }
+
+  private void sweepIfSettled(LogitModel model, double[][] zoneWatts) {
+    if (settlingCount > 0) {
+      return;
+    }
+    extrapolateBoundPrices(model, zoneWatts);
+    stage = Stage.SWEEPING;
+    if (!sample.isComplete() || punctualShare < 1) {
+      clock -= redrawnShare;
+      redrawnShare = 0;
+      startSweep(/* awaitsSlowHomes= */ true);
     }
   }
 

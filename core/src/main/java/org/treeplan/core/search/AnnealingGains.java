@@ -13,8 +13,9 @@ record AnnealingGains(double stepGain, double keptShare, double redrawRate, doub
   static AnnealingGains select(Annealer.Stage stage) {
     return switch (stage) {
       case COOLING -> new AnnealingGains(1.1, 0.25, 2.5, 40);
-      case SWEEPING -> new AnnealingGains(0.8, 0.9, 0.7, 2);
-      case CORRECTING -> new AnnealingGains(0.8, 0.9, 0.4, 1.8);
+      case SETTLING -> new AnnealingGains(0.8, 0.9, 0.5, 20);
+      case SWEEPING -> new AnnealingGains(0.8, 0.7, 0.7, 2);
+      case CORRECTING -> new AnnealingGains(0.8, 0.8, 0.4, 1.8);
     };
   }
 }

@@ -67,7 +67,7 @@ record AnnealingPolicy(
 
   private final class AnnealingStep implements SignalPolicy.Step {
     private final CohortSample sample = annealer.getSample();
-    private final Annealer.Stage stage = annealer.getStage();
+    private final boolean hasCooled = annealer.hasCooled();
     private final boolean isAwaited = annealer.isAwaited();
     private final boolean isCold = annealer.isCold();
     private final LogitPoint point = annealer.getPoint();
@@ -164,12 +164,12 @@ record AnnealingPolicy(
 
     @Override
     public AnnealingStatus getAnnealingStatus() {
-      boolean hasCooledNow = stage == Annealer.Stage.COOLING && annealer.hasCooled();
+      boolean hasCooledNow = !hasCooled && annealer.hasCooled();
       if (annealer.lacksProposals()
           || (hasCooledNow && costTerms.hasBindingLimits(annealer.getPoint().prices()))) {
         return AnnealingStatus.UNUSABLE;
       }
-      if (stage == Annealer.Stage.COOLING || !annealer.isCold()) {
+      if (!hasCooled || !annealer.isCold()) {
         return AnnealingStatus.COOLING;
       }
       return annealer.hasSmallestSample() ? AnnealingStatus.CONVERGING : AnnealingStatus.COLD;

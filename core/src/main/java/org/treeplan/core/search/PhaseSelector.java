@@ -28,7 +28,7 @@ final class PhaseSelector {
   private static final int MAX_UNMOVED_COUNT = 3;
 
   /** An annealing takes over from a descent at this estimated gap. */
-  private static final double ANNEALING_START_GAP = 0.01;
+  private static final double ANNEALING_START_GAP = 0.008;
 
   /**
    * Slow homes answer a descent with stale moves. With more of them an annealing is faster, because

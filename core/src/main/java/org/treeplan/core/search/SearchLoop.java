@@ -21,6 +21,12 @@ public final class SearchLoop {
   /** A smaller rise of the reply count is the chance of slow homes, and no return. */
   private static final double MIN_REPLY_RISE = 0.05;
 
+  /**
+   * The total of a cooling has a high local cost, which no later one with a slightly higher peak
+   * could replace. So it must improve on the best by this share of the saving.
+   */
+  private static final double MIN_HOT_GAIN_SHARE = 0.005;
+
   private final SearchProblem problem;
   private final Certifier certifier;
   private final PhaseSelector phases;
@@ -33,6 +39,7 @@ public final class SearchLoop {
 
   private SignalPolicy.@Nullable Step step;
   private boolean hasApproved;
+  private boolean isWithheld;
   private boolean hasEndedPhase;
   private double recentReplyCount = Double.NaN;
 
@@ -162,6 +169,9 @@ public final class SearchLoop {
     boolean isAnnealing = phases.getSchedule().phase() == Schedule.Phase.ANNEALING;
     double replyCount = isAnnealing ? outcome.activeAgentCount() : outcome.replyCount();
     zoneTotals = copyTotals(outcome.zoneTotals());
+    boolean isHot =
+        isAnnealing && getStep().getAnnealingStatus() == SignalPolicy.AnnealingStatus.COOLING;
+    isWithheld = isHot && gainsLittle(problem.computeCost(zoneTotals));
     Optional<ApproximateCost> cost =
         Optional.of(problem.computeCost(zoneTotals)).filter(unused -> permitsRound(zoneTotals));
     if (cost.filter(value -> value.compareTo(phases.getProgress().best()) < 0).isPresent()) {
@@ -284,6 +294,7 @@ public final class SearchLoop {
   /** Continues with the current prices from totals that have changed without a move. */
   public void replaceTotals(List<long[]> newTotals) {
     zoneTotals = copyTotals(newTotals);
+    isWithheld = false;
     minimumGain.recordNewPlans();
     policy.recordUpdate();
     certifier.discardProofs();
@@ -317,13 +328,14 @@ public final class SearchLoop {
   }
 
   /**
-   * Returns false if {@code totals} make the worst slot of a violated limit worse, or lack the
-   * {@link MinimumGain}.
+   * Returns false if the working {@code totals} make the worst slot of a violated limit worse, lack
+   * the {@link MinimumGain}, or are from a cooling that has gained little.
    */
   public boolean permitsRound(List<long[]> totals) {
     return problem.settings().isClassic()
         || (limits.stream().allMatch(limit -> limit.permitsRound(totals))
-            && minimumGain.permitsRound(totals));
+            && minimumGain.permitsRound(totals)
+            && !isWithheld);
   }
 
   /** Returns the phase of the next iteration and its rule for slow homes, for a log. */
@@ -346,6 +358,12 @@ public final class SearchLoop {
 
   public SearchState getState() {
     return new SearchState(phases.getState(), certifier.getState(), policy.getState());
+  }
+
+  private boolean gainsLittle(ApproximateCost cost) {
+    Progress progress = phases.getProgress();
+    return progress.best().meetsLimits()
+        && progress.best().value() - cost.value() < MIN_HOT_GAIN_SHARE * progress.computeSaving();
   }
 
   private SignalPolicy.Step getStep() {
