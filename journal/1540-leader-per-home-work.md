@@ -5,7 +5,7 @@
 The design review measured 3.7 us of the leader's thread per home and iteration. At 1,000,000 homes that is 3.7 s per poll, and an iteration that polls a sample still paid for scans of the whole roster.
 
 The simulator was the wrong instrument: at 400,000 agents it needs 13 GB and spends its minutes in the homes and the checkers. I drove the real coordinator and ledger state with scripted gateways and roles instead:
-1,000,000 homes at 64 gateways, zero masks, and a fixed list of orders. It counts the wall time of the leader's tasks, without the codec, which other threads run now.
+1,000,000 homes at 64 gateways, zero masks, and a fixed list of orders. It counts the wall time of the leader's tasks, without the codec.
 
 | ms of the leader's thread, three runs each | eb5c766a | f5eb15ca: the changes below | later that day, with attendance in slices and one pass per update |
 | --- | --- | --- | --- |
@@ -31,6 +31,10 @@ The leader's traffic in a full move fell from 120 MB out and 200 MB in to 96 and
 | About 512 cohorts at most | 64 gateways and 1,953 cohorts gave 125,000 partial sums of 8 replies per poll; 512 cohorts give a quarter |
 
 Larger cohorts cost a holder 1,953 key agreements (0.12 s on a server core) and 39 KB per iteration. The search wants 70 separate sums in a sample of 40,000 homes, so they grow only beyond 262,144 homes.
+
+On a cluster with 1,000,000 homes, the leader then took 1.4 s between round 0's poll and its check, against 0.1-0.3 s in a full move. I guessed the three lists of keys per cohort, and shared them: no measurable gain
+(2,104-2,724 ms for the update before, 2,060-2,205 after). Encoding 3 million records was the larger part, which the scripted run leaves out. As two columns, the 1,536 tasks take 166-198 ms to encode instead of 637-770, and 47-72 ms to decode
+instead of 583-643 (three alternating runs of the codec alone).
 
 ## What I did not do
 

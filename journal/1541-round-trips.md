@@ -32,6 +32,9 @@ I had told others that the merge was coming before I saw the first row.
 - **Forwarding is a tree with a fan-in of 96.** Round 0 is one pool, so one holder received 1 KB from each of 1,953 cohorts, and with a lookahead the collector as many pads. With 488 cohorts, the second round of forwarding took 0.1 s.
 - **Masks are released as a seed and a remainder.** The holder seals a 32-byte seed to the collector, and returns its masks less that seed's expansion in the clear. The coordinator subtracts those.
   A collector's input falls from four vectors per pool to one and three seeds. Without this, a root that opens 12 pools would pass 2 MB in about 45 iterations.
+- **An update forwards while its check awaits slow holders.** Under field conditions at 40,000 homes, some of the 234 holders are delayed in either step. In one simulated seed, the gate's update took 1,551 ms before and 692 ms after.
+  Other changes lay between the two, and the second happened to have no slow holder in its forwarding, so the gain is at most that. It costs one more step of forwarding whenever a holder was slow.
+- **An update's roll call skips homes whose only news is their own update.** After round 0 and a sampled move, it had awaited all 1,000,000 homes for 9-14 s, for the sake of 60-452.
 
 Sending the holders their keys during the poll was also considered. It would hide 0.7 s of a fleet's round 0 only if its homes had idle threads, and a scheduled run has agreed them in its dry runs. Not built.
 
@@ -40,5 +43,17 @@ With seeds, the root could open all 78 pools of 40,000 homes itself, for 1.4 tim
 ## What stands in the way
 
 At 16,000 homes on 12 shared cores (d2d9aca4, warm, one run), the first move began 3.9 s after the opening, and a move took 630 ms: the poll 280 and four steps of 87. The leader's own share was under 10 ms.
-Half of each step is the benchmark's 40 ms between the leader and the gateways. Under field conditions, the gate's update waits for the slowest of 234 holders twice, 0.5 s in the check and 0.9 s in forwarding.
-Starting to forward when the prompt holders have answered would overlap the two.
+Half of each step is the benchmark's 40 ms between the leader and the gateways.
+
+At 1,000,000 homes on 64 gateways (c7b35ec6), the timelines of two runs divide the moves' time like this:
+
+| seconds | cold run, 25 moves | second run, 29 moves |
+| --- | --- | --- |
+| Polls, until 90% of the gateways had answered | 46.6 | 86.2 |
+| Polls, from then until the last had | 19.9 | 26.1 |
+| Holders, collectors and the root | 21.6 | 29.8 |
+| The leader's own work before the steps | 5.6 | 8.6 |
+| All | 94.8 | 152.6 |
+
+So the next thing to try here is the tail: once 90% of the gateways have answered a move, ask the others to close with what they have. Dropping their replies instead would lose attendance. I left it unbuilt, because the gateways'
+pacing and garbage collection were being changed at the same time, and only a cluster can show what the search loses by it.

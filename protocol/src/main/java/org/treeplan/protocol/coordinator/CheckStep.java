@@ -12,6 +12,7 @@ import org.treeplan.protocol.authority.DropReason;
 import org.treeplan.protocol.message.CohortSum;
 import org.treeplan.protocol.message.LookaheadMode;
 import org.treeplan.protocol.message.Party;
+import org.treeplan.protocol.message.PartyTable;
 import org.treeplan.protocol.message.ReplyLayout;
 import org.treeplan.protocol.message.RoleResult;
 import org.treeplan.protocol.message.RoleTask;
@@ -32,7 +33,7 @@ final class CheckStep {
       int[] lateRows,
       long[] lateAges,
       int[] keyIds,
-      Map<BitSet, List<Party>> keysByRows) {}
+      Map<BitSet, PartyTable> keysByRows) {}
 
   private final IterationContext context;
   private final Attendance attendance;
@@ -98,12 +99,15 @@ final class CheckStep {
         newKeyRows.set(row);
       }
     }
-    List<Party> newKeys =
+    PartyTable newKeys =
         list.keysByRows()
             .computeIfAbsent(
                 newKeyRows,
                 rows ->
-                    rows.stream().mapToObj(row -> attendance.getParty(sum.agents()[row])).toList());
+                    PartyTable.of(
+                        rows.stream()
+                            .mapToObj(row -> attendance.getParty(sum.agents()[row]))
+                            .toList()));
     return new RoleCalls.Assignment(
         list.cohort().holders().get(side),
         new RoleTask.CheckList(

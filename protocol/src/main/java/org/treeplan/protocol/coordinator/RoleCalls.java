@@ -170,7 +170,7 @@ final class RoleCalls {
   }
 
   private static int countNewKeys(RoleTask task) {
-    return task instanceof RoleTask.CheckList list ? list.newKeys().size() : 0;
+    return task instanceof RoleTask.CheckList list ? list.newKeys().getSize() : 0;
   }
 
   private final class StepCall<T extends RoleResult> {

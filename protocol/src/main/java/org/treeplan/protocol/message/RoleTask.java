@@ -33,7 +33,7 @@ public sealed interface RoleTask {
       int[] memberIndexes,
       int[] lateRows,
       long[] lateAges,
-      List<Party> newKeys,
+      PartyTable newKeys,
       BitSet newKeyRows,
       int side)
       implements RoleTask {

@@ -63,7 +63,7 @@ public final class Holder {
     }
     int[] rows =
         list.newKeyRows().stream().filter(row -> row < list.memberIndexes().length).toArray();
-    for (int rank = 0; rank < Math.min(rows.length, list.newKeys().size()); rank++) {
+    for (int rank = 0; rank < Math.min(rows.length, list.newKeys().getSize()); rank++) {
       Party member = list.newKeys().get(rank);
       int memberIndex = list.memberIndexes()[rows[rank]];
       context.runInBackground(() -> agreeKey(list.scope(), member, memberIndex));

@@ -36,6 +36,7 @@ import org.treeplan.protocol.message.LookaheadMode;
 import org.treeplan.protocol.message.MaskedReply;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.Party;
+import org.treeplan.protocol.message.PartyTable;
 import org.treeplan.protocol.message.Poll;
 import org.treeplan.protocol.message.ReplyLayout;
 import org.treeplan.protocol.message.RoleResult;
@@ -209,7 +210,7 @@ final class CohortFixture {
                   memberIndexes,
                   IntStream.range(0, ages.length).toArray(),
                   ages,
-                  keys,
+                  PartyTable.of(keys),
                   rows,
                   side),
               results::add);
