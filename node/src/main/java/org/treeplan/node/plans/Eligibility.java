@@ -1,6 +1,8 @@
 package org.treeplan.node.plans;
 
+import java.lang.ref.SoftReference;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -13,12 +15,41 @@ import org.treeplan.core.plan.PlanSet;
  * @param slotSeconds of the version's plans
  */
 public record Eligibility(PlanVersion version, int slotSeconds, AdjacentDates dates) {
+  /** All that {@link #listExclusions} depends on, besides the version. */
+  private record Query(int slotSeconds, AdjacentDates dates, int followedIndex, int endSecond) {}
+
+  /** The latest result of {@link #listExclusions} for a version. */
+  static final class CachedExclusions {
+    private final Query query;
+    private final Map<Integer, String> reasons;
+
+    private CachedExclusions(Query query, Map<Integer, String> reasons) {
+      this.query = query;
+      this.reasons = reasons;
+    }
+  }
+
   /**
    * Returns why each candidate is not eligible. At least one is.
    *
    * @param followedIndex the candidate that the home has followed until {@code endSecond}, or -1
    */
   public Map<Integer, String> listExclusions(int followedIndex, int endSecond) {
+    if (version.isImported()) {
+      return computeExclusions(followedIndex, endSecond);
+    }
+    var query = new Query(slotSeconds, dates, followedIndex, endSecond);
+    CachedExclusions cached = version.cachedExclusions.get();
+    if (cached == null || !cached.query.equals(query)) {
+      cached =
+          new CachedExclusions(
+              query, Collections.unmodifiableMap(computeExclusions(followedIndex, endSecond)));
+      version.cachedExclusions = new SoftReference<>(cached);
+    }
+    return cached.reasons;
+  }
+
+  private Map<Integer, String> computeExclusions(int followedIndex, int endSecond) {
     var accepted = new TreeMap<Integer, String>();
     version
         .getTerms()

@@ -1,5 +1,6 @@
 package org.treeplan.node.plans;
 
+import java.lang.ref.SoftReference;
 import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -22,6 +23,8 @@ public final class PlanVersion {
   private static final WeakReference<AtomicReferenceArray<@Nullable PlanCurve>> NO_CURVES =
       new WeakReference<>(null);
 
+  private static final SoftReference<Eligibility.CachedExclusions> NO_EXCLUSIONS = new SoftReference<>(null);
+
   private final Submission submitted;
   private final VersionTerms terms;
   private final PlanSet plans;
@@ -29,6 +32,9 @@ public final class PlanVersion {
   /** One request reads each curve dozens of times. An idle host keeps none. */
   private volatile WeakReference<AtomicReferenceArray<@Nullable PlanCurve>> recentCurves =
       NO_CURVES;
+
+  /** One poll of the page or of MQTT asks for the same ones about six times. Only {@link Eligibility} uses it. */
+  volatile SoftReference<Eligibility.CachedExclusions> cachedExclusions = NO_EXCLUSIONS;
 
   public PlanVersion(Submission submitted, VersionTerms terms) {
     this.submitted = submitted;

@@ -2,8 +2,17 @@
 
 const MISSING = "–";
 
+const formatters = new Map();
+
+/** Creating a formatter takes far longer than using one, and a render uses hundreds. */
+function getFormatter(Formatter, locale, options) {
+  const key = JSON.stringify([Formatter.name, options]);
+  if (!formatters.has(key)) formatters.set(key, new Formatter(locale, options));
+  return formatters.get(key);
+}
+
 function formatNumber(value, options = {}) {
-  return Number.isFinite(value) ? value.toLocaleString("en-US", options) : MISSING;
+  return Number.isFinite(value) ? getFormatter(Intl.NumberFormat, "en-US", options).format(value) : MISSING;
 }
 
 function formatCount(count, noun) {
@@ -38,7 +47,8 @@ function formatDuration(millis) {
 }
 
 function formatTime(instant, timeZone, options = { dateStyle: "medium", timeStyle: "short" }) {
-  return new Date(instant).toLocaleString("en-GB", { timeZone, ...options });
+  const date = new Date(instant);
+  return Number.isNaN(date.getTime()) ? MISSING : getFormatter(Intl.DateTimeFormat, "en-GB", { timeZone, ...options }).format(date);
 }
 
 /** Adds the UTC offset to a time of day that occurs twice, when the clocks go back. */

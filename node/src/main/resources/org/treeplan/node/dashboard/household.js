@@ -148,7 +148,8 @@ async function pollHost() {
   const [result] = await Promise.allSettled([fetchOverview()]);
   if (generation !== pollGeneration) return;
   clearTimeout(pollTimer);
-  pollTimer = setTimeout(pollHost, POLL_MILLIS);
+  // A hidden page resumes when it becomes visible.
+  pollTimer = setTimeout(() => (document.hidden && session.overview) || pollHost(), POLL_MILLIS);
   showStaleness(result.reason?.message);
   if (result.reason?.status === 401) signOut(`Not signed in: ${result.reason.message}.`);
   if (result.value) {
