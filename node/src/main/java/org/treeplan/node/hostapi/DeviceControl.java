@@ -45,6 +45,12 @@ public final class DeviceControl {
     return devices.stream().map(device -> describeDevice(device, slots, now)).toList();
   }
 
+  /** Covers the agent's instructions and devices, except the energy that a session still needs. */
+  public ChangeStamp createChangeStamp(AgentConfig agent) {
+    return ChangeStamp.create(schedule, agent)
+        .withInput(planner.devices().findDevices(agent.number()));
+  }
+
   public DeviceState getDevice(AgentConfig agent, String name) {
     return describeDevice(requireDevice(getHome(agent), name), listSlots(agent), schedule.getNow());
   }

@@ -17,6 +17,7 @@ import org.treeplan.node.config.AgentConfig;
 import org.treeplan.node.config.HostConfig;
 import org.treeplan.node.config.MqttConfig;
 import org.treeplan.node.devices.DeviceState;
+import org.treeplan.node.hostapi.ChangeStamp;
 import org.treeplan.node.hostapi.DeviceControl;
 import org.treeplan.node.hostapi.InstructionReader;
 import org.treeplan.protocol.host.HostQueries;
@@ -42,12 +43,14 @@ public final class MqttPublisher implements AutoCloseable {
   private final Discovery discovery;
   private final Map<Integer, CommandQueue> commandsByAgent = new HashMap<>();
   private final Map<Integer, List<DeviceState>> devicesByAgent = new HashMap<>();
+  private final Map<Integer, ChangeStamp> stampsByAgent = new HashMap<>();
   private final AtomicBoolean needsDiscovery = new AtomicBoolean();
   private final Map<String, String> publishedPayloads = new HashMap<>();
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(task -> new Thread(task, "mqtt-publisher"));
   private int pollsUntilRepeat;
   private boolean hasRetainedDocuments;
+  private boolean wasConnected;
 
   private MqttPublisher(
       MqttConfig config,
@@ -169,12 +172,27 @@ public final class MqttPublisher implements AutoCloseable {
       publishedPayloads.clear();
       pollsUntilRepeat = POLLS_PER_REPEAT;
     }
+    boolean isConnected = host.isConnected();
     for (AgentConfig agent : listEnrolledAgents()) {
-      publishChanges(EntityStates.readPayloads(agent, instructions, host.isConnected()));
-      publishDevices(agent);
+      if (updateStamp(agent) || includesUnchanged || isConnected != wasConnected) {
+        publishChanges(EntityStates.readPayloads(agent, instructions, isConnected));
+        publishDevices(agent);
+      }
       getCommands(agent)
           .findLastResult()
           .ifPresent(result -> publishChanges(EntityStates.formatCommand(agent, result)));
+    }
+    wasConnected = isConnected;
+  }
+
+  /** Returns whether the agent's states may have changed since the previous call. */
+  private boolean updateStamp(AgentConfig agent) {
+    try {
+      ChangeStamp stamp = devices.createChangeStamp(agent);
+      return !stamp.equals(stampsByAgent.put(agent.number(), stamp));
+    } catch (RefusedException unreadable) {
+      stampsByAgent.remove(agent.number());
+      return true;
     }
   }
 

@@ -23,7 +23,8 @@ public final class PlanVersion {
   private static final WeakReference<AtomicReferenceArray<@Nullable PlanCurve>> NO_CURVES =
       new WeakReference<>(null);
 
-  private static final SoftReference<Eligibility.CachedExclusions> NO_EXCLUSIONS = new SoftReference<>(null);
+  private static final SoftReference<Eligibility.CachedExclusions> NO_EXCLUSIONS =
+      new SoftReference<>(null);
 
   private final Submission submitted;
   private final VersionTerms terms;
@@ -33,7 +34,10 @@ public final class PlanVersion {
   private volatile WeakReference<AtomicReferenceArray<@Nullable PlanCurve>> recentCurves =
       NO_CURVES;
 
-  /** One poll of the page or of MQTT asks for the same ones about six times. Only {@link Eligibility} uses it. */
+  /**
+   * One poll of the page or of MQTT asks for the same ones about six times. Only {@link
+   * Eligibility} uses it.
+   */
   volatile SoftReference<Eligibility.CachedExclusions> cachedExclusions = NO_EXCLUSIONS;
 
   public PlanVersion(Submission submitted, VersionTerms terms) {

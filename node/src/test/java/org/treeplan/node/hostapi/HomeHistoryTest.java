@@ -11,7 +11,9 @@ import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -48,6 +50,7 @@ class HomeHistoryTest extends HomeRoutesFixture {
   private record Schedule(int[] watts, int[][] setpoints) {}
 
   private final List<String> history = new ArrayList<>();
+  private final Map<ChangeStamp, List<String>> payloadsByStamp = new HashMap<>();
   private final List<DeliveryDay> days = new ArrayList<>();
   private final int[] runCounts = new int[DAY_COUNT];
 
@@ -348,8 +351,11 @@ class HomeHistoryTest extends HomeRoutesFixture {
     Endpoint unused = Endpoint.createLoopback(1);
     var cluster =
         new ClusterConfig(List.of(new ClusterConfig.Replica(unused, unused, unused)), ZONE, 900);
-    new ViewChecker(AGENT, api.getInstructions(), new HomeSchedule(cluster, host, store, rounds))
-        .checkViews(history);
+    var checker =
+        new ViewChecker(
+            AGENT, api.getInstructions(), new HomeSchedule(cluster, host, store, rounds));
+    checker.checkViews(history);
+    checker.checkStamp(payloadsByStamp, history);
     schedule = next;
   }
 

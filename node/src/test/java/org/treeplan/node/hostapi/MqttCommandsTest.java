@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.Collections;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -100,6 +101,28 @@ class MqttCommandsTest extends HomeRoutesFixture {
     assertThat(sendCommands(Collections.nCopies(9, CHARGE_NOW).toArray(String[]::new)))
         .contains("dropped");
     assertThat(sendCommands("")).isEqualTo("none");
+  }
+
+  @Test
+  void theChangeStampStaysUntilAnEventARoundOrTheNextMinute() throws IOException {
+    ChangeStamp idle = readStamp();
+    assertThat(readStamp()).isEqualTo(idle);
+
+    // This event leaves the plans as they are.
+    sendCommands("{'type':'plugged_in'}");
+    ChangeStamp plugged = readStamp();
+    commitNextPlan(1);
+    ChangeStamp selected = readStamp();
+    setTime(now.plusSeconds(60));
+
+    assertThat(List.of(idle, plugged, selected, readStamp())).doesNotHaveDuplicates();
+  }
+
+  /** Reads the devices first, as a poll does, at a fixed time. */
+  private ChangeStamp readStamp() throws IOException {
+    setTime(now);
+    getPlan();
+    return api.getDeviceControl().createChangeStamp(AGENT);
   }
 
   private String sendCommands(String... commands) {

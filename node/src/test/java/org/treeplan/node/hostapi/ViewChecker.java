@@ -8,6 +8,7 @@ import java.time.LocalDate;
 import java.time.ZonedDateTime;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import org.treeplan.node.config.AgentConfig;
 import org.treeplan.node.hostapi.InstructionReader.InstructionView;
 import org.treeplan.node.http.Json;
@@ -15,6 +16,18 @@ import org.treeplan.node.mqtt.TestEntities;
 
 /** Checks that the instruction, the schedule, MQTT and the page's data agree. */
 record ViewChecker(AgentConfig agent, InstructionReader reader, HomeSchedule schedule) {
+  /** Checks that MQTT's payloads are those that were seen earlier under the same stamp. */
+  void checkStamp(Map<ChangeStamp, List<String>> payloadsByStamp, List<String> history) {
+    ChangeStamp stamp = ChangeStamp.create(schedule, agent);
+    List<String> payloads = List.copyOf(TestEntities.readPayloads(agent, reader));
+    // The clock runs, and may pass a minute during the read.
+    if (stamp.equals(ChangeStamp.create(schedule, agent))) {
+      assertThat(payloadsByStamp.computeIfAbsent(stamp, unused -> payloads))
+          .as("%s", history)
+          .isEqualTo(payloads);
+    }
+  }
+
   void checkViews(List<String> history) {
     ZonedDateTime now = reader.getCurrentTime();
     Collection<String> payloads = TestEntities.readPayloads(agent, reader);
