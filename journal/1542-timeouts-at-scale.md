@@ -1,6 +1,6 @@
 # Healthy parties that were declared failed
 
-Each row was seen in the leader's timeline, on a cluster with 250,000 homes or in a simulation of 40,000 under field conditions, except where it says otherwise. `CoordinationTest`, `FaultyRoleTest`, `RoutesTest` and `RootLeaseTest` cover the changes.
+Each row was seen in the leader's timeline, on a cluster with 250,000 homes or in a simulation of 40,000 under field conditions, except where it says otherwise. `CoordinationTest`, `FaultyRoleTest`, `PollStepTest`, `RoutesTest` and `RootLeaseTest` cover the changes.
 
 | what happened | cause | change |
 | --- | --- | --- |

@@ -12,6 +12,7 @@ import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.privacy.Change;
 import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.runtime.ManualScheduler;
+import org.treeplan.protocol.runtime.RecordingNetwork;
 import org.treeplan.protocol.token.TokenTable;
 
 /** The coordinator's state for an amendment whose hosts are all connected to one gateway. */
@@ -21,10 +22,10 @@ final class TestCoordinator {
   final TestLedger ledger = new TestLedger();
   final RunSpec spec = ledger.openAmendment();
   final TokenTable committed = ledger.state.getCommittedTokens(spec.key()).tokens();
+  final ManualScheduler scheduler = new ManualScheduler();
   final CoordinatedRun run;
 
   TestCoordinator() {
-    var scheduler = new ManualScheduler();
     var routes = new Routes(scheduler);
     run =
         new CoordinatedRun(
@@ -32,7 +33,7 @@ final class TestCoordinator {
                 new Ledger(null, ledger.state),
                 null,
                 scheduler,
-                null,
+                new RecordingNetwork(),
                 spec::openedAtMillis,
                 new DropCounter()),
             routes,
