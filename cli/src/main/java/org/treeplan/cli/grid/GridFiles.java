@@ -31,6 +31,7 @@ public final class GridFiles {
   private static final Pattern PARENT_ID = Pattern.compile("(?i)parent[ _-]?id");
   private static final Pattern IMPORT_LIMIT = Pattern.compile("(?i)import[ _-]?limit[ _(-]*kw\\)?");
   private static final Pattern EXPORT_LIMIT = Pattern.compile("(?i)export[ _-]?limit[ _(-]*kw\\)?");
+  private static final int MAX_FILE_BYTES = 256 << 20;
   private static final long MAX_LIMIT_KILOWATTS = Objective.MAX_CURVE_VALUE / 1000;
 
   private final Map<String, GridBody.Node> nodes = new LinkedHashMap<>();
@@ -81,7 +82,7 @@ public final class GridFiles {
   private void readTables(
       Path file, Pattern keyColumn, String expectedColumns, Function<CsvTable, List<Column>> reader)
       throws IOException {
-    String text = InputText.readFile(file);
+    String text = InputText.readFile(file, MAX_FILE_BYTES);
     try {
       List<CsvTable> tables = CsvTable.parseTables(text, keyColumn, expectedColumns);
       List<Column> ignored = tables.stream().map(reader).flatMap(List::stream).distinct().toList();

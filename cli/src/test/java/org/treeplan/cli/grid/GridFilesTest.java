@@ -9,6 +9,8 @@ import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -58,6 +60,19 @@ class GridFilesTest {
     assertThatThrownBy(() -> readGrid(null)).hasMessageContaining("--decimal");
     assertThat(readGrid(DecimalSeparator.COMMA).nodes().get(0).importLimitWatts())
         .isEqualTo(1_250_000);
+  }
+
+  /** A million homes need 30 MB. */
+  @Test
+  void readsAFileThatIsLargerThanACurveMayBe() throws IOException {
+    String street = "x".repeat(1 << 14);
+    writeFiles(
+        GRID_HEADER + "f,,1,1",
+        IntStream.range(0, 1100)
+            .mapToObj(home -> home + ",f," + street)
+            .collect(Collectors.joining("\n", "agent_id,node_id,street\n", "")));
+
+    assertThat(readGrid(null).nodes().get(0).agentIds()).hasSize(1100);
   }
 
   @Test

@@ -14,10 +14,14 @@ public final class InputText {
   private InputText() {}
 
   public static String readFile(Path file) throws IOException {
+    return readFile(file, MAX_FILE_BYTES);
+  }
+
+  /** Like {@link #readFile(Path)}, with a limit of {@code maxBytes}. */
+  public static String readFile(Path file, int maxBytes) throws IOException {
     BasicFileAttributes attributes = Files.readAttributes(file, BasicFileAttributes.class);
-    if (!attributes.isRegularFile() || attributes.size() > MAX_FILE_BYTES) {
-      throw InputErrors.createError(
-          file + " is not a file of at most " + MAX_FILE_BYTES + " bytes");
+    if (!attributes.isRegularFile() || attributes.size() > maxBytes) {
+      throw InputErrors.createError(file + " is not a file of at most " + maxBytes + " bytes");
     }
     return decodeText(Files.readAllBytes(file));
   }
