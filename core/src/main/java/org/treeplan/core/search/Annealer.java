@@ -132,7 +132,7 @@ final class Annealer {
   private boolean hasMissedGain;
   private int settlingCount;
 
-  /** The last prices that all cohorts have answered. */
+  /** The prices of the last sweep, and then their mean over all cohorts. */
   private LogitPoint sweptPoint;
 
   private double[][] sweptBoundPrices;
@@ -210,7 +210,7 @@ final class Annealer {
   }
 
   /**
-   * Polls all cohorts at the prices of the last sweep, so that homes which have returned or have
+   * Polls all cohorts at the mean of their last prices, so that homes which have returned or have
    * new plans follow them too. The others hardly move, because they keep their noise.
    */
   void startSweep(boolean awaitsSlowHomes) {
@@ -486,9 +486,29 @@ final class Annealer {
               zoneWatts, this::getMovingShare, point.comfortPrice(), point.temperature());
     }
     takeStep(model, step, punctualShare * sample.computePolledShare());
+    if (stage == Stage.CORRECTING) {
+      averagePrices(model, zoneWatts);
+    }
     if (sample.isComplete()) {
       extrapolateBoundPrices(model, zoneWatts);
     }
+  }
+
+  /**
+   * Each cohort stays at the prices of its last poll. Responses are linear, so the mean of those
+   * prices is the one at which all cohorts would give the corrected total.
+   */
+  private void averagePrices(LogitModel model, double[][] zoneWatts) {
+    double share = punctualShare * sample.computePolledShare();
+    LogitModel atMean = model.withOrigin(sweptPoint);
+    double[][] rises = Features.addRows(point.prices(), -1, model.origin().prices());
+    sweptPoint =
+        new LogitPoint(
+            Features.addRows(sweptPoint.prices(), share, rises),
+            point.comfortPrice(),
+            point.temperature());
+    extrapolateBoundPrices(atMean, zoneWatts);
+    sweptBoundPrices = boundPrices;
   }
 
   /** {@code movingShare} of the homes count toward the change that the step causes. */

@@ -60,6 +60,10 @@ record LogitModel(
         new LogitPoint(solver.solvePrices(origin.prices(), watts), comfortPrice, temperature));
   }
 
+  LogitModel withOrigin(LogitPoint newOrigin) {
+    return new LogitModel(costTerms, terms, newOrigin, hessian, sizeShares, sizeWatts);
+  }
+
   Step shortenStep(Step step, double maxLength) {
     return step.length() <= maxLength
         ? step

@@ -401,6 +401,10 @@ final class PhaseSelector {
         progress = progress.endCycle();
         yield stopFor(stopPolicy.isOptimal(progress) ? StopReason.OPTIMAL : StopReason.STALLED);
       }
+      case RESWEEP -> {
+        progress = progress.endCycle();
+        yield RESUMED_ANNEALING;
+      }
       case REPEAT -> {
         progress = progress.endCycle();
         yield ANNEALING;

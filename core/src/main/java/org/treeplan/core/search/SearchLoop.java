@@ -162,7 +162,10 @@ public final class SearchLoop {
     double polledShare = getStep().findSample().map(CohortSample::computePolledShare).orElse(1.0);
     OptionalDouble boundWithoutRegret = getStep().recordOutcome(outcome);
     if (polledShare == 1) {
-      certifier.recordRegrets(zoneTotals, outcome, needsAllReplies());
+      certifier.recordRegrets(
+          zoneTotals,
+          outcome,
+          needsAllReplies() || getStep().getSlowHomeRule() == SlowHomeRule.AWAIT);
     }
     certifier.recordTotals(outcome.zoneTotals());
     // An annealing has more replies whenever it widens its sample or awaits the slow homes.

@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.cli.generate.HomeGenerator;
 import org.treeplan.core.cost.Objective;
+import org.treeplan.core.grid.Grid;
 import org.treeplan.core.optimize.Certificate;
 import org.treeplan.core.optimize.SearchSettings;
 import org.treeplan.core.plan.Aggregate;
@@ -101,6 +104,38 @@ class SampledSearchTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "half of a zone's flexible homes must move in every sum",
+      withExceptions = AssertionError.class)
+  void zonesWithTwiceMinMoversFlexibleHomesEndWithinOnePercent() {
+    int zoneCount = 12;
+    SplittableRandom random = new SplittableRandom(1);
+    List<PlanSet> plans =
+        IntStream.range(0, 64 * zoneCount).mapToObj(agent -> createCharger(random)).toList();
+    long limitWatts = Objective.MAX_CURVE_VALUE;
+    Grid grid =
+        new Grid(
+            IntStream.range(0, zoneCount)
+                .mapToObj(
+                    zone -> new Grid.Node("feeder" + zone, Grid.NO_NODE, limitWatts, limitWatts))
+                .toList(),
+            IntStream.range(0, zoneCount).boxed().toList());
+    SearchModel model =
+        new SearchModel(
+            plans,
+            plans.size(),
+            SearchSettings.create(Objective.of("peak")),
+            TreeSettings.create(12, 512, 32, 1),
+            grid,
+            agent -> agent % zoneCount);
+    long defaultWatts = getPeakWatts(model);
+
+    model.runUntilConverged();
+
+    assertThat(computeGap(model, defaultWatts)).isLessThan(0.01);
+  }
+
+  @Test
   void homesWithoutAChoiceEndTheSearch() {
     PlanSet fixed = new PlanSet(new int[][] {HOMES.get(0).getWatts(0)}, new long[1], 0);
     SearchModel model = createModel(Collections.nCopies(13_000, fixed), 64, 1);
@@ -126,6 +161,21 @@ class SampledSearchTest {
             TreeSettings.create(12, cohortSize, 32, 1));
     model.enableDisclosureRule();
     return model;
+  }
+
+  /** Returns twelve start times of a fast charger. The default is at about 18:00. */
+  private static PlanSet createCharger(SplittableRandom random) {
+    int firstSlot = random.nextInt(62, 82);
+    int windowSlotCount = random.nextInt(8, 32);
+    int chargingSlotCount = random.nextInt(6, 16);
+    int[][] watts = new int[12][HomeGenerator.SLOT_COUNT];
+    for (int plan = 0; plan < watts.length; plan++) {
+      int startSlot = firstSlot + (plan == 0 ? 0 : random.nextInt(windowSlotCount));
+      for (int slot = startSlot; slot < startSlot + chargingSlotCount; slot++) {
+        watts[plan][slot % HomeGenerator.SLOT_COUNT] = 11_000;
+      }
+    }
+    return new PlanSet(watts, new long[watts.length], 0);
   }
 
   private static double computeGap(SearchModel model, long defaultWatts) {
