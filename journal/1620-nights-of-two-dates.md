@@ -11,6 +11,7 @@ The seeded histories made no request offline, learned no run late and had no wro
 | --- | --- | --- |
 | Which night offline plans include | Either default, since each fails the other's test. A bare refusal, which leaves a home without tomorrow's plans until it connects | 409 if the disk has never been connected and its candidates differ in the night; `?night=served` or `backup` answers it. An old disk looks like an intact one, so it keeps the default `backup` |
 | Equal runs with `overlap=add` | Count them once, as without a query. An amendment alone then took five homes from 16 to 8 kWh | With `add`, no run is the other date's, so an equal one is a conflict |
+| Whether a run stays replaced | Only if the instruction differs from it. A run that contained it, and then an equal one, brought it back | Always, until its date is submitted again |
 | The same plans again | Always a repetition. Two documented remedies then had no effect | They are new after a `replace` by either date, or with another `overlap` |
 | The night's length | That of the newest run. A 24-hour lookahead revived a run that the next date had superseded | The later date's first plans fix it. A candidate that moves energy across its end is ineligible |
 | Candidates with equal named loads | Compare only those, as for a revision. An amendment moved an unnamed load into the past | Candidates share their forecast, so their elapsed power must match too |
@@ -18,7 +19,7 @@ The seeded histories made no request offline, learned no run late and had no wro
 | The page's amendment notice after a revision | Apply the earlier round to the new plans, which was false in both directions | No notice |
 
 Five findings changed only the docs. An earlier date's instruction keeps a run that the next has replaced, because it must equal the counted plan. A run that crosses the night's end is cut when the
-next date comes later or is replaced. A repeated `replace` is a new submission. A 24-hour rolling plan gets 400 around a clock change. An opt-out cannot return to a default plan that conflicts with the next date.
+next date comes later or is replaced. A repeated `replace` is a new submission. A 24-hour rolling plan can get 400 in the first hour of a day with a clock change. An opt-out cannot return to a default plan that conflicts with the next date.
 
 ## What the histories found
 

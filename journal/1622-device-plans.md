@@ -26,6 +26,10 @@ does not complete the tasks. It runs after each change, once per slot, when the 
 In each run all 200 were `selected`, and their instructions summed to the total exactly. All 1,400 sessions had their energy by the departure, at powers within the charger's limits.
 The peak fell from 984-987 kW to 395-427 kW, and was at most 432 kW in the lookahead.
 
+Then every car of such 200 homes reported a plug-in with 60-140% of its described energy, after both dates were final. The peak of the instructions rose from 398 to 435 kW.
+The choice of a frozen night saw only that night's prices, so I expected it to put most cars back into the evening, which was wrong. It now weighs the whole plan, and every second candidate of a revision
+prefers the planned minutes. With both changes the peak rose from 397 to 422 kW. That is one run each, and the two changes were not measured apart.
+
 Deriving an instruction rebuilt each candidate's curve dozens of times. A version now keeps its curves until the next garbage collection, so an idle host keeps none.
 CPU time for a home with three devices, three repeats in one process each, on a shared machine:
 
