@@ -13,6 +13,12 @@ Each row was seen in the leader's timeline, on a cluster with 250,000 homes or i
 
 A root with a long uncommitted search, as while prices are learned on a sample, is awaited for a quarter of that time, up to 8 s. Before, 2 s of delay discarded any search. This ratio is a judgment, not measured.
 
+## A killed leader
+
+With 4,000 homes, the standard faults, 40 ms and 4 shared cores, the search paused for 2.6, 3.1 and 2.8 s (082f06c7). The target is 1.5 s at 40,000, where I have not measured it.
+The new leader took 0.6 s to its root's first order, of which 0.2 s was the poll of the candidates, and 1.0-1.1 s for its first move. The rest is the election and the benchmark's detection.
+In one of the three, the first move had only 5 of the 7 cohorts. Keys and holders that survive in the heartbeat would save the poll, but not the election or the move.
+
 ## An accusing root
 
 | option | result |
