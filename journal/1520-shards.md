@@ -6,7 +6,7 @@ that it coordinated.
 ## Profile
 
 The *gateway benchmark* of 1520-1524 is the real gateway code and `Uplink` with 15,000 TLS connections on loopback, host numbers spread over 1,000,000,
-and 8 members per cohort, as with 64 gateways. Its homes answer without computing. All figures are from a shared machine with a load average of 40-60.
+and 8 members per cohort, as with 64 gateways. Its homes answer without computing. It is not in the repository; `fleet benchmark` measures the same code with real homes. Its figures are from a shared machine with a load average of 40-60.
 
 | share of a gateway's CPU per poll | |
 | --- | --- |

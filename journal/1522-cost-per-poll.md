@@ -12,6 +12,8 @@
 Three alternating runs of everything, pacing included, while the machine was busier: 50.2, 50.9 and 52.1 us before; 39.7, 35.8 and 38.9 us after.
 The first eight polls of a new process cost 66-75 us before and 59-61 after, because of the JIT.
 
+With only 5,000 homes, which one core answered too slowly to keep the gateway busy, there was almost no gain: 44-48 us before and 42-47 after.
+
 Each poll stores new objects in the old ones of its connection. G1 spent 15% of the CPU scanning those cards, the parallel collector 5%.
 An adaptive young generation stayed at 64 MB on separate machines, with a pause of 60-580 ms every 7 s on three quarters of a core, so its size is fixed.
 The cost is memory: 560-570 MB resident with 15,000 homes, against 456-642 MB. The live heap is 6.1 KB per home in both. A full collection stops the

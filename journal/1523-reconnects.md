@@ -14,6 +14,14 @@ A handshake costs a new gateway 2 ms, a third of it for the JIT. So 16,000 homes
 All 15,000 homes of the benchmark in 1520, three alternating runs on two cores: 38.0, 38.1 and 44.7 s before, with 3.2-4.0 ms per home; 26.0, 24.1 and 23.3 s after, with 2.1-2.2 ms.
 With the timeouts of 64 gateways, one core took 32.2 s and 1.9 ms per home.
 
+5,000 homes were polled while 5,000 more connected. One core ran each group, which limited the handshakes to about 250 a second, so this is a mild test. Three alternating runs:
+
+| time per poll, ms | before | after |
+| --- | --- | --- |
+| Without handshakes | 255, 239, 218 | 238, 241, 196 |
+| During them, median | 386, 299, 286 | 232, 230, 206 |
+| During them, worst | 559, 420, 443 | 399, 389, 378 |
+
 **My first backoff was wrong.** It grew linearly to 8 s and reset the timeout after each refusal. That is still 100,000 attempts a second from 1,000,000 homes, against a capacity of 15,000.
 
 **Kept:** the hybrid post-quantum key exchange. X25519 alone saved at most 0.2 ms, and recorded traffic has the homes' tokens and statuses.
