@@ -215,6 +215,10 @@ final class PhaseSelector {
   /** Continues from a total of {@code cost} that no move has led to. */
   void restartAt(ApproximateCost cost) {
     hasResumedTowardCost = false;
+    if (canAnneal && progress.totalIterationCount() == 0) {
+      // No move has paid for this change of the cost, so it must not set the comfort price.
+      progress = Progress.create(cost);
+    }
     resume();
     progress =
         progress.restartAt(problem.settings().isClassic() ? progress.iterationCount() : 0, cost);
