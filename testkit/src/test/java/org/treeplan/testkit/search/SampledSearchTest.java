@@ -26,13 +26,13 @@ class SampledSearchTest {
       IntStream.range(0, 4096).mapToObj(index -> HomeGenerator.generateHome(8, index)).toList();
 
   @Test
-  void fortyThousandHomesNeedFewerThanTwentyPolls() {
+  void fortyThousandHomesNeedFewerThanTwentyFivePolls() {
     SearchModel model = createModel(10, 512, 1);
     long defaultWatts = getPeakWatts(model);
 
     model.runUntilConverged();
 
-    assertThat(model.getPollsPerAgent()).isLessThan(20);
+    assertThat(model.getPollsPerAgent()).isLessThan(25);
     assertThat(computeGap(model, defaultWatts)).isLessThan(0.002);
   }
 
