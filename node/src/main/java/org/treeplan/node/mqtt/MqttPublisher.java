@@ -201,6 +201,12 @@ public final class MqttPublisher implements AutoCloseable {
     boolean isKnown = true;
     try {
       List<DeviceState> current = devices.listDevices(agent);
+      // A subscriber that ignores discovery must not keep a removed device's last setpoint.
+      for (DeviceState earlier : devicesByAgent.getOrDefault(agent.number(), List.of())) {
+        if (current.stream().noneMatch(device -> device.name().equals(earlier.name()))) {
+          publishChanges(EntityStates.formatDevice(agent, earlier, acceptsCommands, false));
+        }
+      }
       devicesByAgent.put(agent.number(), current);
       if (discovery.updateDevices(agent, current)) {
         repeatStatesNext();

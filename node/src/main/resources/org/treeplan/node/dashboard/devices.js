@@ -24,7 +24,7 @@ function startsWithNextMinute(dispatch, status) {
 }
 
 function describePowerNow({ power_watts: watts, planned_dispatches: dispatches }, status) {
-  if (watts > 0) return `On now, at ${formatPower(watts)}.`;
+  if (watts > 0) return `On now, at ${formatRoundedPower(watts)}.`;
   if (startsWithNextMinute(dispatches[0], status)) return "Starts in a moment.";
   return watts === null ? "No plan controls it now." : "Off now.";
 }
@@ -45,7 +45,7 @@ function listDevicePeriods({ description, planned_dispatches: dispatches, power_
   const formatSpan = (start, end) => `${formatMoment(start, status)} until ${Date.parse(end) - Date.parse(start) > HALF_DAY_MILLIS
     ? formatMoment(end, status) : formatClockTime(Date.parse(end), status.time_zone)}`;
   if (description.type !== "heat_pump") {
-    return dispatches.map((run) => `Runs ${formatSpan(run.start, run.end)}, at ${formatPower(run.watts)}`);
+    return dispatches.map((run) => `Runs ${formatSpan(run.start, run.end)}, at ${formatRoundedPower(run.watts)}`);
   }
   const pauses = dispatches.flatMap((run, index) => {
     const start = dispatches[index - 1]?.end ?? status.time;

@@ -95,10 +95,12 @@ class MqttDevicesIT {
     assertThat(readSession().get("start")).isEqualTo(immediateSession.get("start"));
     assertThat(readDispatches().get(0).end()).isEqualTo(immediateEnd);
 
+    String targetAvailability = readDiscovery(TARGET).at("/availability/1/topic").asText();
     cluster.sendRequest("DELETE", "devices/car", null);
     Polling.waitUntil(
         "the car's entities are deleted",
         () -> "(null)".equals(broker.readPayloads().get(getDiscoveryTopic(DISPATCHING))));
+    assertThat(broker.readPayloads()).containsEntry(targetAvailability, "offline");
     broker.replaceSubscriber();
     assertThat(broker.readPayloads().keySet())
         .doesNotContain(commandTopic)
