@@ -30,3 +30,6 @@ Other causes on the same path, found in these traces:
 
 **What remains.** With the sampled search, seed 701 reaches 1% after 25 s: 1.6 s for the update, 5.5 s of sampled polls, 9.7 s for the one poll that awaits the slow homes, and 8 s of corrections.
 The slow homes must move once, so no search that begins at the gate can meet a median of 6 s here. An update after the gate still awaits its slow homes, and the search pauses meanwhile.
+
+The median is 27 s in four runs with 24 zones, and 24 s in 30 runs of 3,000 homes. The worst of the former, 46 s, follows an outage of 95% of the homes: 39 s went into three attempts at one update, each with new replies.
+A retry could reuse the replies if it were decided before any mask is forwarded. That is untried.

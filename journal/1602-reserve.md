@@ -26,3 +26,6 @@ It was worse in 13 of the 42 runs, by up to 10 points on `few_flexible`, where f
 
 **Costs.** The baseline has 40 more standard profiles per such zone. A ledger that is down from the gate on leaves those homes without a selection. So does a gate's update that does not fit,
 which is likeliest where the search saves nothing; none of these runs had that. Homes that revise after the gate still need 32, and so do those of a zone that was complete at the start.
+
+**With the sampled search** (c7c60b8), on the same seeds: at 120 homes a median of 8.2% against 7.2% for 61810fa6, and at 3,000 homes 0.31% against 0.24%, with 37 of 42 runs within 1% against 35. The median run leaves 1 and 0 homes uncounted,
+so the rest is the search's. Of seven runs of 40,000 homes in 24 zones, `few_flexible` still ends at 1.4%. **Wrong guess:** that waiting homes caused that miss. None waits; a zone has only 27-46 movers.
