@@ -83,7 +83,7 @@ public record Device(
           "%s takes no such event; an ev takes all, and a shiftable device finished and charge_now without energy_kwh"
               .formatted(name));
     }
-    Optional<Session> current = findSession(now, zone).filter(session -> session.contains(now));
+    Optional<Session> current = findSession(now, zone).filter(session -> isAffectedBy(event, session, now, zone));
     Optional<Session> added =
         switch (event.type()) {
           case PLUGGED_IN -> createPluggedSession(event, now, zone, current);
@@ -95,6 +95,35 @@ public record Device(
               Optional.of(new Session(now, now.plusSeconds(60), 0, DeviceEvent.Type.UNPLUGGED));
         };
     return added.map(session -> addSession(session, now)).orElse(this);
+  }
+
+  /**
+   * A session that has yet to start counts as current once the car is plugged in for it, or if an
+   * appliance starts early on its day. Otherwise it stays, so that a car which leaves in between is
+   * still charged, and a late report of the last run cancels no next one.
+   */
+  private boolean isAffectedBy(DeviceEvent event, Session session, Instant now, ZoneId zone) {
+    boolean startsEarly =
+        description instanceof Appliance
+            && event.type() == DeviceEvent.Type.CHARGE_NOW
+            && LocalDate.ofInstant(session.start(), zone).equals(LocalDate.ofInstant(now, zone));
+    return session.contains(now) || session.event() == DeviceEvent.Type.PLUGGED_IN || startsEarly;
+  }
+
+  /** Returns the device with {@code other}. A run that has no departure gets the time that it now needs. */
+  Device withDescription(DeviceDescription other, Instant now) {
+    return new Device(
+        name,
+        number,
+        other,
+        now,
+        eventSessions.stream()
+            .map(
+                session ->
+                    session.event() == DeviceEvent.Type.CHARGE_NOW && session.contains(now)
+                        ? session.withEnd(Collections.max(List.of(session.end(), session.computeEarliestEnd(other.computeMaxWatts()))))
+                        : session)
+            .toList());
   }
 
   /** Empty if a bare event only repeats what is known, as after a charger has reconnected. */

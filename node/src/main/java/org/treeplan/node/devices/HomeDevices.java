@@ -47,13 +47,7 @@ public record HomeDevices(
     }
     Arguments.requireRange(
         "the number of devices", withoutDevice(name).devices.size() + 1L, 1, MAX_DEVICE_COUNT);
-    var device =
-        new Device(
-            name,
-            known.map(Device::number).orElse(nextNumber),
-            description,
-            now,
-            known.map(Device::eventSessions).orElse(List.of()));
+    Device device = known.map(earlier -> earlier.withDescription(description, now)).orElseGet(() -> new Device(name, nextNumber, description, now, List.of()));
     boolean takesNumber = known.isEmpty() && device.findSetpointName().isPresent();
     return new HomeDevices(nextNumber + (takesNumber ? 1 : 0), devices, forecasts)
         .withDevice(device);

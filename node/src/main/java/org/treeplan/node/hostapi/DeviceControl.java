@@ -1,5 +1,6 @@
 package org.treeplan.node.hostapi;
 
+import org.treeplan.node.devices.HeatPump;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -143,6 +144,8 @@ public final class DeviceControl {
             .findFirst()
             .flatMap(slot -> device.findSetpointName().map(slot.setpoints()::get))
             .map(Number::intValue)
+            // Plans have 0 before a heat pump's first minute, in which it must not be switched off.
+            .filter(watts -> watts > 0 || !(device.description() instanceof HeatPump) || !now.isBefore(device.describedAt()))
             .orElse(null),
         dispatches.stream().filter(dispatch -> dispatch.end().isAfter(now)).toList(),
         device

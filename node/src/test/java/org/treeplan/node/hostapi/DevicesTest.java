@@ -154,6 +154,35 @@ class DevicesTest extends HomeRoutesFixture {
   }
 
   @Test
+  void anEarlyStartReplacesTheSessionOfAPluggedCarAndOfAnAppliance() throws IOException {
+    setHour(7.5);
+    putDevice("car", CAR);
+    putDevice("boiler", BOILER);
+    postEvent("{'type':'plugged_in'}");
+    setTime(toInstant(8).minusSeconds(30));
+
+    postEvent("{'type':'charge_now'}");
+    sendRequest("POST", "devices/boiler/events", "{\"type\":\"charge_now\"}");
+
+    assertThat(listDispatches(0, 0, 36)).containsExactly(createDispatch(8, 11, 7400));
+    assertThat(listDispatches(1, 0, 24)).containsExactly(createDispatch(8, 10, 2000));
+    setHour(12);
+    postEvent("{'type':'unplugged'}");
+    assertThat(sumKwh(18, 31)).isCloseTo(22.2, within(0.13));
+  }
+
+  @Test
+  void chargeNowLastsLongerAtALowerPower() throws IOException {
+    setHour(8);
+    putDevice("car", CAR);
+    postEvent("{'type':'charge_now','energy_kwh':10}");
+
+    putDevice("car", CAR.replace("7400", "2300"));
+
+    assertThat(sumKwh(8, 18)).isBetween(10.0, 10.04);
+  }
+
+  @Test
   void explicitPlansTakePrecedenceOnTheirDateOnly() throws IOException {
     setHour(-1);
     putDevice("boiler", BOILER);
@@ -185,8 +214,10 @@ class DevicesTest extends HomeRoutesFixture {
         "{'type':'heat_pump','power_watts':1000,'max_power_watts':2000,'max_pause':'PT2H','months':[2]}";
     setHour(24 * 26 + 1);
 
-    assertThat(putDevice("pump", pump).get("planned_dispatches")).hasSize(1);
+    JsonNode described = putDevice("pump", pump);
 
+    assertThat(described.get("planned_dispatches")).hasSize(1);
+    assertThat(described.get("power_watts").isNull()).isTrue();
     assertThat(sendRequest("GET", "schedule?date=2027-03-01", "").findValues("setpoints"))
         .isEmpty();
   }
