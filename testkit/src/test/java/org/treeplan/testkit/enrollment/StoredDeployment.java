@@ -215,8 +215,12 @@ final class StoredDeployment implements AutoCloseable {
           // An opt-out no longer counts as a submission.
           ((ObjectNode) body).remove("has_newer_plans");
         }
-        assertContains(
-            softly, path, clients.get(expected.get("server").asText()).getJson(path), body);
+        JsonNode actual = clients.get(expected.get("server").asText()).getJson(path);
+        if (path.contains("/plans/") && isOptedOut(path.replace("/plans/", "/selection/"))) {
+          // Earlier releases omitted the other candidates during an opt-out.
+          actual.withArrayProperty("plans").removeIf(plan -> !plan.get("default").asBoolean());
+        }
+        assertContains(softly, path, actual, body);
       }
     }
     softly.assertAll();
