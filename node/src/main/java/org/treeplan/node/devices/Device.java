@@ -83,7 +83,8 @@ public record Device(
           "%s takes no such event; an ev takes all, and a shiftable device finished and charge_now without energy_kwh"
               .formatted(name));
     }
-    Optional<Session> current = findSession(now, zone).filter(session -> isAffectedBy(event, session, now, zone));
+    Optional<Session> current =
+        findSession(now, zone).filter(session -> isAffectedBy(event, session, now, zone));
     Optional<Session> added =
         switch (event.type()) {
           case PLUGGED_IN -> createPluggedSession(event, now, zone, current);
@@ -110,7 +111,10 @@ public record Device(
     return session.contains(now) || session.event() == DeviceEvent.Type.PLUGGED_IN || startsEarly;
   }
 
-  /** Returns the device with {@code other}. A run that has no departure gets the time that it now needs. */
+  /**
+   * Returns the device with {@code other}. A run that has no departure gets the time that it now
+   * needs.
+   */
   Device withDescription(DeviceDescription other, Instant now) {
     return new Device(
         name,
@@ -121,7 +125,11 @@ public record Device(
             .map(
                 session ->
                     session.event() == DeviceEvent.Type.CHARGE_NOW && session.contains(now)
-                        ? session.withEnd(Collections.max(List.of(session.end(), session.computeEarliestEnd(other.computeMaxWatts()))))
+                        ? session.withEnd(
+                            Collections.max(
+                                List.of(
+                                    session.end(),
+                                    session.computeEarliestEnd(other.computeMaxWatts()))))
                         : session)
             .toList());
   }

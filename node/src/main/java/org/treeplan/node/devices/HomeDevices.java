@@ -47,7 +47,10 @@ public record HomeDevices(
     }
     Arguments.requireRange(
         "the number of devices", withoutDevice(name).devices.size() + 1L, 1, MAX_DEVICE_COUNT);
-    Device device = known.map(earlier -> earlier.withDescription(description, now)).orElseGet(() -> new Device(name, nextNumber, description, now, List.of()));
+    Device device =
+        known
+            .map(earlier -> earlier.withDescription(description, now))
+            .orElseGet(() -> new Device(name, nextNumber, description, now, List.of()));
     boolean takesNumber = known.isEmpty() && device.findSetpointName().isPresent();
     return new HomeDevices(nextNumber + (takesNumber ? 1 : 0), devices, forecasts)
         .withDevice(device);

@@ -1,6 +1,5 @@
 package org.treeplan.node.hostapi;
 
-import org.treeplan.node.devices.HeatPump;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -16,6 +15,7 @@ import org.treeplan.node.devices.DeviceDescription;
 import org.treeplan.node.devices.DeviceEvent;
 import org.treeplan.node.devices.DeviceState;
 import org.treeplan.node.devices.Dispatch;
+import org.treeplan.node.devices.HeatPump;
 import org.treeplan.node.devices.HomeDevices;
 import org.treeplan.protocol.runtime.RefusedException;
 import org.treeplan.protocol.runtime.RefusedException.Reason;
@@ -145,7 +145,11 @@ public final class DeviceControl {
             .flatMap(slot -> device.findSetpointName().map(slot.setpoints()::get))
             .map(Number::intValue)
             // Plans have 0 before a heat pump's first minute, in which it must not be switched off.
-            .filter(watts -> watts > 0 || !(device.description() instanceof HeatPump) || !now.isBefore(device.describedAt()))
+            .filter(
+                watts ->
+                    watts > 0
+                        || !(device.description() instanceof HeatPump)
+                        || !now.isBefore(device.describedAt()))
             .orElse(null),
         dispatches.stream().filter(dispatch -> dispatch.end().isAfter(now)).toList(),
         device
