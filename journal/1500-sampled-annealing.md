@@ -55,3 +55,14 @@ Homes that redraw their noise move in all directions: 97% of the ratios were the
 - The Hessian is the bottleneck: the exact one needs about 10 polls. Large sites dominate the covariance by their square but the response only by their size,
   so `heavy_tail` converges by 15% per sweep on a large roster. Not tried: letting large sites redraw their noise less often.
 - Below 12,000 homes the noise of k movers exceeds the refinement's gap: 4,096 homes ended 0.5% above the bound instead of under 0.4%. They keep the refinement.
+
+## Small rosters
+
+They keep the descent and the refinement. `SearchModel` can now abstain as the disclosure rule does. Mean excess in % of eight runs at 120 homes, workload seed 71:
+
+| | `mixed` | `inflexible` | `flexible` | `heavy_tail` | `duplicates` | `measured` | `few_flexible` |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 61810fa6, and this search without abstentions | 0.83 | 0.25 | 14.63 | 37.07 | 0.98 | 0.10 | 59.40 |
+| With abstentions | 2.37 | 0.78 | 15.59 | 37.23 | 0.85 | 0.24 | 59.40 |
+
+So the rule costs a pilot up to 1.5 points. At 3,000 homes, two runs per workload differed by -0.6 to +0.4 points.

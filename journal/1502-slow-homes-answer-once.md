@@ -19,7 +19,7 @@ look like slow homes. The coordinator now reports how many homes are slow.
 - **The first move had no member counts,** so it was a descent after all.
 - **Each few returning homes cost a probe and an awaited bound,** until the budget of 120 was spent: 25 and 20 polls in two runs. A roster that can anneal now has no such budget, and waits for half of the remaining time.
 - **An update before the first move lowered the peak by 1.5%,** which counted as a saving. Divided by a local cost near 0, it gave a comfort price at which 2 of 12,000 homes moved, and the run took 235 polls.
-  The saving now starts after that update. Rosters that cannot anneal still count it, and a refinement recovers from it.
+  The saving now starts after that update, and the same seed takes 118 polls under four roots. Rosters that cannot anneal still count it, and a refinement recovers from it.
 
 ## Not done
 
