@@ -22,6 +22,7 @@ With the leader killed, the p99 of queries was 4.6 s at 40,000 homes. That is a 
 sending a third of them to the dead one. It now takes any other replica, and resends the unanswered queries. With 4,000 connected homes and a killed leader, the p99 of the whole run was 250-399 ms in three runs (no run before the change at that size).
 
 Raft itself committed again 0.68-1.26 s after a kill (12 kills, median 0.94 s), and the next root had its epoch about 0.4 s later.
+The benchmark's pause, which lasts until the next iteration, was 3.0 and 3.7 s in two later runs of 4,000 homes on four shared cores, with a p99 of 489 and 651 ms. That misses the target of 1.5 s.
 An election on a refused connection could save about 0.7 s. I did not build it: it skips the pre-vote, so a firewall that rejects one follower would depose a healthy leader.
 Shorter timeouts are too close to the collector's pauses, which reached 250 ms at 1,000,000 homes on shared cores.
 
