@@ -27,10 +27,11 @@ abstract class ControlApi implements HttpApi {
   }
 
   final HttpServer startServer(Endpoint address) throws IOException {
-    // Clients trust only the cluster's CA. No host has this peer number.
+    // Clients trust only the cluster's CA, and the history's also check the name. No host has this
+    // peer number.
     Credentials credentials =
         CertificateAuthority.read(deployment.getReplicaConfigDirectory(0))
-            .issueCredentials(Integer.MAX_VALUE, List.of());
+            .issueCredentials(Integer.MAX_VALUE, List.of(address.host()));
     return HttpServer.start(
         address.toBindAddress(), Tls.createContext(credentials, Certificates.ANY_PEER), this);
   }

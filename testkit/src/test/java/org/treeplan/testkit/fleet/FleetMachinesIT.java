@@ -88,6 +88,9 @@ class FleetMachinesIT {
           .isInstanceOf(ConnectException.class);
       TestRuns.assertAllHomesCounted(TestRuns.openRun(cluster, spec), plans);
       cluster.restartProcess(gateway);
+      try (var history = new FleetHistory(cluster, plans.origin(), directory)) {
+        assertThat(history.checkHistory(1).getViolatedProperties()).isEmpty();
+      }
       assertThat(exits).noneMatch(Future::isDone);
       assertThat(cluster.fetchUsage(Instant.EPOCH, Instant.now()))
           .hasSameSizeAs(cluster.getManifest().processes())
