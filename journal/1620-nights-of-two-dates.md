@@ -35,5 +35,7 @@ The first fix for the second was to skip steps to an older night. It missed a ne
 
 An old copy of a restored disk also lost its counted plan at the next amendment. It resolved its token through a splice that is derived from an older backup and the current run's freeze, so it did not store the run's own backup.
 
+Of 130 new seeds, 129 passed, as did 80 of the histories with devices. In seed 3033 a load runs 15 minutes too long after a revision on an old disk. Its cause is not traced. A history takes about 8 s on a shared core, so thousands were not swept.
+
 A rolling optimizer was suspected of leaving no charge, or two, after a 409 for the next date. The only such 409 is for candidates that differ before midnight, and the guide sends that date one candidate.
 `PlannerRecipesTest` now does that with runs between the two requests and loads past the night, and always has one charge.

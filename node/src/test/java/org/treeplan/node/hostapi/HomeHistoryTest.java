@@ -17,8 +17,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.core.plan.Freeze;
 import org.treeplan.node.config.ClusterConfig;
@@ -91,6 +93,14 @@ class HomeHistoryTest extends HomeRoutesFixture {
     }
 
     assertThat(selectionCount).isPositive();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the load runs for one more slot after a revision on an old disk",
+      withExceptions = AssertionError.class)
+  void aRevisionOnAnOldDiskAtTheStartOfASlotKeepsTheEnergy() throws IOException {
+    eachLoadRunsOnceAndNoElapsedSlotChanges(3033);
   }
 
   private void applyEvent() throws IOException {
