@@ -17,8 +17,16 @@ final class Gate {
   /** A postponed search gets a quarter of the window, or up to this long if it has half. */
   private static final long MIN_SEARCH_MILLIS = 60_000;
 
+  /** After an outage, homes are still returning until none has for this long. */
+  private static final long RETURN_PAUSE_MILLIS = 3_000;
+
   private final RunSpec spec;
   private final long searchMillis;
+  private boolean wasPostponed;
+  private int maxPresentCount;
+
+  /** The time until the run closes when {@link #maxPresentCount} last rose. */
+  private long lastReturnMillis;
 
   Gate(RunSpec spec) {
     this.spec = spec;
@@ -31,11 +39,22 @@ final class Gate {
     RunRequest request = spec.request();
     boolean isReached =
         task.millisUntilGate() <= 0 || request.gateClosureMillis() <= request.startAtMillis();
+    int presentCount = task.memberCounts().presentCount();
+    if (presentCount > maxPresentCount || lacksManyHomes(presentCount)) {
+      maxPresentCount = presentCount;
+      lastReturnMillis = task.millisUntilFinal();
+    }
+    // The last few to return would be too few for an update of their own.
+    boolean areHomesReturning =
+        wasPostponed
+            && presentCount < spec.roster().getAgentCount()
+            && lastReturnMillis - task.millisUntilFinal() < RETURN_PAUSE_MILLIS;
     boolean isPostponed =
         !isAmendment
             && !request.finalizeWhenConverged()
-            && lacksManyHomes(task.memberCounts().presentCount())
+            && (lacksManyHomes(presentCount) || areHomesReturning)
             && leavesTimeToWait(task);
+    wasPostponed |= isReached && isPostponed;
     return isReached && !isPostponed;
   }
 
