@@ -17,5 +17,3 @@ An alternative for the first leak needed no message: a home with a disk newer th
 
 The same tester's 90-130 opt-outs of long plans all stayed out. Some had moved a load past midnight, so 1-63 of them changed the energy of the day: too few for a split, and the rest were then too few as well.
 An opt-out's energy is now exempt, as it is in the move that proposes the same change. Splits are also drawn only after the homes that must wait have been set aside. Of 100 and 130 opt-outs, 61 and 76 waited before; now 17 and 16 do.
-
-A split also drew among the few novel homes of an update, so 4 of 10 large revisions stayed out beside 54 of 1 W. It now draws only among those that are not novel: no combination cancels a novel plan, so the novel homes hide more from inside.

@@ -130,16 +130,8 @@ public final class UpdateSelection {
     if (leftOutByPart.containsKey(part) || movers.length - drawCount < splitSize) {
       return Optional.empty();
     }
-    // Fewer than minMovers are novel, and they hide the others better from inside the update.
-    int[] repeating =
-        Arrays.stream(movers).filter(agent -> !changes.apply(agent).isAnonymous(part)).toArray();
     int[] drawn =
-        random
-            .ints(0, repeating.length)
-            .distinct()
-            .limit(drawCount)
-            .map(row -> repeating[row])
-            .toArray();
+        random.ints(0, movers.length).distinct().limit(drawCount).map(row -> movers[row]).toArray();
     leftOutByPart.put(
         part, IntStream.concat(Arrays.stream(earlier), Arrays.stream(drawn)).toArray());
     return Optional.of(drawn);

@@ -112,16 +112,6 @@ class UpdateSelectionTest {
   }
 
   @Test
-  void aSplitLeavesNoNovelHomeOut() {
-    addHomes(10, LOAD, LOAD);
-    addHomes(2 * MIN_MOVERS - 10, LOAD, 0);
-
-    assertThat(selectMembers(1).getMembers())
-        .hasSize(MIN_MOVERS)
-        .contains(IntStream.range(0, 10).toArray());
-  }
-
-  @Test
   void everyPartOfARandomUpdateIsUnchangedOrNovelOrSplit() {
     SplittableRandom random = new SplittableRandom(1);
     int splitCount = 0;
