@@ -10,6 +10,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.testkit.simulation.check.CheckedCluster;
 import org.treeplan.testkit.simulation.check.RunTruth;
@@ -63,6 +64,12 @@ class ScenarioTest {
   })
   void invariantsHoldInSeedsThatOnceFailed(Name name, long seed) {
     assertFinalRun(name, seed);
+  }
+
+  @Test
+  @ExpectedToFail("51 homes without a novel plan keep waiting; the cause is unknown")
+  void enoughReturningHomesAreCounted() {
+    assertFinalRun(Name.RANDOM_DATE, 4200);
   }
 
   private static void assertFinalRun(Name name, long seed) {
