@@ -29,3 +29,6 @@ which is likeliest where the search saves nothing; none of these runs had that. 
 
 **With the sampled search** (c7c60b8), on the same seeds: at 120 homes a median of 8.2% against 7.2% for 61810fa6, and at 3,000 homes 0.31% against 0.24%, with 37 of 42 runs within 1% against 35. The median run leaves 1 and 0 homes uncounted,
 so the rest is the search's. Of seven runs of 40,000 homes in 24 zones, `few_flexible` still ends at 1.4%. **Wrong guess:** that waiting homes caused that miss. None waits; a zone has only 27-46 movers.
+
+**The reserve is not random.** It was at first, and the figures above are of that version. A review (1702) showed that each date's round 0 was then a new equation in the same default plans, so that
+119 dates would give all of a pilot's. It is now the zone's first 40 punctual homes. If one of them is absent, two dates differ by its substitute, as they would by the absent home without a reserve.

@@ -57,7 +57,7 @@ final class UpdatePlanner {
   /** Returns who is polled. Round 0 also polls the members that have no current statement. */
   IntPredicate planUpdate(long iteration, boolean hasRounds) {
     BitSet candidates = run.waitingMembers.selectCandidates();
-    reservedAgents = hasRounds ? new BitSet() : drawReserve(iteration, candidates);
+    reservedAgents = hasRounds ? new BitSet() : selectReserve(candidates);
     candidates.andNot(reservedAgents);
     selections = selectMembers(iteration, candidates);
     polledAgents = new BitSet();
@@ -138,22 +138,20 @@ final class UpdatePlanner {
   }
 
   /** A zone whose homes are all punctual has none, so its round 0 is the sum of their defaults. */
-  private BitSet drawReserve(long iteration, BitSet candidates) {
+  private BitSet selectReserve(BitSet candidates) {
     BitSet reserve = new BitSet();
     long nowMillis = run.environment.wallClockMillis().getAsLong();
     if (run.spec.getGateClosureMillis() <= Math.max(nowMillis, run.spec.getStartAtMillis())) {
       return reserve;
     }
-    RandomGenerator random = createRandom(~iteration);
     List<int[]> agentsByZone = groupByZone(candidates);
     for (int zone = 0; zone < agentsByZone.size(); zone++) {
       if (agentsByZone.get(zone).length < run.zones.getSize(zone)) {
         Arrays.stream(
-                Reserve.drawAgents(
+                Reserve.selectAgents(
                     run.spec.getMinMovers(zone),
                     agentsByZone.get(zone),
-                    run.waitingMembers::getChange,
-                    random))
+                    run.waitingMembers::getChange))
             .forEach(reserve::set);
       }
     }

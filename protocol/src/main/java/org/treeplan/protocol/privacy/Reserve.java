@@ -4,7 +4,6 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntFunction;
-import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 
 /**
@@ -19,11 +18,12 @@ public final class Reserve {
   private Reserve() {}
 
   /**
-   * Returns random {@code candidates} that can be updated by themselves, because they are novel and
-   * change the same parts. Empty unless as many such homes remain for round 0.
+   * Returns the first {@code candidates} that can be updated by themselves, because they are novel
+   * and change the same parts. Empty unless as many such homes remain for round 0. A random choice
+   * would give the operator a new combination of the same default plans on every date
+   * (journal/1602).
    */
-  public static int[] drawAgents(
-      int minMovers, int[] candidates, IntFunction<Change> changes, RandomGenerator random) {
+  public static int[] selectAgents(int minMovers, int[] candidates, IntFunction<Change> changes) {
     int size = minMovers + (int) Math.ceil(SPARE_SHARE * minMovers);
     List<Integer> alike =
         Arrays.stream(candidates)
@@ -36,7 +36,7 @@ public final class Reserve {
             .orElse(List.of());
     return minMovers == 1 || alike.size() < 2 * size
         ? new int[0]
-        : random.ints(0, alike.size()).distinct().limit(size).map(alike::get).toArray();
+        : alike.stream().limit(size).mapToInt(Integer::intValue).toArray();
   }
 
   private static boolean isNovel(Change change) {

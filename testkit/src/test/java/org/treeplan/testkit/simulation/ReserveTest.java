@@ -44,6 +44,20 @@ class ReserveTest {
         .isEqualTo(lateCount + (hasReserve ? RESERVE_SIZE : 0));
   }
 
+  /**
+   * With a new draw on each date, as many dates as homes would give every constant default plan.
+   */
+  @Test
+  void isTheFirstHomesOfTheRoster() {
+    var date = new SimulatedDate(WorkloadRun.generateHomes(150), 1);
+
+    startRun(date, 30);
+
+    assertThat(IntStream.range(0, 150))
+        .filteredOn(agent -> !date.cluster.getLatestRun().getToken(agent).isJoined())
+        .isEqualTo(IntStream.rangeClosed(0, RESERVE_SIZE).boxed().toList());
+  }
+
   /** Returns a second after round 0. */
   private static void startRun(SimulatedDate date, int gateSeconds) {
     RunRequest request = date.createRequest(PEAK, 150, false);
