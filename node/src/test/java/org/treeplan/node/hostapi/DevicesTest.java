@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.node.devices.Dispatch;
 import org.treeplan.node.http.Json;
 
@@ -70,6 +71,21 @@ class DevicesTest extends HomeRoutesFixture {
         .contains(cause);
 
     assertThat(sendRequest("GET", "devices/car", "").get("description")).isEqualTo(before);
+  }
+
+  @Test
+  @ExpectedToFail("each deleted device keeps a setpoint of zeros in that date's plans")
+  void devicesThatNeverRanLeaveNoSetpoints() throws IOException {
+    setHour(1);
+    putDevice("car", CAR);
+    for (int count = 0; count < 3; count++) {
+      putDevice("boiler", BOILER);
+      sendRequest("DELETE", "devices/boiler", "");
+    }
+
+    assertThat(sendRequest("GET", "schedule", "").toString())
+        .contains("P_deferrable0")
+        .doesNotContain("P_deferrable1");
   }
 
   @Test
