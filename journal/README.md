@@ -9,6 +9,7 @@ This index has the key decisions. Most other entries record single fixes.
 | --- | --- |
 | A price signal over a tree of cohorts, with approval at the root | [0001](0001-plan-selection.md), [0010](0010-price-controller.md), [0013](0013-startup-schedule.md) |
 | One loop for every cost and limit, with a Newton step on the prices | [0320](0320-one-search-loop.md), [0321](0321-fitted-gains.md), [0300](0300-second-derivatives.md) |
+| Annealing on sampled cohorts | [1500](1500-sampled-annealing.md), [1501](1501-annealing-under-limits.md), [1502](1502-slow-homes-answer-once.md) |
 | Stop on a proof; the price of comfort | [0011](0011-certificate-and-comfort.md), [0102](0102-comfort-and-grid-limits.md) |
 | Classic I-EPOS on the same engine | [0060](0060-classic-mode.md) |
 | Prices per grid node, zones, and which nodes are enforced | [0220](0220-node-prices.md), [0221](0221-zones-in-the-tree.md), [0225](0225-enforced-nodes.md) |
@@ -20,6 +21,7 @@ This index has the key decisions. Most other entries record single fixes.
 | Decision | Entries |
 | --- | --- |
 | **One counted plan per home, under one disclosure rule** | [1280](1280-one-counted-plan.md), [1360](1360-splices.md), [1400](1400-updates.md), [1420](1420-ledger-without-anchors.md) |
+| Deposits of a recorded round; the reserve at the gate | [1600](1600-deposits.md), [1602](1602-reserve.md) |
 | What a waiting home follows | [1361](1361-following-while-waiting.md) |
 | Open only sums of 32 changes; who holds the masks | [0002](0002-privacy.md), [0100](0100-who-holds-the-masks.md) |
 | The leader coordinates, and homes only answer | [0150](0150-coordinator-and-roles.md), [0171](0171-messages-without-authority.md) |
@@ -43,6 +45,8 @@ This index has the key decisions. Most other entries record single fixes.
 | Decision | Entries |
 | --- | --- |
 | **The host never guesses a load** | [1380](1380-no-guessed-loads.md) |
+| Nights that two dates share | [1620](1620-nights-of-two-dates.md) |
+| Candidates from described devices, and their events | [1621](1621-device-candidates.md), [1622](1622-device-plans.md), [1650](1650-mqtt-commands.md), [1701](1701-generated-candidates-against-a-central-schedule.md) |
 | Enrollment, identity and the first sign-in | [0026](0026-certificates.md), [0031](0031-enrollment.md), [0345](0345-first-sign-in.md) |
 | One reader of time series, with parameters for ambiguous files | [0120](0120-one-time-series-reader.md), [1320](1320-parameters-for-ambiguous-files.md) |
 | The page and MQTT | [0236](0236-household-page.md), [0237](0237-mqtt.md) |
@@ -51,6 +55,10 @@ This index has the key decisions. Most other entries record single fixes.
 
 | Decision | Entries |
 | --- | --- |
+| **Where the time goes,** at 40,000 and 1,000,000 homes | [1580](1580-where-the-time-goes.md), [1581](1581-million-homes.md), [1703](1703-against-the-release.md) |
+| Gateways: threads, reconnects and pacing | [1520](1520-shards.md), [1523](1523-reconnects.md), [1524](1524-pacing.md) |
+| The leader's work and round trips | [1540](1540-leader-per-home-work.md), [1541](1541-round-trips.md) |
+| The ledger at a million homes | [1560](1560-enrollment-in-batches.md), [1562](1562-backups-in-shards.md), [1563](1563-ledger-at-a-million.md) |
 | The transport and standalone gateways | [0025](0025-transport.md), [0162](0162-standalone-gateways.md), [0247](0247-overload-and-reconnection.md) |
 | The cost of a connection and of a reply | [0249](0249-cost-of-a-connection.md), [0250](0250-resident-memory.md), [0242](0242-reply-path.md), [0390](0390-gateway-shards.md) |
 | Cold `solve` | [0047](0047-cold-solve.md), [0240](0240-shared-processes.md), [0400](0400-cold-solve.md) |
@@ -61,7 +69,7 @@ This index has the key decisions. Most other entries record single fixes.
 | --- | --- |
 | The simulator's ground truth and privacy audit | [0050](0050-simulator-liveness.md), [1440](1440-ground-truth-and-audit.md), [1441](1441-small-splits.md) |
 | The history checker, and benchmarks that check their answers | [0055](0055-history-checker.md), [0046](0046-benchmark.md), [0160](0160-fleet-driver.md) |
-| Review of the tests that the redesign changed | [1460](1460-review-of-the-redesigns-tests.md) |
+| Reviews of changed tests | [1460](1460-review-of-the-redesigns-tests.md), [1702](1702-review-of-checks-and-privacy.md) |
 
 ## Replaced
 
