@@ -72,6 +72,12 @@ class ScenarioTest {
     assertFinalRun(Name.RANDOM_DATE, 4200);
   }
 
+  @Test
+  @ExpectedToFail("the checker cannot unmask a reply of agent 13; the cause is unknown")
+  void everyReplyCanBeAudited() {
+    assertFinalRun(Name.RANDOM_GRID, 720327);
+  }
+
   private static void assertFinalRun(Name name, long seed) {
     Scenario scenario = NamedScenarios.createScenario(name, seed, 0);
     scenario.execute();
