@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.treeplan.node.raft.ReplicaProtocol.ReplicaReport;
+import org.treeplan.node.raft.ReplicaProtocol.Submission;
 import org.treeplan.protocol.registry.ReplicaRecord;
 
 /**
@@ -75,7 +76,13 @@ final class VoterManager {
     voters.listNumbers().stream()
         .filter(number -> !running.contains(number))
         .forEach(number -> silentSinceNanos.putIfAbsent(number, System.nanoTime()));
-    if (!replica.isLeaderReady() || voters.isChanging() || !step.isDone()) {
+    if (!replica.isLeaderReady() || voters.isChanging()) {
+      return;
+    }
+    if (!step.isDone()) {
+      // Ratis regards a new voter as caught up only once it has acknowledged an entry. One that has
+      // copied the whole log would wait for the next write.
+      var unused = replica.submit(Submission.BARRIER);
       return;
     }
     List<ReplicaRecord> listed = members.get();
