@@ -147,6 +147,16 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.5.6</version>
+        <configuration>
+          <properties>
+            <!-- Only tests that opt in with @Execution run concurrently, one per four cores. -->
+            <configurationParameters>
+              junit.jupiter.execution.parallel.enabled=true
+              junit.jupiter.execution.parallel.config.dynamic.factor=0.25
+              junit.jupiter.execution.parallel.config.dynamic.max-pool-size-factor=1
+            </configurationParameters>
+          </properties>
+        </configuration>
       </plugin>
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>

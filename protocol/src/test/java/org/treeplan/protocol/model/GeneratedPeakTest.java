@@ -6,6 +6,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.treeplan.core.cost.Objective;
@@ -15,6 +17,7 @@ import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.run.TreeSettings;
 
 /** {@code -Dtreeplan.homeCount} and {@code -Dtreeplan.seed} select other homes. */
+@Execution(ExecutionMode.CONCURRENT)
 class GeneratedPeakTest {
   @ParameterizedTest
   @EnumSource
