@@ -182,7 +182,10 @@ public final class HomePlans implements PlanSource, HomeStates {
     return store
         .runOnLoader(
             () -> {
-              activateReservedPlans(request, openedAtMillis);
+              // A conditional run may leave no result, so it takes no reserved plans.
+              if (!request.terms().isConditional()) {
+                activateReservedPlans(request, openedAtMillis);
+              }
               updateDevicePlans(Optional.of(LocalDate.parse(request.date())));
             },
             Runnable::run)

@@ -13,6 +13,7 @@ import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.Deposit;
 import org.treeplan.protocol.message.RoundNotice;
 import org.treeplan.protocol.message.RoundProposal;
+import org.treeplan.protocol.run.Assessment;
 import org.treeplan.protocol.run.RunState;
 import org.treeplan.protocol.runtime.RefusedException;
 import org.treeplan.protocol.runtime.Scheduler;
@@ -47,7 +48,12 @@ final class Committer {
 
   private long baseId;
   private long baseLimitWatts;
-  private boolean hasRounds;
+
+  /** Whether the next round is the sum of the default plans, to which the ledger adds profiles. */
+  private boolean commitsJoins;
+
+  /** The members whose updates are only in withheld rounds. */
+  private final BitSet withheldAgents = new BitSet();
 
   Committer(
       CoordinatedRun run,
@@ -70,11 +76,20 @@ final class Committer {
     baseTokens = head.tokens();
     baseId = head.roundId();
     baseLimitWatts = head.limitWatts();
-    hasRounds = head.baseline().state() != RunState.JOINING;
+    commitsJoins =
+        head.baseline().state() == RunState.JOINING && !run.spec.request().terms().isConditional();
   }
 
   /** Queues a round. No poll may precede {@code onRecorded}, as it would lack this seen total. */
-  void commitRound(long id, RoundNotice notice, WorkingTokens.Version round, Runnable onRecorded) {
+  void commitRound(
+      long id, RoundNotice notice, WorkingTokens.Version version, Runnable onRecorded) {
+    withheldAgents.or(version.updatedAgents());
+    if (notice.isWithheld()) {
+      onRecorded.run();
+      return;
+    }
+    var round = new WorkingTokens.Version(version.tokens(), (BitSet) withheldAgents.clone());
+    withheldAgents.clear();
     int attendanceRevision = run.attendance.getRevision();
     if (notice.source() == RoundNotice.Source.LAST_ROUND) {
       onRecorded.run();
@@ -135,6 +150,10 @@ final class Committer {
   <T> void readInOrder(Function<LedgerState, T> reader, Consumer<T> onResult) {
     runWhenIdle(
         () -> run.callLedger(scheduler, ledger -> ledger.read(reader), onResult, onRefused));
+  }
+
+  void recordAssessment(Assessment assessment) {
+    executeInOrder(new Command.RecordAssessment(run.spec.key(), epoch, assessment), () -> {});
   }
 
   void closeRun() {
@@ -225,8 +244,9 @@ final class Committer {
             addedLimitWatts,
             round.zoneTotals(),
             round.zoneBlindings());
-    return hasRounds
-        ? new Command.CommitRound(
+    return commitsJoins
+        ? new Command.CommitJoins(run.spec.key(), epoch, id, content)
+        : new Command.CommitRound(
             run.spec.key(),
             epoch,
             id,
@@ -236,8 +256,7 @@ final class Committer {
             round.certificate(),
             round.checkpoint(),
             round.stopReport(),
-            updatedAgents)
-        : new Command.CommitJoins(run.spec.key(), epoch, id, content);
+            updatedAgents);
   }
 
   private long computeAddedLimitWatts(TokenTable tokens) {

@@ -31,6 +31,10 @@ final class DecisionChecker {
         .anyMatch(zone -> zone < 0 || zone >= spec.getGrid().getZoneCount())) {
       return false;
     }
+    if (!spec.request().terms().isConditional()
+        && decision.round().filter(RoundNotice::isWithheld).isPresent()) {
+      return false;
+    }
     // Before round 0, the only sum is that of the joins, and it is committed at once.
     boolean changesTotal = decision.round().isPresent() || decision.approvedPools().length > 0;
     return switch (decision.action()) {

@@ -109,7 +109,18 @@ final class Epoch {
   }
 
   private void reload() {
-    committer.readInOrder(state -> state.getHead(run.spec.key()), this::load);
+    committer.readInOrder(
+        state -> state.getHead(run.spec.key()),
+        head -> {
+          committer.setBase(head);
+          load(head);
+        });
+  }
+
+  /** Continues after withheld joins, to which the root adds the other homes' profiles. */
+  private void loadProfiles() {
+    TokenTable joined = tokens.getTable().copy();
+    committer.readInOrder(state -> state.getProfileHead(run.spec.key(), joined), this::load);
   }
 
   private void load(RunHead head) {
@@ -117,7 +128,6 @@ final class Epoch {
     hasRounds = head.baseline().state() != RunState.JOINING;
     run.seenTotals.setHistory(head.seenHistory());
     run.lookaheadPolicy.setZones(head.lookaheadZones());
-    committer.setBase(head);
 
     iteration = null;
     run.timeline.recordWait("ledger");
@@ -238,6 +248,7 @@ final class Epoch {
       run.waitingMembers.recordReset(tokens.getTable());
     }
     health.recordDecision(task.memberCounts(), decision.status());
+    decision.assessment().ifPresent(committer::recordAssessment);
     if (notice == null || round == null) {
       takeAction(decision);
       return;
@@ -284,7 +295,13 @@ final class Epoch {
         Order order = decision.order().orElseThrow();
         scheduler.schedule(order.delayNanos(), () -> executeOrder(order));
       }
-      case RELOAD -> reload();
+      case RELOAD -> {
+        if (decision.round().filter(RoundNotice::isWithheld).isPresent()) {
+          loadProfiles();
+        } else {
+          reload();
+        }
+      }
       // The roll call needs the last round in the local state, which has it only after a read.
       case FINALIZE ->
           committer.readInOrder(state -> state.getRunId(run.spec.key()), unused -> closeRun());

@@ -62,8 +62,9 @@ final class RoundZeroPreparation {
         });
   }
 
+  /** A conditional run may leave no result, so the ledger freezes at its first round instead. */
   private void freezePreviousDate(Runnable onFrozen) {
-    if (hasRequestedFreeze) {
+    if (hasRequestedFreeze || run.spec.request().terms().isConditional()) {
       onFrozen.run();
       return;
     }

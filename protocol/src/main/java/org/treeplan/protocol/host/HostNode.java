@@ -430,7 +430,9 @@ public final class HostNode implements HostQueries {
                 getLedgerTimeMillis().orElse(Long.MAX_VALUE) - spec.openedAtMillis()));
 
     runs.put(key, run);
-    openRuns.put(key, new OpenRun(spec, policy));
+    if (!spec.request().terms().isDryRun()) {
+      openRuns.put(key, new OpenRun(spec, policy));
+    }
     queued.forEach(action -> action.accept(run));
   }
 

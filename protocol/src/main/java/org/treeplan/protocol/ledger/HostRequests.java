@@ -235,7 +235,9 @@ final class HostRequests {
 
           if (query instanceof Query.GetJoin join) {
             requireOwner(host, join.agent());
-            return runs.findNewest(join.date(), phase -> phase != RunPhase.ABANDONED)
+            return runs.streamByDate(join.date())
+                .filter(run -> run.getPhase() != RunPhase.ABANDONED && !run.isWithheld())
+                .reduce((older, newer) -> newer)
                 .map(run -> describeJoin(run, join.agent()))
                 .orElse(new Reply.Done());
           }

@@ -137,6 +137,7 @@ public final class LedgerImport {
         Optional.empty(),
         false,
         run.isCancelled(),
-        run.conversion());
+        run.conversion(),
+        Optional.empty());
   }
 }

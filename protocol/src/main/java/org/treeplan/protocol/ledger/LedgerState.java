@@ -27,6 +27,7 @@ import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.Reply;
 import org.treeplan.protocol.registry.Registry;
 import org.treeplan.protocol.registry.RegistryCommand;
+import org.treeplan.protocol.run.Assessment;
 import org.treeplan.protocol.run.Conversion;
 import org.treeplan.protocol.run.Round;
 import org.treeplan.protocol.run.RunPhase;
@@ -216,7 +217,7 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
         .map(run -> run.getSpec().id());
   }
 
-  /** Returns whether run {@code id} is an abandoned fresh run that has left the result in force. */
+  /** Returns whether run {@code id} is an abandoned run that has left the result in force. */
   public synchronized boolean isCancelled(String id) {
     return runs.getById(id).isCancelled();
   }
@@ -306,6 +307,18 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
   /** Returns the head of an unfinished run, or throws {@link RefusedException}. */
   public synchronized RunHead getHead(long run) {
     return runs.getByKey(run).getHead(getSeenHistory(run));
+  }
+
+  /**
+   * Returns the head of a run whose root withholds the sum of the {@code joined} tokens' plans. Its
+   * baseline has only the other agents' standard profiles.
+   */
+  public synchronized RunHead getProfileHead(long run, TokenTable joined) {
+    return runs.getByKey(run).getProfileHead(getSeenHistory(run), joined);
+  }
+
+  public synchronized Optional<Assessment> findAssessment(String id) {
+    return runs.getById(id).findAssessment();
   }
 
   /**
@@ -539,7 +552,9 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
     if (command instanceof Command.RecordTokens tokens) {
       recordTokens(run, tokens);
     } else if (command instanceof Command.CommitRound commit) {
-      run.commitRound(commit, nowMillis);
+      lifecycle.commitRound(run, commit);
+    } else if (command instanceof Command.RecordAssessment report) {
+      run.recordAssessment(report.assessment());
     } else if (command instanceof Command.FreezePreviousDate) {
       lifecycle.freezePreviousDate(run);
     } else if (command instanceof Command.SetHorizon horizon) {
@@ -547,7 +562,7 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
     } else if (command instanceof Command.CommitJoins commit) {
       run.commitJoins(commit, nowMillis);
     } else if (command instanceof Command.CloseRun) {
-      run.closeRun(nowMillis);
+      lifecycle.closeRun(run);
     } else if (command instanceof Command.FinalizeRun) {
       run.require(endsBeforeCutoff(run), "it ends only at its cutoff");
       lifecycle.finalizeRun(run);

@@ -13,6 +13,7 @@ import org.treeplan.core.optimize.Certificate;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.core.plan.Freeze;
 import org.treeplan.protocol.message.Command;
+import org.treeplan.protocol.run.Assessment;
 import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.runtime.RefusedException.Reason;
 import org.treeplan.protocol.token.LinearChecksum;
@@ -42,6 +43,27 @@ final class RoundValidator {
         content.total().length == Aggregate.getWidth(spec.request().getSlotCount()),
         "the round does not match the run's slots");
     requireZoneSums(spec.getGrid(), content);
+  }
+
+  static void requireShape(RunSpec spec, Assessment assessment) {
+    int nodeCount = spec.getGrid().nodes().size();
+    int curveLength = assessment.defaultWatts().length;
+    Reason.INVALID.require(
+        (curveLength == 0 || curveLength == spec.request().getSlotCount())
+            && Math.max(assessment.shortfalls().size(), assessment.infeasibleNodes().length)
+                <= nodeCount + 1
+            && assessment.shortfalls().stream()
+                .allMatch(
+                    unmet -> unmet.nodeIndex() >= Grid.NO_NODE && unmet.nodeIndex() < nodeCount),
+        "the assessment does not match the run's slots and nodes");
+  }
+
+  /** Requires that a conditional run may commit {@code totals} as its first round. */
+  static void requireCondition(RunSpec spec, List<long[]> totals) {
+    Reason.INVALID.require(
+        !spec.request().terms().isDryRun() && spec.listShortfalls(totals).isEmpty(),
+        "the round does not satisfy the run's condition %s",
+        spec.request().terms().condition());
   }
 
   /** Requires that {@code totals} keep the frozen slots, and all words if no token has changed. */

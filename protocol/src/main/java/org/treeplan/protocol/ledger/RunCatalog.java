@@ -82,7 +82,13 @@ final class RunCatalog {
     isRestored = true;
     historiesByKey.replaceAll((key, history) -> history.toIncomplete());
     getAll().forEach(run -> run.confirmFinal(0));
-    listUnfinished().forEach(RunRecord::abandonRun);
+    for (RunRecord run : listUnfinished()) {
+      if (run.getRequest().terms().isDryRun()) {
+        run.cancelRun();
+      } else {
+        run.abandonRun();
+      }
+    }
   }
 
   Collection<RunRecord> getAll() {
@@ -115,7 +121,7 @@ final class RunCatalog {
 
   void addOpenedRun(RunRecord run) {
     add(run);
-    isRestored = false;
+    isRestored &= run.getRequest().terms().isConditional();
   }
 
   /** Returns the id of the next run for {@code date}. */

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import org.treeplan.protocol.attendance.AttendanceTable;
 import org.treeplan.protocol.grid.GridPlanner;
+import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.Poll;
 import org.treeplan.protocol.registry.Registry;
 import org.treeplan.protocol.run.JoinPeriod;
@@ -55,6 +56,8 @@ final class RunLifecycle {
         openRun(
             JoinPeriod.prepareReopening(spec.request(), Instant.ofEpochMilli(nowMillis)),
             spec.roster());
+      } else if (run.isWithheld()) {
+        run.cancelRun();
       } else {
         // A run without a round and without time for one.
         run.startWithoutRoot(nowMillis);
@@ -63,8 +66,24 @@ final class RunLifecycle {
     }
   }
 
+  void commitRound(RunRecord run, Command.CommitRound command) {
+    boolean isRoundZero = run.getState() == RunState.JOINING;
+    run.commitRound(command, nowMillis);
+    if (isRoundZero) {
+      freezePreviousDate(run);
+    }
+  }
+
+  void closeRun(RunRecord run) {
+    if (run.isWithheld()) {
+      run.cancelRun();
+    } else {
+      run.closeRun(nowMillis);
+    }
+  }
+
   void finalizeRun(RunRecord run) {
-    if (replacesEnrolledResult(run)) {
+    if (run.isWithheld() || replacesEnrolledResult(run)) {
       run.cancelRun();
       return;
     }

@@ -23,6 +23,7 @@ import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.RoleTask;
 import org.treeplan.protocol.message.RoundProposal;
 import org.treeplan.protocol.registry.Registry;
+import org.treeplan.protocol.run.Assessment;
 import org.treeplan.protocol.run.Conversion;
 import org.treeplan.protocol.run.Round;
 import org.treeplan.protocol.run.RunPhase;
@@ -65,7 +66,8 @@ final class RunRecord {
       Optional<Command.RecordTokens> recorded,
       boolean hasFrozenPreviousDate,
       boolean isCancelled,
-      Optional<Conversion> conversion) {}
+      Optional<Conversion> conversion,
+      Optional<Assessment> assessment) {}
 
   private final BackupTable backups;
   private final StandardProfiles profiles;
@@ -102,6 +104,7 @@ final class RunRecord {
   private boolean isCancelled;
 
   private Optional<Conversion> conversion = Optional.empty();
+  private Optional<Assessment> assessment = Optional.empty();
 
   /** The sum of the joined agents' power limits. */
   private long limitWatts;
@@ -146,6 +149,7 @@ final class RunRecord {
     hasFrozenPreviousDate = snapshot.hasFrozenPreviousDate();
     isCancelled = snapshot.isCancelled();
     conversion = snapshot.conversion();
+    assessment = snapshot.assessment();
   }
 
   Snapshot createSnapshot() {
@@ -168,7 +172,8 @@ final class RunRecord {
         recorded,
         hasFrozenPreviousDate,
         isCancelled,
-        conversion);
+        conversion,
+        assessment);
   }
 
   /** Makes this newly opened run start from a result. */
@@ -315,8 +320,24 @@ final class RunRecord {
     recorded = Optional.empty();
   }
 
+  /** Returns whether this is a conditional run without a round, which no home may follow. */
+  boolean isWithheld() {
+    return getRequest().terms().isConditional() && getPhase() == RunPhase.JOINING;
+  }
+
+  void recordAssessment(Assessment reported) {
+    INVALID.require(isWithheld(), "run %s withholds no round", spec.id());
+    RoundValidator.requireShape(spec, reported);
+    assessment = Optional.of(reported);
+  }
+
+  Optional<Assessment> findAssessment() {
+    return assessment;
+  }
+
   /** Returns whether {@code command} announces a new total, and is no repetition. */
   boolean recordTokens(Command.RecordTokens command) {
+    INVALID.require(!getRequest().terms().isDryRun(), "dry run %s may reveal no total", spec.id());
     long newestId = recorded.map(Command.RecordTokens::id).orElse(rounds.getLatestId());
     if (command.id() == newestId || !isNewRound(command.id(), command.baseId())) {
       return false;
@@ -342,6 +363,7 @@ final class RunRecord {
       return;
     }
     require(state == RunState.JOINING, "it continues a result");
+    INVALID.require(!isWithheld(), "conditional run %s may not reveal its joins", spec.id());
     Command.RoundContent joins = command.joins();
     RoundValidator.requireShape(spec, joins);
     TokenChange change = applyRecordedTokens(command.id());
@@ -369,7 +391,7 @@ final class RunRecord {
   }
 
   void commitRound(Command.CommitRound command, long nowMillis) {
-    require(state != RunState.JOINING, describeState());
+    require(state != RunState.JOINING || isWithheld(), describeState());
     if (!isNewRound(command.id(), command.baseId())) {
       return;
     }
@@ -385,14 +407,21 @@ final class RunRecord {
         content,
         change.after(),
         nextLimitWatts);
-    RoundValidator.requirePermittedChange(spec, totals, baseTotals, change);
+    if (isWithheld()) {
+      RoundValidator.requireCondition(spec, totals);
+    }
+    // The first round of a conditional first run is its round 0.
+    boolean hasBase = state != RunState.JOINING;
+    if (hasBase) {
+      RoundValidator.requirePermittedChange(spec, totals, baseTotals, change);
+    }
     command
         .certificate()
         .ifPresent(bound -> RoundValidator.requireBoundWithinPeak(spec, totals, bound));
     // The operator has asked for the new plans. If they raise the cost, this round becomes round 0.
     boolean mayRaiseCost =
         state == RunState.INHERITING && command.updatedAgents().intersects(change.agents());
-    if (!mayRaiseCost || !RoundValidator.isWorse(spec, totals, baseTotals)) {
+    if (hasBase && !(mayRaiseCost && RoundValidator.isWorse(spec, totals, baseTotals))) {
       RoundValidator.requireNoWorse(spec, totals, baseTotals);
       startWithoutRoot(nowMillis);
     }
@@ -573,13 +602,40 @@ final class RunRecord {
         recorded.flatMap(Command.RecordTokens::deposit));
   }
 
+  /** See {@link LedgerState#getProfileHead}. */
+  RunHead getProfileHead(SeenHistory seenHistory, TokenTable joined) {
+    require(isWithheld() && state == RunState.JOINING, "it withholds no joins");
+    List<long[]> totals = profiles.sumUnjoined(spec, joined);
+    var round =
+        new RoundProposal(
+            Aggregate.sum(totals),
+            0,
+            0,
+            Optional.empty(),
+            checkpoint,
+            spec.runGrid().packTotals(totals),
+            new long[0],
+            Optional.empty());
+    return new RunHead(
+        new RoleTask.Baseline(RunState.OPTIMIZING, round),
+        0,
+        joined,
+        homeSeedShare,
+        spec.lookaheadZones(),
+        0,
+        seenHistory,
+        Optional.empty());
+  }
+
   /** See {@link LedgerState#computeChecksums}. */
   long[] computeChecksums(TokenTable next) {
     long[] zeros = new long[Aggregate.getWidth(getRequest().getSlotCount())];
     List<long[]> totals = Collections.nCopies(spec.getGrid().getZoneCount(), zeros);
     return RoundValidator.computeBlindings(
         spec,
-        state == RunState.JOINING ? totals : profiles.subtractProfiles(spec, next, totals),
+        state == RunState.JOINING && !isWithheld()
+            ? totals
+            : profiles.subtractProfiles(spec, next, totals),
         next);
   }
 

@@ -8,6 +8,7 @@ import org.treeplan.core.search.StopReport;
 import org.treeplan.protocol.attendance.AttendanceUpdate;
 import org.treeplan.protocol.grid.GridDefinition;
 import org.treeplan.protocol.registry.RegistryCommand;
+import org.treeplan.protocol.run.Assessment;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.ZoneTotals;
 import org.treeplan.protocol.token.TokenUpdate;
@@ -178,7 +179,13 @@ public sealed interface Command extends Request {
       BitSet updatedAgents)
       implements Fenced {}
 
-  /** Makes the latest round the last one, so that hosts can back it up before the final entry. */
+  /** Replaces the figures that a conditional run reports of its withheld total. */
+  record RecordAssessment(long run, int epoch, Assessment assessment) implements Fenced {}
+
+  /**
+   * Cancels a conditional run without a round. Otherwise makes the latest round the last one, so
+   * that hosts can back it up before the final entry.
+   */
   record CloseRun(long run, int epoch) implements Fenced {}
 
   /** Finalizes a run that ends at convergence, or that the next date has closed. */

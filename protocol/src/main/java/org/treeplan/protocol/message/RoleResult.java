@@ -1,6 +1,7 @@
 package org.treeplan.protocol.message;
 
 import java.util.Optional;
+import org.treeplan.protocol.run.Assessment;
 import org.treeplan.protocol.run.TreeHealth;
 
 /** The answer to a {@link RoleTask}. */
@@ -59,6 +60,7 @@ public sealed interface RoleResult {
    * @param round to be committed; before round 0 its total is the sum of the default plans
    * @param keepsTokens whether the working tokens become the {@link RoundNotice.Source#KEPT} ones
    * @param order present with {@link Action#ITERATE}
+   * @param assessment of a conditional run's last round, to be recorded before {@code round}
    */
   record Decision(
       int[] approvedPools,
@@ -67,7 +69,8 @@ public sealed interface RoleResult {
       boolean keepsTokens,
       Action action,
       Optional<Order> order,
-      SearchStatus status)
+      SearchStatus status,
+      Optional<Assessment> assessment)
       implements RoleResult {}
 
   /** The answer to {@link RoleTask.SealRound}. */

@@ -9,8 +9,11 @@ import org.treeplan.core.optimize.Certificate;
  *
  * @param number names the round in {@link RoleTask.Reveal}
  * @param certificate a copy of the round's, which no checksum covers
+ * @param isWithheld whether the round fails the run's condition. It replaces the coordinator's last
+ *     round, but is neither recorded nor revealed
  */
-public record RoundNotice(int number, Source source, Optional<Certificate> certificate) {
+public record RoundNotice(
+    int number, Source source, Optional<Certificate> certificate, boolean isWithheld) {
   /** The tokens that a round has. */
   public enum Source {
     WORKING,

@@ -86,6 +86,7 @@ public final class Root {
   private final ResumptionPolicy resumption;
   private final IterationClock clock;
   private final WithheldRounds withheld = new WithheldRounds();
+  private final RoundCondition condition;
   private State state = State.LOADING;
   private Search search;
   private boolean hasRounds;
@@ -97,6 +98,7 @@ public final class Root {
     this.spec = spec;
     start = new StartPolicy(spec);
     gate = new Gate(spec);
+    condition = new RoundCondition(spec, withheld);
     updates = new UpdatePolicy(spec);
     resumption = new ResumptionPolicy(spec);
     clock = new IterationClock(spec.getCloseAtMillis() - spec.getStartAtMillis());
@@ -113,7 +115,9 @@ public final class Root {
 
   /** Returns the indexes of the answers to the last ordered move that the root applies. */
   public BitSet approveProposals(List<IterationOutcome.Proposal> offered) {
-    return search.getLoop().approveProposals(offered);
+    BitSet approved = search.getLoop().approveProposals(offered);
+    condition.recordMoves(approved.stream().map(index -> offered.get(index).moverCount()).sum());
+    return approved;
   }
 
   /** Returns the round of a notice. */
@@ -143,8 +147,8 @@ public final class Root {
     } else if (!isGateClosed) {
       next = isGateDue(task) ? State.PREPARING_UPDATE : State.AWAITING_GATE;
     } else if (state == State.UPDATING && !approved.isEmpty()) {
-      // The member counts precede the update, and the next move renews them.
-      next = State.SEARCHING;
+      // The member counts precede the update, and the next move or roll call renews them.
+      next = hasRestoredLimits() ? State.IDLE : State.SEARCHING;
     } else {
       next = selectSearchState(task);
     }
@@ -159,6 +163,7 @@ public final class Root {
       search.recordSlowHomes(task.memberCounts());
     }
     RoundSelector rounds = search.getRounds();
+    notice = notice.map(round -> condition.screenNotice(round, rounds.isAtLastRound()));
     return new RoleResult.Decision(
         approved.stream().flatMapToInt(proposal -> Arrays.stream(proposal.pools())).toArray(),
         rounds.takeRevertedZones(),
@@ -170,9 +175,20 @@ public final class Root {
           default -> RoleResult.Action.ITERATE;
         },
         createOrder(task),
-        new RoleResult.SearchStatus(
-            search.getIterationCount(),
-            state == State.FINISHED || (state == State.IDLE && !isAwaitingUpdate(task))));
+        new RoleResult.SearchStatus(search.getIterationCount(), isIdle(task)),
+        condition.takeAssessment(isIdle(task), task.memberCounts().waitingCount()));
+  }
+
+  private boolean isIdle(RoleTask.Decide task) {
+    return state == State.FINISHED || (state == State.IDLE && !isAwaitingUpdate(task));
+  }
+
+  /** A rolling amendment polls for no move and no bound once its best total meets the limits. */
+  private boolean hasRestoredLimits() {
+    RoundSelector rounds = search.getRounds();
+    return spec.request().terms().isRolling()
+        && rounds.isAtBest()
+        && rounds.getWorking().meetsLimits();
   }
 
   private void applyOutcome(
@@ -190,7 +206,7 @@ public final class Root {
     }
     switch (state) {
       case LOADING -> {
-        RoleTask.Baseline baseline = task.baseline().orElseThrow();
+        RoleTask.Baseline baseline = condition.completeBaseline(task.baseline().orElseThrow());
         hasRounds = baseline.state() != RunState.JOINING;
         search = new Search(spec, baseline);
         isGateClosed |=
@@ -244,7 +260,7 @@ public final class Root {
         && resumption.claimRetry(task, loop)) {
       loop.awaitAllReplies();
     }
-    boolean isBlocked = isBlocked(memberCounts);
+    boolean isBlocked = isBlocked(memberCounts) || hasRestoredLimits();
     boolean isInterrupted = isUpdateRequired(task, false) && !updates.isBackingOff(task);
     notice = search.proposeRound(task.millisUntilFinal(), isBlocked || isInterrupted, withheld);
     boolean isStopped = isBlocked || loop.isStopped();

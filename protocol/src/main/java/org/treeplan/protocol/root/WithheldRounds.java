@@ -13,7 +13,11 @@ final class WithheldRounds {
 
   RoundNotice addRound(RoundProposal round, RoundNotice.Source source) {
     roundsByNumber.put(++lastNumber, round);
-    return new RoundNotice(lastNumber, source, round.certificate());
+    return new RoundNotice(lastNumber, source, round.certificate(), false);
+  }
+
+  void discardRound(int number) {
+    roundsByNumber.remove(number);
   }
 
   Optional<RoundProposal> revealRound(int number) {

@@ -81,6 +81,10 @@ final class WorkingTotals {
     return Aggregate.getPeakWatts(Aggregate.sum(copyUnfrozenSlots()));
   }
 
+  boolean meetsLimits() {
+    return spec.listShortfalls(listTotals()).isEmpty();
+  }
+
   Cost computeCost() {
     List<long[]> totals = listTotals();
     return spec.getGrid()

@@ -6,8 +6,8 @@ public enum RunPhase {
   OPTIMIZING,
   FINAL,
   /**
-   * Was unfinished in a restored backup, or is a cancelled fresh run. It has no rounds and never
-   * resumes.
+   * Was unfinished in a restored backup, or is a cancelled fresh or conditional run. It has no
+   * rounds and never resumes.
    */
   ABANDONED;
 

@@ -48,7 +48,8 @@ public record RunRequest(
     Optional<Amendment> amendment,
     long gateClosureMillis,
     boolean gateFollowsStart,
-    boolean freezesLookahead) {
+    boolean freezesLookahead,
+    RunTerms terms) {
   public RunRequest {
     tree.requireSupport(search);
   }
@@ -83,7 +84,8 @@ public record RunRequest(
         Optional.empty(),
         0,
         false,
-        false);
+        false,
+        RunTerms.DEFAULT);
   }
 
   public RunRequest withTree(TreeSettings other) {
@@ -104,20 +106,25 @@ public record RunRequest(
         amendment,
         gateClosureMillis,
         gateFollowsStart,
-        freezesLookahead);
+        freezesLookahead,
+        terms);
   }
 
   public RunRequest withGateClosure(long millis) {
-    return copyWith(millis, false, freezesLookahead);
+    return copyWith(millis, false, freezesLookahead, terms);
   }
 
   /** Closes the gate {@code delayMillis} after the start, also if the run starts early. */
   public RunRequest withGateDelay(long delayMillis) {
-    return copyWith(startAtMillis + delayMillis, true, freezesLookahead);
+    return copyWith(startAtMillis + delayMillis, true, freezesLookahead, terms);
   }
 
   public RunRequest withFrozenLookahead(boolean isFrozen) {
-    return copyWith(gateClosureMillis, gateFollowsStart, isFrozen);
+    return copyWith(gateClosureMillis, gateFollowsStart, isFrozen, terms);
+  }
+
+  public RunRequest withTerms(RunTerms other) {
+    return copyWith(gateClosureMillis, gateFollowsStart, freezesLookahead, other);
   }
 
   public RunRequest withFixedStart() {
@@ -279,10 +286,12 @@ public record RunRequest(
         newAmendment,
         gateClosureMillis,
         gateFollowsStart,
-        freezesLookahead);
+        freezesLookahead,
+        terms);
   }
 
-  private RunRequest copyWith(long gateMillis, boolean followsStart, boolean isLookaheadFrozen) {
+  private RunRequest copyWith(
+      long gateMillis, boolean followsStart, boolean isLookaheadFrozen, RunTerms newTerms) {
     return new RunRequest(
         nonce,
         date,
@@ -300,7 +309,8 @@ public record RunRequest(
         amendment,
         gateMillis,
         followsStart,
-        isLookaheadFrozen);
+        isLookaheadFrozen,
+        newTerms);
   }
 
   /** Returns the highest slot of the delivery day in {@code total}. */

@@ -64,6 +64,10 @@ public record RunSpec(
     return runGrid.grid();
   }
 
+  public List<Shortfall> listShortfalls(List<long[]> zoneTotals) {
+    return Shortfall.listShortfalls(request, getGrid(), zoneTotals);
+  }
+
   public int getZone(int rosterIndex) {
     return runGrid.getZone(rosterIndex);
   }

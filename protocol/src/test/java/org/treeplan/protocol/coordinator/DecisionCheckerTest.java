@@ -35,11 +35,12 @@ class DecisionCheckerTest {
         new RoleResult.Decision(
             new int[] {0},
             new int[0],
-            Optional.of(new RoundNotice(1, source, Optional.empty())),
+            Optional.of(new RoundNotice(1, source, Optional.empty(), false)),
             false,
             RoleResult.Action.RELOAD,
             Optional.empty(),
-            new RoleResult.SearchStatus(0, false));
+            new RoleResult.SearchStatus(0, false),
+            Optional.empty());
 
     assertThat(DecisionChecker.isValid(TestSpecs.createSpec(true), TASK, false, decision))
         .isEqualTo(expected);
@@ -54,7 +55,8 @@ class DecisionCheckerTest {
             false,
             RoleResult.Action.FINALIZE,
             Optional.empty(),
-            new RoleResult.SearchStatus(1, isIdle));
+            new RoleResult.SearchStatus(1, isIdle),
+            Optional.empty());
     return DecisionChecker.isValid(TestSpecs.createSpec(true), TASK, true, decision);
   }
 }
