@@ -32,6 +32,7 @@ import org.treeplan.protocol.authority.DropCounter;
 import org.treeplan.protocol.host.HostEnvironment;
 import org.treeplan.protocol.host.HostNode;
 import org.treeplan.protocol.host.HostQueries;
+import org.treeplan.protocol.member.MeterSource;
 import org.treeplan.protocol.message.Message;
 
 /** A running host without its HTTP server: data directory, plan store, transport and agents. */
@@ -97,6 +98,7 @@ public final class HostRuntime {
             new KeystreamRandom(),
             NativeCryptography.create(credentials.authority().getPublicKey()),
             homePlans,
+            MeterSource.NONE,
             rounds,
             agentFaults,
             drops);

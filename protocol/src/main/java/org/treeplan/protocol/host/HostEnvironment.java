@@ -3,6 +3,7 @@ package org.treeplan.protocol.host;
 import java.util.random.RandomGenerator;
 import org.treeplan.protocol.authority.DropCounter;
 import org.treeplan.protocol.crypto.Cryptography;
+import org.treeplan.protocol.member.MeterSource;
 import org.treeplan.protocol.member.PlanSource;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.runtime.AgentFaults;
@@ -20,6 +21,7 @@ public record HostEnvironment(
     RandomGenerator random,
     Cryptography cryptography,
     PlanSource plans,
+    MeterSource meters,
     RoundStore rounds,
     AgentFaults faults,
     DropCounter drops) {}

@@ -25,7 +25,10 @@ import org.treeplan.protocol.agent.RunContext;
 import org.treeplan.protocol.authority.DropReason;
 import org.treeplan.protocol.authority.RunAuthority;
 import org.treeplan.protocol.member.AgentIdentity;
+import org.treeplan.protocol.member.MeterSource;
+import org.treeplan.protocol.member.MeteredDay;
 import org.treeplan.protocol.member.RunHistory;
+import org.treeplan.protocol.member.RunSlots;
 import org.treeplan.protocol.message.Call;
 import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.message.Message;
@@ -33,6 +36,7 @@ import org.treeplan.protocol.message.Poll;
 import org.treeplan.protocol.message.Query;
 import org.treeplan.protocol.message.Reply;
 import org.treeplan.protocol.privacy.RosterPolicy;
+import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.runtime.AgentFaults;
 import org.treeplan.protocol.runtime.BackgroundExecutor;
@@ -183,6 +187,16 @@ public final class HostNode implements HostQueries {
         });
   }
 
+  /** Tells a delivery run of the ISO {@code date} that {@code agent} has stored other readings. */
+  public void notifyReadings(int agent, String date) {
+    scheduler.execute(
+        () ->
+            runs.values().stream()
+                .filter(run -> run.getSpec().request().isDelivery())
+                .filter(run -> run.getSpec().request().date().equals(date))
+                .forEach(run -> run.notifyPlans(agent)));
+  }
+
   private void invalidatePlans(String date, int agent) {
     selections.invalidateRound(date);
     runs.values().stream()
@@ -281,7 +295,9 @@ public final class HostNode implements HostQueries {
     Consumer<HostedRun> deliver =
         run -> {
           run.receivePoll(message);
-          synchronizer.recordPoll(run.getPolledTokens());
+          if (!run.getSpec().request().isDelivery()) {
+            synchronizer.recordPoll(run.getPolledTokens());
+          }
         };
     if (poll.hasRounds() || poll.kind() != IterationKind.UPDATE) {
       withRun(poll.getRun(), deliver);
@@ -372,11 +388,16 @@ public final class HostNode implements HostQueries {
     CompletableFuture<RunHistory> history =
         synchronizer
             .loadBase(spec.request())
-            .thenCompose(base -> StoredHistory.load(definition, environment, host));
+            .thenCompose(base -> loadMeteredDay(spec.request()))
+            .thenCompose(day -> StoredHistory.load(definition, environment, host, day));
     CompletableFuture<?> prepared =
         history.thenCompose(
             stored ->
-                environment.plans().prepareRun(spec.request(), spec.openedAtMillis(), scheduler));
+                spec.request().isDelivery()
+                    ? loadDate(spec)
+                    : environment
+                        .plans()
+                        .prepareRun(spec.request(), spec.openedAtMillis(), scheduler));
     // A separate task, so that the future does not hide its exceptions.
     var unused =
         CompletableFuture.allOf(restingAgents, prepared)
@@ -390,6 +411,25 @@ public final class HostNode implements HostQueries {
                         () -> scheduler.schedule(LOAD_RETRY_NANOS, () -> requestSpec(key)));
                   }
                 });
+  }
+
+  /** The result cannot change while a delivery run of its date is unfinished. */
+  private CompletableFuture<Optional<MeteredDay>> loadMeteredDay(RunRequest request) {
+    if (!request.isDelivery()) {
+      return CompletableFuture.completedFuture(Optional.empty());
+    }
+    MeterSource meters = environment.meters();
+    return meters
+        .loadDate(request.date(), scheduler)
+        .thenCompose(loaded -> getSelectionsForDate(request.date()))
+        .thenApply(
+            result ->
+                Optional.of(
+                    new MeteredDay(new RunSlots(result.request()), result::findSelection, meters)));
+  }
+
+  private CompletableFuture<?> preparePlans(RunSpec spec) {
+    return spec.request().isDelivery() ? loadDate(spec) : environment.plans().prepareRun(spec.request(), spec.openedAtMillis(), scheduler);
   }
 
   private CompletableFuture<?> loadDate(RunSpec spec) {
@@ -430,7 +470,7 @@ public final class HostNode implements HostQueries {
                 getLedgerTimeMillis().orElse(Long.MAX_VALUE) - spec.openedAtMillis()));
 
     runs.put(key, run);
-    if (!spec.request().terms().isDryRun()) {
+    if (!spec.request().terms().isDryRun() && !spec.request().isDelivery()) {
       openRuns.put(key, new OpenRun(spec, policy));
     }
     queued.forEach(action -> action.accept(run));

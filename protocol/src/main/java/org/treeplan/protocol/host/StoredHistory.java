@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.treeplan.protocol.member.AgentHistory;
+import org.treeplan.protocol.member.MeteredDay;
 import org.treeplan.protocol.member.RoundTotal;
 import org.treeplan.protocol.member.RunHistory;
 import org.treeplan.protocol.message.Reply;
@@ -23,11 +24,17 @@ final class StoredHistory implements RunHistory {
   private final RoundStore store;
   private final Scheduler scheduler;
   private final boolean hasLostRun;
+  private final Optional<MeteredDay> meteredDay;
   private List<AgentHistory> queued = new ArrayList<>();
   private CompletableFuture<Boolean> queuedResult = new CompletableFuture<>();
   private boolean isWriting;
 
-  private StoredHistory(Reply.Spec definition, HostEnvironment environment, KnownRounds known) {
+  private StoredHistory(
+      Reply.Spec definition,
+      HostEnvironment environment,
+      KnownRounds known,
+      Optional<MeteredDay> meteredDay) {
+    this.meteredDay = meteredDay;
     this.definition = definition;
     date = definition.spec().request().date();
     store = environment.rounds();
@@ -43,7 +50,10 @@ final class StoredHistory implements RunHistory {
    * first records the run. The operator knows the plans of stand-ins, so they need not.
    */
   static CompletableFuture<RunHistory> load(
-      Reply.Spec definition, HostEnvironment environment, int host) {
+      Reply.Spec definition,
+      HostEnvironment environment,
+      int host,
+      Optional<MeteredDay> meteredDay) {
     RunSpec spec = definition.spec();
     String date = spec.request().date();
     RoundStore store = environment.rounds();
@@ -53,7 +63,7 @@ final class StoredHistory implements RunHistory {
     return store
         .runAfterUpdates(() -> store.getRounds(date))
         .thenApplyAsync(
-            unused -> new StoredHistory(definition, environment, store.getRounds(date)),
+            unused -> new StoredHistory(definition, environment, store.getRounds(date), meteredDay),
             environment.scheduler());
   }
 
@@ -90,6 +100,11 @@ final class StoredHistory implements RunHistory {
   @Override
   public boolean hasLostRun() {
     return hasLostRun;
+  }
+
+  @Override
+  public Optional<MeteredDay> findMeteredDay() {
+    return meteredDay;
   }
 
   private void writeQueued() {

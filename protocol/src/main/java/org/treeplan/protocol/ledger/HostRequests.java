@@ -48,7 +48,7 @@ final class HostRequests {
   private record RunIndex(Roster compactRoster, ZoneIndex zones) {}
 
   private final LruCache<Long, RunIndex> indexesByRun =
-      new LruCache<>(RunCatalog.MAX_UNFINISHED_RUNS);
+      new LruCache<>(RunCatalog.MAX_COORDINATED_RUNS);
   private final QueryBarrier barrier;
   private final LedgerState state;
   private final BackupQueue backupQueue;

@@ -163,7 +163,10 @@ public final class LedgerNode {
     int hostCount = state.readRegistry(Registry::getHostCount);
     return new Message.RunList(
         runs.getAll().stream()
-            .filter(run -> run.getPhase().isActive() || runs.acceptsBackups(run, nowMillis))
+            .filter(
+                run ->
+                    (run.getPhase().isActive() && !run.isClosed())
+                        || runs.acceptsBackups(run, nowMillis))
             .map(run -> summarizeRun(run, nowMillis))
             .toList(),
         runs.getAll().size(),
@@ -189,6 +192,7 @@ public final class LedgerNode {
         isUrgent,
         run.isClosed(),
         run.findLatestRound()
+            .filter(round -> !spec.request().isDelivery())
             .filter(round -> run.isClosed() || state.getHealth(run).converged())
             .map(Round::number));
   }

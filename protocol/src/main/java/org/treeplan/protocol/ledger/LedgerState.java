@@ -150,12 +150,17 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
 
   /** Returns the newest run of each id, oldest first. */
   public synchronized List<RunStatus> listRuns() {
-    return listStatuses(runs.getAll().stream());
+    return listStatuses(runs.streamPlanningRuns());
   }
 
   /** Like {@link #listRuns()}, for one ISO {@code date}. */
   public synchronized List<RunStatus> listRuns(String date) {
     return listStatuses(runs.streamByDate(date));
+  }
+
+  /** Returns the delivery runs of the ISO dates {@code from} through {@code to}, oldest first. */
+  public synchronized List<RunStatus> listDeliveryRuns(String from, String to) {
+    return new Deliveries(runs).streamRuns(from, to).map(this::getStatus).toList();
   }
 
   private List<RunStatus> listStatuses(Stream<RunRecord> records) {
@@ -288,7 +293,7 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
   }
 
   public synchronized List<RunSpec> listUnfinishedSpecs() {
-    return runs.listUnfinished().stream().map(RunRecord::getSpec).toList();
+    return runs.listUnfinishedOfAnyKind().stream().map(RunRecord::getSpec).toList();
   }
 
   public synchronized int getEpoch(long run) {
@@ -372,7 +377,7 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
   /** Returns a positive number that rises whenever a run opens or changes its phase. */
   public synchronized long getRunRevision() {
     return 1
-        + runs.getAll().stream()
+        + runs.streamPlanningRuns()
             .mapToLong(
                 run ->
                     switch (run.getPhase()) {
@@ -433,6 +438,9 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
       applyFenced(fenced, nowMillis);
     } else if (command instanceof Command.OpenRun open) {
       return openRun(open.request(), nowMillis);
+    } else if (command instanceof Command.OpenDelivery open) {
+      return new Reply.Opened(
+          new Deliveries(runs).openRun(open, registry, nowMillis).getSpec().id());
     } else if (command instanceof Command.Write write) {
       applyWrite(write, nowMillis);
     } else if (command instanceof Command.Administer administer) {

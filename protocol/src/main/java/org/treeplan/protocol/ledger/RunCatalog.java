@@ -25,12 +25,19 @@ import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.runtime.RefusedException;
 
-/** All runs in the order of opening, and their seen histories: lookup and retention. */
+/**
+ * All runs in the order of opening, and their seen histories: lookup and retention. The lookups by
+ * date, id and filter omit the delivery runs, which {@link Deliveries} finds.
+ */
 final class RunCatalog {
   /** {@code key} is that of the run which began {@code history}. */
   record StoredHistory(long key, SeenHistory history) {}
 
   static final int MAX_UNFINISHED_RUNS = 4;
+
+  /** One delivery run can be unfinished besides those. */
+  static final int MAX_COORDINATED_RUNS = MAX_UNFINISHED_RUNS + 1;
+
   private static final long ROUND_RETENTION_MILLIS = Duration.ofDays(7).toMillis();
   private static final long SELECTION_RETENTION_MILLIS = Duration.ofDays(35).toMillis();
   private static final long DAILY_LEAD_MILLIS = Duration.ofHours(25).toMillis();
@@ -82,7 +89,7 @@ final class RunCatalog {
     isRestored = true;
     historiesByKey.replaceAll((key, history) -> history.toIncomplete());
     getAll().forEach(run -> run.confirmFinal(0));
-    for (RunRecord run : listUnfinished()) {
+    for (RunRecord run : listUnfinishedOfAnyKind()) {
       if (run.getRequest().terms().isDryRun()) {
         run.cancelRun();
       } else {
@@ -93,6 +100,18 @@ final class RunCatalog {
 
   Collection<RunRecord> getAll() {
     return runsByKey.values();
+  }
+
+  Stream<RunRecord> streamPlanningRuns() {
+    return getAll().stream().filter(run -> !run.getRequest().isDelivery());
+  }
+
+  Stream<RunRecord> streamDeliveryRuns() {
+    return getAll().stream().filter(run -> run.getRequest().isDelivery());
+  }
+
+  Stream<RunRecord> streamAnyKindByDate(String date) {
+    return getAll().stream().filter(run -> run.getRequest().date().equals(date));
   }
 
   void add(RunRecord run) {
@@ -124,6 +143,17 @@ final class RunCatalog {
     isRestored &= run.getRequest().terms().isConditional();
   }
 
+  /**
+   * Hosts order the runs of a date by key. If the clock is behind an earlier key, the increment
+   * still depends on it, so that a run after a restore does not get the key of a lost one.
+   */
+  long createKey(String date, int number, long nowMillis) {
+    long key = (nowMillis << 20) + number;
+    long latestKey =
+        streamAnyKindByDate(date).mapToLong(run -> run.getSpec().key()).max().orElse(0);
+    return key > latestKey ? key : latestKey + 1 + Math.floorMod(nowMillis, 1L << 30);
+  }
+
   /** Returns the id of the next run for {@code date}. */
   String createId(String date) {
     return date + "-" + (streamByDate(date).map(run -> run.getSpec().id()).distinct().count() + 1);
@@ -148,7 +178,7 @@ final class RunCatalog {
   }
 
   Stream<RunRecord> streamByDate(String date) {
-    return getAll().stream().filter(run -> run.getRequest().date().equals(date));
+    return streamPlanningRuns().filter(run -> run.getRequest().date().equals(date));
   }
 
   /**
@@ -156,13 +186,20 @@ final class RunCatalog {
    * passes its record on with its id.
    */
   long[] listRecordedKeys(String date) {
-    return streamByDate(date)
-        .filter(run -> !getById(run.getSpec().id()).isLostOrReopened())
+    return streamAnyKindByDate(date)
+        .filter(
+            run ->
+                !(run.getRequest().isDelivery() ? run : getById(run.getSpec().id()))
+                    .isLostOrReopened())
         .mapToLong(run -> run.getSpec().key())
         .toArray();
   }
 
   List<RunRecord> listUnfinished() {
+    return streamPlanningRuns().filter(run -> run.getPhase().isActive()).toList();
+  }
+
+  List<RunRecord> listUnfinishedOfAnyKind() {
     return getAll().stream().filter(run -> run.getPhase().isActive()).toList();
   }
 
@@ -189,7 +226,7 @@ final class RunCatalog {
   /** Returns the final run that stands for each date that has one, by ISO date. */
   NavigableMap<String, RunRecord> getResultsByDate() {
     NavigableMap<String, RunRecord> results = new TreeMap<>();
-    getAll().stream()
+    streamPlanningRuns()
         .filter(this::decidesResult)
         .forEach(run -> results.put(run.getRequest().date(), run));
     results.values().removeIf(run -> run.getPhase() != RunPhase.FINAL);
@@ -202,7 +239,7 @@ final class RunCatalog {
    */
   boolean acceptsBackups(RunRecord run, long nowMillis) {
     if (run.getPhase() != RunPhase.FINAL) {
-      return run.isClosed();
+      return run.isClosed() && !run.getRequest().isDelivery();
     }
     return nowMillis < run.getBackupExpiryMillis()
         && findResult(run.getRequest().date()).equals(Optional.of(run));
@@ -216,9 +253,11 @@ final class RunCatalog {
   void applyRetention(long nowMillis, int agentCount) {
     long budgetBytes = Math.max(MIN_BUDGET_BYTES, BUDGET_BYTES_PER_AGENT * agentCount);
     Set<RunRecord> results = new HashSet<>(getResultsByDate().values());
+    // Only the latest delivery run of a date keeps its tokens.
+    streamDeliveryRuns().filter(RunRecord::hasSelections).forEach(results::add);
     Set<Long> amendedKeys = new HashSet<>();
     Set<Long> retainedHistoryKeys = new HashSet<>();
-    for (RunRecord run : listUnfinished()) {
+    for (RunRecord run : listUnfinishedOfAnyKind()) {
       run.getRequest().findBase().ifPresent(amendedKeys::add);
       retainedHistoryKeys.add(run.getHistoryKey());
     }
@@ -282,6 +321,6 @@ final class RunCatalog {
   }
 
   Optional<RunRecord> findNewest(Predicate<RunRecord> filter) {
-    return getAll().stream().filter(filter).reduce((older, newer) -> newer);
+    return streamPlanningRuns().filter(filter).reduce((older, newer) -> newer);
   }
 }

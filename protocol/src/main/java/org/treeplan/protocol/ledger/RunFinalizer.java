@@ -24,7 +24,7 @@ final class RunFinalizer {
 
   /** When this replica first saw each run closed. */
   private final LruCache<Long, Long> closedAtMillis =
-      new LruCache<>(RunCatalog.MAX_UNFINISHED_RUNS);
+      new LruCache<>(RunCatalog.MAX_COORDINATED_RUNS);
 
   /** The search for a missing backup continues at this roster index. */
   private int lastAwaitedIndex;
@@ -57,7 +57,9 @@ final class RunFinalizer {
     }
     long waitedMillis = nowMillis - closedAtMillis.computeIfAbsent(spec.key(), unused -> nowMillis);
     return state.endsBeforeCutoff(run)
-            && (waitedMillis >= spec.getBackupTimeoutMillis() || !awaitsBackups(run))
+            && (waitedMillis >= spec.getBackupTimeoutMillis()
+                || spec.request().isDelivery()
+                || !awaitsBackups(run))
         ? Optional.of(new Command.FinalizeRun(spec.key(), run.getEpoch()))
         : Optional.empty();
   }

@@ -36,6 +36,7 @@ final class RunLifecycle {
    * nonce is abandoned, and its id passes to a run with a new key.
    */
   void openRun(RunRequest request) {
+    new Deliveries(runs).endUnfinishedRun(request.date(), nowMillis);
     RunRequest floored = admission.inheritFloors(request);
     openRun(floored, admission.createRoster(floored));
   }
@@ -83,6 +84,10 @@ final class RunLifecycle {
   }
 
   void finalizeRun(RunRecord run) {
+    if (run.getRequest().isDelivery()) {
+      new Deliveries(runs).finalizeRun(run, nowMillis);
+      return;
+    }
     if (run.isWithheld() || replacesEnrolledResult(run)) {
       run.cancelRun();
       return;
@@ -120,7 +125,7 @@ final class RunLifecycle {
     int number = runs.getAll().size() + 1;
     RunSpec dayOnlySpec =
         new RunSpec(
-            createKey(request.date(), number),
+            runs.createKey(request.date(), number, nowMillis),
             number,
             replaced.map(run -> run.getSpec().id()).orElse(runs.createId(request.date())),
             selectOpeningMillis(request.date(), replaced),
@@ -193,16 +198,6 @@ final class RunLifecycle {
       runs.putHistory(key, SeenHistory.createEmpty(isComplete ? key : Poll.INCOMPLETE_HISTORY));
     }
     return key;
-  }
-
-  /**
-   * Hosts order the runs of a date by key. If the clock is behind an earlier key, the increment
-   * still depends on it, so that a run after a restore does not get the key of a lost one.
-   */
-  private long createKey(String date, int number) {
-    long key = (nowMillis << 20) + number;
-    long latestKey = runs.streamByDate(date).mapToLong(run -> run.getSpec().key()).max().orElse(0);
-    return key > latestKey ? key : latestKey + 1 + Math.floorMod(nowMillis, 1L << 30);
   }
 
   /** Hosts compare this time with that of the run after which plans were to take effect. */

@@ -186,6 +186,14 @@ final class RunRecord {
         attendance.withInheritedAgents(spec.roster(), tokens, inheritance.base().getAttendance());
   }
 
+  /** Makes this newly opened delivery run start from the tokens of {@code base}. */
+  void inheritTokens(RunRecord base, List<long[]> totals) {
+    state = RunState.INHERITING;
+    tokens = base.tokens;
+    inheritedTotals = ZoneTotals.of(totals);
+    limitWatts = base.limitWatts;
+  }
+
   /** Returns whether the latest round counts any agent by its plans. */
   boolean countsPlans() {
     return findLatestRound()
@@ -421,7 +429,9 @@ final class RunRecord {
     // The operator has asked for the new plans. If they raise the cost, this round becomes round 0.
     boolean mayRaiseCost =
         state == RunState.INHERITING && command.updatedAgents().intersects(change.agents());
-    if (hasBase && !(mayRaiseCost && RoundValidator.isWorse(spec, totals, baseTotals))) {
+    if (getRequest().isDelivery()) {
+      startWithoutRoot(nowMillis);
+    } else if (hasBase && !(mayRaiseCost && RoundValidator.isWorse(spec, totals, baseTotals))) {
       RoundValidator.requireNoWorse(spec, totals, baseTotals);
       startWithoutRoot(nowMillis);
     }

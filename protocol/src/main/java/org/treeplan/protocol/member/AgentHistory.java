@@ -11,8 +11,14 @@ import java.util.stream.Stream;
  * @param agent the agent number
  * @param splices newest first
  * @param backups ciphertexts from the ledger, of plans that the host had lost; newest first
+ * @param meteredLoads those that the agent has offered in delivery runs; newest first
  */
-public record AgentHistory(int agent, List<Splice> splices, List<byte[]> backups) {
+public record AgentHistory(
+    int agent, List<Splice> splices, List<byte[]> backups, List<CountedPlan> meteredLoads) {
+  public AgentHistory(int agent, List<Splice> splices, List<byte[]> backups) {
+    this(agent, splices, backups, List.of());
+  }
+
   public static AgentHistory createEmpty(int agent) {
     return new AgentHistory(agent, List.of(), List.of());
   }
@@ -22,7 +28,11 @@ public record AgentHistory(int agent, List<Splice> splices, List<byte[]> backups
     return new AgentHistory(
         agent,
         prependMissing(newer.splices, splices, Splice::hasSameContent),
-        prependMissing(newer.backups, backups, Arrays::equals));
+        prependMissing(newer.backups, backups, Arrays::equals),
+        prependMissing(
+            newer.meteredLoads,
+            meteredLoads,
+            (load, other) -> Arrays.equals(load.toAggregate(), other.toAggregate())));
   }
 
   boolean hasSplice(Splice splice) {

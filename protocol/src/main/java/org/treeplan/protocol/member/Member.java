@@ -32,7 +32,7 @@ public final class Member {
   private final AgentContext context;
   private final RunHistory history;
   private final TokenKey key;
-  private final MemberPlans plans;
+  private final MemberLoads plans;
   private final SeenPlans seen = new SeenPlans();
   private final ReplyMasker masker;
   private Message.Announcement announcement;
@@ -43,7 +43,11 @@ public final class Member {
     this.context = context;
     this.history = history;
     key = new TokenKey(identity, context.getRequest().date());
-    plans = new MemberPlans(context, identity, source, history, key);
+    plans =
+        history
+            .findMeteredDay()
+            .<MemberLoads>map(day -> new MeteredLoads(context, identity, source, history, key, day))
+            .orElseGet(() -> new MemberPlans(context, identity, source, history, key));
     masker = new ReplyMasker(context);
     announcement =
         new Message.Announcement(

@@ -23,7 +23,7 @@ import org.treeplan.protocol.token.Token;
  * again only when the candidates change, or a token names a plan that is no target of its moves.
  * Not thread-safe.
  */
-final class MemberPlans {
+final class MemberPlans implements MemberLoads {
   private static final Logger LOG = LoggerFactory.getLogger(MemberPlans.class);
   private static final CompletableFuture<?> STORED = CompletableFuture.completedFuture(true);
 
@@ -73,12 +73,14 @@ final class MemberPlans {
     this.key = key;
   }
 
-  void invalidateCandidates() {
+  @Override
+  public void invalidateCandidates() {
     slots = null;
   }
 
   /** The new token of an active member nearly always names a target of its moves. */
-  boolean isPreparedFor(MemberPoll poll, int row) {
+  @Override
+  public boolean isPreparedFor(MemberPoll poll, int row) {
     return isLoadedFor(poll)
         && (status == MemberStatus.ACTIVE
             || hasSameContent(poll.getWorkingToken(row), workingToken));
@@ -90,11 +92,8 @@ final class MemberPlans {
         && isDayOnly == poll.isDayOnly();
   }
 
-  /**
-   * Derives the state for the tokens of {@code row}. The result completes once the disk has all
-   * that resolves the tokens which the member may send.
-   */
-  CompletableFuture<?> loadPlans(MemberPoll poll, int row) {
+  @Override
+  public CompletableFuture<?> loadPlans(MemberPoll poll, int row) {
     if (!isLoadedFor(poll)) {
       loadCandidates(poll);
     }
@@ -117,24 +116,28 @@ final class MemberPlans {
     return storage;
   }
 
-  MemberStatus getStatus() {
+  @Override
+  public MemberStatus getStatus() {
     return status;
   }
 
-  boolean waitsInCommittedRound() {
+  @Override
+  public boolean waitsInCommittedRound() {
     return waitsInCommittedRound;
   }
 
-  int getRevisionCount() {
+  @Override
+  public int getRevisionCount() {
     return revisionCount;
   }
 
-  boolean isExposed() {
+  @Override
+  public boolean isExposed() {
     return isExposed;
   }
 
-  /** Returns whether a plan reaches past midnight, so that it can change a lookahead. */
-  boolean hasLongPlans() {
+  @Override
+  public boolean hasLongPlans() {
     if (rule == null || !(status.canMove() || status.canUpdate())) {
       return false;
     }
@@ -144,24 +147,24 @@ final class MemberPlans {
         > getSlots().getDaySlotCount();
   }
 
-  /** Returns null at the standard profile. */
-  @Nullable NamedPlan getCounted() {
+  @Override
+  public @Nullable NamedPlan getCounted() {
     return counted;
   }
 
-  /** Requires a status that can update. */
-  NamedPlan getUpdateTarget() {
+  @Override
+  public NamedPlan getUpdateTarget() {
     return Objects.requireNonNull(updateTarget);
   }
 
-  /** Returns the candidates to which the run may take the home. Requires that it has plans. */
-  Stream<int[]> streamOfferedWatts() {
+  @Override
+  public Stream<int[]> streamOfferedWatts() {
     FollowRule known = Objects.requireNonNull(rule);
     return known.streamOfferedIndexes().mapToObj(known.getCandidates().plans()::getWatts);
   }
 
-  /** Requires a status that can move. Returns the counted plan if the member prefers that. */
-  NamedPlan chooseMoveTarget(MemberSignal signal, long seed, long[] statistics) {
+  @Override
+  public NamedPlan chooseMoveTarget(MemberSignal signal, long seed, long[] statistics) {
     MoveTargets known = Objects.requireNonNull(targets);
     if (status == MemberStatus.OPTED_OUT) {
       return known.getPlan(0);
@@ -170,8 +173,8 @@ final class MemberPlans {
     return rank == workingRank ? Objects.requireNonNull(counted) : known.getPlan(rank);
   }
 
-  /** Round 0 of plain I-EPOS is its first iteration, which responds to {@code total}. */
-  void chooseClassicUpdate(long[] total) {
+  @Override
+  public void chooseClassicUpdate(long[] total) {
     FollowRule known = Objects.requireNonNull(rule);
     PlanSet plans = known.getCandidates().plans();
     Splice splice = createJoinSplice(known, known.getStartIndex());
@@ -185,11 +188,8 @@ final class MemberPlans {
     updateTarget = new NamedPlan(splice.createPlan(getSlots(), plans, indexes[rank]), key);
   }
 
-  /**
-   * Keeps the latest plans stored, because a token will name one. Returns false if they have been
-   * replaced or exceed the storage budget.
-   */
-  boolean pinCandidates() {
+  @Override
+  public boolean pinCandidates() {
     isPinned =
         isPinned
             || source.pinVersion(
@@ -199,8 +199,8 @@ final class MemberPlans {
     return isPinned;
   }
 
-  /** Returns empty if the plan with {@code digest} is lost. */
-  Optional<CountedPlan> findPlan(long digest) {
+  @Override
+  public Optional<CountedPlan> findPlan(long digest) {
     int rank = targets == null ? -1 : targets.findRank(digest);
     return rank >= 0
         ? Optional.of(Objects.requireNonNull(targets).getPlan(rank).getPlan())
@@ -398,7 +398,7 @@ final class MemberPlans {
   }
 
   /** Ignores the tags, which committed tokens lack. */
-  private static boolean hasSameContent(Token token, @Nullable Token other) {
+  static boolean hasSameContent(Token token, @Nullable Token other) {
     return other != null
         && token.nonce() == other.nonce()
         && token.ciphertext() == other.ciphertext();

@@ -20,4 +20,9 @@ public interface RunHistory {
 
   /** Returns whether the host has answered in a run of the date that the ledger lacks. */
   boolean hasLostRun();
+
+  /** Returns empty unless the run is a delivery run. */
+  default Optional<MeteredDay> findMeteredDay() {
+    return Optional.empty();
+  }
 }

@@ -33,6 +33,9 @@ public sealed interface Command extends Request {
 
   record Administer(RegistryCommand command) implements Change {}
 
+  /** Opens a delivery run for the ISO {@code date}, unless one has {@code nonce}. */
+  record OpenDelivery(long nonce, String date, long cutoffMillis) implements Change {}
+
   /** Applies each of {@code redemptions} by itself. The reply is {@link Reply.Outcomes}. */
   record RedeemInvitations(List<RegistryCommand.Redeem> redemptions) implements Command {}
 

@@ -148,7 +148,7 @@ public final class Root {
       next = isGateDue(task) ? State.PREPARING_UPDATE : State.AWAITING_GATE;
     } else if (state == State.UPDATING && !approved.isEmpty()) {
       // The member counts precede the update, and the next move or roll call renews them.
-      next = hasRestoredLimits() ? State.IDLE : State.SEARCHING;
+      next = spec.request().isDelivery() || hasRestoredLimits() ? State.IDLE : State.SEARCHING;
     } else {
       next = selectSearchState(task);
     }
@@ -298,7 +298,8 @@ public final class Root {
   /** Returns whether no move could be opened even if the absent members returned. */
   private boolean isBlocked(MemberCounts memberCounts) {
     int fixedCount = memberCounts.waitingCount() - memberCounts.optOutCount();
-    return memberCounts.joinedCount() == 0
+    return spec.request().isDelivery()
+        || memberCounts.joinedCount() == 0
         || (memberCounts.activeCount() < spec.request().tree().minMovers()
             && 2 * fixedCount > spec.roster().getAgentCount());
   }

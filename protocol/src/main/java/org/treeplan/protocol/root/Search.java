@@ -241,7 +241,10 @@ final class Search {
   }
 
   private void advanceTo(WorkingTotals next) {
-    rounds.advanceTo(next, isInherited, totals -> loop.permitsRound(totals.copyUnfrozenSlots()));
+    rounds.advanceTo(
+        next,
+        isInherited || spec.request().isDelivery(),
+        totals -> loop.permitsRound(totals.copyUnfrozenSlots()));
     hasPolledOtherTotals &= !rounds.isAtBest();
   }
 

@@ -5,9 +5,15 @@ package org.treeplan.protocol.run;
  * 0 if the date has no result to continue.
  *
  * @param baseRun the key of the final run whose tokens and totals this one starts from
- * @param firstRun the key of the run whose round 0 that result descends from
+ * @param firstRun the key of the run whose round 0 that result descends from; in a delivery run,
+ *     the key of the date's result
+ * @param isDelivery whether the run replaces counted plans by metered loads, and plans nothing
  */
-public record Amendment(long baseRun, long firstRun) {
+public record Amendment(long baseRun, long firstRun, boolean isDelivery) {
+  public Amendment(long baseRun, long firstRun) {
+    this(baseRun, firstRun, false);
+  }
+
   /** Asks to continue the date's result, if there is one. */
   public static final Amendment REQUESTED = new Amendment(0, 0);
 }

@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import org.treeplan.protocol.authority.DropCounter;
 import org.treeplan.protocol.crypto.FakeCryptography;
+import org.treeplan.protocol.member.MeterSource;
 import org.treeplan.protocol.member.PlanSource;
 import org.treeplan.protocol.runtime.AgentFaults;
 import org.treeplan.protocol.runtime.RecordingNetwork;
@@ -77,6 +78,7 @@ final class MemoryStore implements RoundStore {
         new SplittableRandom(1),
         new FakeCryptography(),
         plans,
+        MeterSource.NONE,
         this,
         AgentFaults.NONE,
         new DropCounter());

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -87,7 +88,8 @@ class StoredHistoryTest {
                 TokenTable.create(0),
                 recordedRuns),
             store.createEnvironment(scheduler, (agent, date) -> List.of()),
-            host);
+            host,
+            Optional.empty());
     scheduler.runFor(Duration.ZERO);
     return loaded.join();
   }

@@ -19,6 +19,7 @@ import org.treeplan.protocol.host.KnownRounds;
 import org.treeplan.protocol.host.RoundStore;
 import org.treeplan.protocol.member.Candidates;
 import org.treeplan.protocol.member.FollowRule;
+import org.treeplan.protocol.member.MeterReadings;
 import org.treeplan.protocol.member.PlanSource;
 import org.treeplan.protocol.run.RunRequest;
 
@@ -30,6 +31,7 @@ public final class PlanDisk implements PlanSource, RoundStore {
   private final Map<String, KnownRounds> roundsByDate = new HashMap<>();
   private final Map<Key, int[]> servedWatts = new HashMap<>();
   private final Map<Key, int[]> frozenNights = new HashMap<>();
+  private final Map<Key, MeterReadings> readings = new HashMap<>();
   private final Set<Key> optOuts = new HashSet<>();
   private EnrolledKeys enrolledKeys = EnrolledKeys.NONE;
   private CompletableFuture<?> pendingUpdate = CompletableFuture.completedFuture(true);
@@ -172,6 +174,7 @@ public final class PlanDisk implements PlanSource, RoundStore {
     damaged = true;
     roundsByDate.clear();
     servedWatts.clear();
+    readings.clear();
     frozenNights.clear();
     optOuts.clear();
     restoredNumbers.clear();
@@ -194,6 +197,14 @@ public final class PlanDisk implements PlanSource, RoundStore {
     versions.put(
         new Key(agent, date),
         Stream.concat(Stream.of(plans), getVersions(agent, date).stream()).distinct().toList());
+  }
+
+  public Optional<MeterReadings> findReadings(int agent, String date) {
+    return Optional.ofNullable(readings.get(new Key(agent, date)));
+  }
+
+  void storeReadings(int agent, String date, MeterReadings stored) {
+    readings.put(new Key(agent, date), stored);
   }
 
   void setOptedOut(int agent, String date, boolean isOptedOut) {

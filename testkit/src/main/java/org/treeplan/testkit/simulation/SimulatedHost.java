@@ -13,6 +13,7 @@ import org.treeplan.protocol.host.RoundReader;
 import org.treeplan.protocol.member.AgentIdentity;
 import org.treeplan.protocol.member.Candidates;
 import org.treeplan.protocol.member.FollowRule;
+import org.treeplan.protocol.member.MeterReadings;
 import org.treeplan.protocol.message.Message;
 
 /** A machine that runs the real {@link HostNode}. */
@@ -86,6 +87,7 @@ public final class SimulatedHost extends Machine {
             simulation.getRandom().split(),
             simulation.getCryptography(),
             disk,
+            disk::findReadings,
             disk,
             simulation.getAgentFaults(),
             simulation.getDrops());
@@ -110,6 +112,14 @@ public final class SimulatedHost extends Machine {
     return simulation.getDeviceFaults().hasWrongSecret(agent)
         ? simulation.getPopulation().createIdentityWithWrongSecret(agent)
         : simulation.getPopulation().getIdentity(agent);
+  }
+
+  /** Stores {@code readings}, and tells a running host. */
+  public void submitReadings(int agent, String date, MeterReadings readings) {
+    disk.storeReadings(agent, date, readings);
+    if (node != null) {
+      node.notifyReadings(agent, date);
+    }
   }
 
   void notifyPlans(int agent, String date) {
