@@ -390,14 +390,7 @@ public final class HostNode implements HostQueries {
             .loadBase(spec.request())
             .thenCompose(base -> loadMeteredDay(spec.request()))
             .thenCompose(day -> StoredHistory.load(definition, environment, host, day));
-    CompletableFuture<?> prepared =
-        history.thenCompose(
-            stored ->
-                spec.request().isDelivery()
-                    ? loadDate(spec)
-                    : environment
-                        .plans()
-                        .prepareRun(spec.request(), spec.openedAtMillis(), scheduler));
+    CompletableFuture<?> prepared = history.thenCompose(stored -> preparePlans(spec));
     // A separate task, so that the future does not hide its exceptions.
     var unused =
         CompletableFuture.allOf(restingAgents, prepared)
@@ -429,7 +422,9 @@ public final class HostNode implements HostQueries {
   }
 
   private CompletableFuture<?> preparePlans(RunSpec spec) {
-    return spec.request().isDelivery() ? loadDate(spec) : environment.plans().prepareRun(spec.request(), spec.openedAtMillis(), scheduler);
+    return spec.request().isDelivery()
+        ? loadDate(spec)
+        : environment.plans().prepareRun(spec.request(), spec.openedAtMillis(), scheduler);
   }
 
   private CompletableFuture<?> loadDate(RunSpec spec) {

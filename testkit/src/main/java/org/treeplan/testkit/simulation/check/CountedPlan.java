@@ -65,6 +65,14 @@ public final class CountedPlan {
         nextStep);
   }
 
+  /** Returns this plan as a delivery run counts it: without the slots after midnight. */
+  CountedPlan cropToDay(int daySlotCount) {
+    return watts.length == daySlotCount
+        ? this
+        : new CountedPlan(
+            Arrays.copyOf(watts, daySlotCount), new long[0], candidate, this, Step.MOVE);
+  }
+
   /** Returns the backing array, with each slot of the run's horizon. */
   public int[] getWatts() {
     return watts;

@@ -171,7 +171,10 @@ public final class ReplyDecoder implements Observer {
     CountedPlan next = previous;
     if (words.isPresent() && !isDryRun) {
       if (!previous.isJoined() || Arrays.stream(delta).anyMatch(word -> word != 0)) {
-        next = applyDelta(run, answer, polled, previous, delta);
+        next =
+            run.getRequest().isDelivery()
+                ? rounds.getDeliveries().applyDelta(run, agent, previous, delta)
+                : applyDelta(run, answer, polled, previous, delta);
       }
       tokens.put(agent, answer.reply().orElseThrow().token(), next);
     }

@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.treeplan.core.cost.Cost;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.core.plan.Freeze;
@@ -40,6 +41,7 @@ public final class RoundChecker implements Observer {
   private final LedgerState state;
   private final TokenMap tokens;
   private final ReplyDecoder replies;
+  private final DeliveryChecker deliveries;
   private final List<RunTruth> runs = new ArrayList<>();
   private final List<RunTruth> abandonedRuns = new ArrayList<>();
   private final List<RunTruth> unfinishedRuns = new ArrayList<>();
@@ -55,6 +57,7 @@ public final class RoundChecker implements Observer {
     state = simulation.getLog().getCommittedState();
     tokens = new TokenMap(simulation.getShape().agentCount());
     replies = new ReplyDecoder(simulation, this, tokens);
+    deliveries = new DeliveryChecker(simulation, this, tokens);
   }
 
   /** Returns the runs that are neither lost nor abandoned, in the order of opening. */
@@ -76,6 +79,10 @@ public final class RoundChecker implements Observer {
 
   public boolean hasUnfinishedRuns() {
     return !unfinishedRuns.isEmpty();
+  }
+
+  public DeliveryChecker getDeliveries() {
+    return deliveries;
   }
 
   public ReplyDecoder getReplies() {
@@ -132,6 +139,7 @@ public final class RoundChecker implements Observer {
         .filter(run -> !finalNumbers.contains(run.getNumber()))
         .forEach(RunTruth::markLost);
     runs.removeIf(RunTruth::isLost);
+    deliveries.recordRestore();
     unfinishedRuns.clear();
     abandonedRuns.clear();
   }
@@ -139,7 +147,8 @@ public final class RoundChecker implements Observer {
   @Override
   public void onCommit(Command command, Reply reply, byte[] entry) {
     state.listUnfinishedSpecs().forEach(spec -> openedSpecs.putIfAbsent(spec.key(), spec));
-    if (reply instanceof Reply.Opened opened) {
+    deliveries.recordCommit(command, reply);
+    if (reply instanceof Reply.Opened opened && !(command instanceof Command.OpenDelivery)) {
       addRun(state.getRun(opened.id()));
     } else if (command instanceof Command.SetHorizon horizon && reply instanceof Reply.Done) {
       Optional.ofNullable(runsByKey.get(horizon.run()))
@@ -165,7 +174,9 @@ public final class RoundChecker implements Observer {
   }
 
   private Optional<RunTruth> findRun(int number) {
-    return runs.stream().filter(run -> run.getNumber() == number).findFirst();
+    return Stream.concat(runs.stream(), deliveries.getRuns().stream())
+        .filter(run -> run.getNumber() == number)
+        .findFirst();
   }
 
   private void addRun(RunStatus status) {

@@ -43,6 +43,7 @@ public final class RunTruth {
   private final List<CommittedRound> rounds = new ArrayList<>();
   private final Map<Long, TokenTable> recordedTokens = new HashMap<>();
   private final CountedPlan[] profiles;
+  private final Map<CountedPlan, CountedPlan> croppedPlans = new HashMap<>();
   private RunRequest request;
   private TokenTable tokens;
   private BitSet dayOnlyZones = new BitSet();
@@ -131,6 +132,12 @@ public final class RunTruth {
     if (token.isJoined()) {
       return plansByToken
           .find(agent, token)
+          .map(
+              plan ->
+                  request.isDelivery()
+                      ? croppedPlans.computeIfAbsent(
+                          plan, whole -> whole.cropToDay(request.getSlotCount()))
+                      : plan)
           .orElseThrow(
               () ->
                   new Violation(

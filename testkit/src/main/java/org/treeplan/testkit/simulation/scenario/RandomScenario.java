@@ -3,9 +3,12 @@ package org.treeplan.testkit.simulation.scenario;
 import static org.treeplan.testkit.simulation.EventQueue.MILLISECOND;
 import static org.treeplan.testkit.simulation.EventQueue.SECOND;
 
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.treeplan.core.cost.Limits;
@@ -40,6 +43,9 @@ final class RandomScenario {
   /** The same for limits, plans and later runs. */
   private final RandomGenerator planRandom;
 
+  /** The same for meter readings and delivery runs. */
+  private final RandomGenerator meterRandom;
+
   private final CheckedCluster cluster;
   private final Simulation simulation;
   private final RandomRevisions revisions;
@@ -63,6 +69,7 @@ final class RandomScenario {
     random = new SplittableRandom(seed).split();
     deviceRandom = new SplittableRandom(~seed).split();
     planRandom = new SplittableRandom(Long.reverse(seed)).split();
+    meterRandom = new SplittableRandom(Long.reverseBytes(~seed)).split();
     isLarge = name == NamedScenarios.Name.RANDOM_DATE;
     boolean hasEnrolledHomes =
         name == NamedScenarios.Name.RANDOM_ENROLLED || (isLarge && random.nextBoolean());
@@ -138,7 +145,11 @@ final class RandomScenario {
     LaterRuns later = new LaterRuns(cluster, planRandom, request, recoveryNanos, spareCount);
     int laterCount =
         isLarge ? planRandom.nextInt(2, 6) : planRandom.nextInt(2) * planRandom.nextInt(1, 4);
-    return new Scenario(cluster, healNanos, Collections.nCopies(laterCount, later::openNextRun));
+    List<LongSupplier> steps = new ArrayList<>(Collections.nCopies(laterCount, later::openNextRun));
+    if (meterRandom.nextInt(3) == 0) {
+      steps.add(new RandomDeliveries(cluster, meterRandom)::executeRuns);
+    }
+    return new Scenario(cluster, healNanos, steps);
   }
 
   /** In a third of the seeds, up to half of the homes are late. */

@@ -1,0 +1,177 @@
+package org.treeplan.testkit.simulation.check;
+
+import static org.treeplan.testkit.simulation.Violation.require;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.treeplan.core.plan.Aggregate;
+import org.treeplan.core.plan.PlanSet;
+import org.treeplan.protocol.ledger.LedgerState;
+import org.treeplan.protocol.member.MeterReadings;
+import org.treeplan.protocol.message.Command;
+import org.treeplan.protocol.message.Reply;
+import org.treeplan.protocol.run.Round;
+import org.treeplan.protocol.run.RunPhase;
+import org.treeplan.protocol.run.RunStatus;
+import org.treeplan.testkit.simulation.Simulation;
+import org.treeplan.testkit.simulation.Violation;
+import org.treeplan.testkit.simulation.Violation.Invariant;
+
+/**
+ * Checks the delivery runs. Each reply must lead to readings that its home has submitted, with the
+ * result's plan in their gaps. Each round must count every home once, at such readings or at that
+ * plan, and state how many homes and gaps those are.
+ */
+public final class DeliveryChecker {
+  private record Key(int agent, String date) {}
+
+  private final Simulation simulation;
+  private final LedgerState state;
+  private final RoundChecker rounds;
+  private final TokenMap tokens;
+  private final List<RunTruth> runs = new ArrayList<>();
+  private final Map<Key, List<MeterReadings>> submissions = new HashMap<>();
+  private final Map<CountedPlan, MeterReadings> readingsByLoad = new HashMap<>();
+
+  DeliveryChecker(Simulation simulation, RoundChecker rounds, TokenMap tokens) {
+    this.simulation = simulation;
+    this.rounds = rounds;
+    this.tokens = tokens;
+    state = simulation.getLog().getCommittedState();
+  }
+
+  /** Returns the delivery runs that no restore has lost, in the order of opening. */
+  public List<RunTruth> getRuns() {
+    return runs;
+  }
+
+  /** Replaces the readings on the host of {@code agent}. */
+  public void submitReadings(int agent, String date, MeterReadings readings) {
+    submissions.computeIfAbsent(new Key(agent, date), unused -> new ArrayList<>()).add(readings);
+    simulation.getHost(agent).submitReadings(agent, date, readings);
+  }
+
+  /** Returns the readings at which the latest round of {@code run} counts {@code agent}. */
+  public Optional<MeterReadings> findCountedReadings(RunTruth run, int agent) {
+    return Optional.ofNullable(readingsByLoad.get(run.getCountedPlan(agent)));
+  }
+
+  /** Returns what the ledger states about {@code run}. */
+  public RunStatus getStatus(RunTruth run) {
+    return listStatuses(run.getRequest().date()).stream()
+        .filter(status -> status.number() == run.getNumber())
+        .findAny()
+        .orElseThrow();
+  }
+
+  void recordRestore() {
+    for (RunTruth run : runs) {
+      if (listStatuses(run.getRequest().date()).stream()
+          .noneMatch(
+              status -> status.number() == run.getNumber() && status.phase() == RunPhase.FINAL)) {
+        run.markLost();
+      }
+    }
+    runs.removeIf(RunTruth::isLost);
+  }
+
+  void recordCommit(Command command, Reply reply) {
+    if (command instanceof Command.OpenDelivery open && reply instanceof Reply.Opened) {
+      listStatuses(open.date()).stream()
+          .filter(status -> status.request().nonce() == open.nonce() && status.phase().isActive())
+          .filter(status -> runs.stream().noneMatch(run -> run.getNumber() == status.number()))
+          .forEach(this::addRun);
+    }
+    for (RunTruth run : runs.stream().filter(other -> !other.isFinal()).toList()) {
+      if (command instanceof Command.CommitRound commit
+          && reply instanceof Reply.Done
+          && rounds.getRun(commit.run()).equals(run)) {
+        run.commitTokens(commit.id());
+      }
+      RunStatus status = getStatus(run);
+      status.latestRound().ifPresent(round -> checkRound(run, round));
+      if (status.phase() == RunPhase.FINAL) {
+        run.markFinal();
+      }
+    }
+  }
+
+  /** Returns the load that a reply with the {@link Aggregate} {@code delta} leads to. */
+  CountedPlan applyDelta(RunTruth run, int agent, CountedPlan previous, long[] delta) {
+    long[] sum = delta.clone();
+    if (previous.isJoined()) {
+      Aggregate.add(sum, toAggregate(previous));
+    }
+    int[] planned = getResult(run).getCountedPlan(agent).getWatts();
+    for (MeterReadings readings :
+        submissions.getOrDefault(new Key(agent, run.getRequest().date()), List.of())) {
+      int[] watts = readings.fillGaps(planned);
+      if (Arrays.equals(sum, toAggregate(watts, Optional.of(readings)))) {
+        var candidate =
+            new CountedPlan.Candidate(new PlanSet(new int[][] {watts}, new long[1], 0), 0);
+        CountedPlan next =
+            previous.createSuccessor(watts, new long[0], candidate, CountedPlan.Step.UPDATE);
+        readingsByLoad.put(next, readings);
+        return next;
+      }
+    }
+    throw new Violation(
+        Invariant.EXACT,
+        "agent %s replies in run %s with readings that it never submitted: %s"
+            .formatted(agent, run.getId(), Arrays.toString(sum)),
+        null);
+  }
+
+  private void addRun(RunStatus status) {
+    RunTruth result =
+        rounds.getRuns().stream()
+            .filter(run -> run.isFinal() && run.getRequest().date().equals(status.request().date()))
+            .reduce((older, newer) -> newer)
+            .orElseThrow();
+    RunTruth base =
+        runs.stream()
+            .filter(run -> getResult(run).equals(result))
+            .reduce(result, (older, newer) -> newer);
+    runs.add(new RunTruth(simulation, tokens, status, Optional.of(base)));
+  }
+
+  private void checkRound(RunTruth run, Round round) {
+    long[][] sums = new long[run.getGrid().grid().getZoneCount()][round.total().length];
+    for (int agent = 0; agent < run.getAgentCount(); agent++) {
+      Aggregate.add(sums[run.getGrid().getZone(agent)], toAggregate(run.getCountedPlan(agent)));
+    }
+    require(
+        Arrays.deepEquals(sums, round.listZoneTotals().toArray()),
+        Invariant.EXACT,
+        () ->
+            "run %s has the total %s, but its homes' loads sum to %s"
+                .formatted(run.getId(), Arrays.toString(round.total()), Arrays.deepToString(sums)));
+  }
+
+  private long[] toAggregate(CountedPlan load) {
+    return toAggregate(load.getWatts(), Optional.ofNullable(readingsByLoad.get(load)));
+  }
+
+  private static long[] toAggregate(int[] watts, Optional<MeterReadings> readings) {
+    long[] aggregate = new long[Aggregate.getWidth(watts.length)];
+    Aggregate.addPlan(
+        aggregate,
+        watts,
+        readings.map(MeterReadings::countGaps).orElse(0),
+        readings.isPresent(),
+        1);
+    return aggregate;
+  }
+
+  private static RunTruth getResult(RunTruth run) {
+    return run.getRequest().isDelivery() ? getResult(run.findBase().orElseThrow()) : run;
+  }
+
+  private List<RunStatus> listStatuses(String date) {
+    return state.listDeliveryRuns(date, date);
+  }
+}
