@@ -9,12 +9,26 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.treeplan.core.grid.Grid;
+import org.treeplan.core.grid.SlotLimits;
+import org.treeplan.protocol.grid.GridDefinition;
+import org.treeplan.protocol.registry.AgentTable;
 
 /**
  * Copies between a frozen record and its current counterpart, by the names of their components and
  * enum constants. A component that has no source is an error, so no field gets a silent default.
  */
 final class RecordMapper {
+  /** By type, the components that no earlier release has stored in any record of it. */
+  private static final Map<Class<?>, Map<String, ?>> ADDED_COMPONENTS =
+      Map.of(
+          Grid.Node.class,
+          Map.of("slots", SlotLimits.NONE),
+          GridDefinition.class,
+          Map.of("minNodeMovers", 0),
+          AgentTable.class,
+          Map.of("minMoversFloor", AgentTable.UNKNOWN_FLOOR));
+
   private RecordMapper() {}
 
   static <T extends Record> T mapRecord(Record source, Class<T> type) {
@@ -67,7 +81,7 @@ final class RecordMapper {
           .orElseThrow(() -> new IllegalStateException(target + " lacks " + constant.name()));
     }
     return value instanceof Record source && !target.isInstance(value)
-        ? mapRecord(source, target, Map.of())
+        ? mapRecord(source, target, ADDED_COMPONENTS.getOrDefault(target, Map.of()))
         : value;
   }
 }

@@ -18,6 +18,7 @@ import org.treeplan.protocol.ledger.LedgerImport;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.run.Amendment;
 import org.treeplan.protocol.run.Conversion;
+import org.treeplan.protocol.run.NodeCoverage;
 import org.treeplan.protocol.run.Round;
 import org.treeplan.protocol.run.RunGrid;
 import org.treeplan.protocol.run.RunRequest;
@@ -133,7 +134,13 @@ final class RunConverter {
             mapRecord(
                 spec.runGrid(),
                 RunGrid.class,
-                Map.of("zoneMinMovers", new int[0], "ownZones", Optional.empty())),
+                Map.of(
+                    "zoneMinMovers",
+                    new int[0],
+                    "ownZones",
+                    Optional.empty(),
+                    "coverage",
+                    NodeCoverage.NONE)),
             "roster",
             mapRecord(
                 spec.roster(), Roster.class, Map.of("agentCount", spec.roster().getAgentCount())),

@@ -7,6 +7,7 @@ import org.treeplan.cli.client.ApiClient;
 import org.treeplan.cli.client.ClientOptions;
 import org.treeplan.cli.grid.GridFiles;
 import org.treeplan.cli.grid.GridText;
+import org.treeplan.cli.grid.SmallZoneOption;
 import org.treeplan.node.ledgerapi.GridBody;
 import org.treeplan.node.ledgerapi.GridView;
 import org.treeplan.node.series.DecimalSeparator;
@@ -31,9 +32,11 @@ public final class GridCommand {
               description =
                   "Decimal separator of the limits, if values such as 1.250 are ambiguous.")
           @Nullable DecimalSeparator decimal,
+      @Mixin SmallZoneOption smallZones,
       @Mixin ClientOptions client)
       throws IOException, InterruptedException {
-    GridBody body = GridFiles.readGrid(directory, decimal, spec.commandLine().getErr());
+    GridBody body =
+        smallZones.applyTo(GridFiles.readGrid(directory, decimal, spec.commandLine().getErr()));
     GridView grid = sendRequest(client.createClient(), "PUT", body);
     spec.commandLine().getOut().append(GridText.describeGrid(grid)).flush();
   }

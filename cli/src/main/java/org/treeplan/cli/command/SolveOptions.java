@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.treeplan.cli.epos.EposTables;
 import org.treeplan.cli.grid.GridFiles;
 import org.treeplan.cli.grid.GridText;
+import org.treeplan.cli.grid.SmallZoneOption;
 import org.treeplan.cli.local.ClassArchives;
 import org.treeplan.cli.local.ClusterSpec;
 import org.treeplan.cli.local.ExitCleanup;
@@ -35,6 +36,7 @@ final class SolveOptions {
 
   @Mixin private LocalClusterOptions clusterOptions = new LocalClusterOptions();
   @Mixin private RunSettingsOptions runOptions = new RunSettingsOptions();
+  @Mixin private SmallZoneOption smallZones = new SmallZoneOption();
 
   @Option(
       names = "--classic",
@@ -91,8 +93,13 @@ final class SolveOptions {
       throw new IllegalArgumentException(
           "--data-dir " + dataDirectory + " exists, expected a new directory");
     }
+    if (smallZones.isSet() && gridDirectory == null) {
+      throw new IllegalArgumentException("--min-node-movers requires --grid");
+    }
     GridBody grid =
-        gridDirectory == null ? null : GridFiles.readGrid(gridDirectory, runOptions.getDecimal());
+        gridDirectory == null
+            ? null
+            : smallZones.applyTo(GridFiles.readGrid(gridDirectory, runOptions.getDecimal()));
     double wattsPerUnit = plans.wattsPerUnit();
     OpenRunBody settings = new OpenRunBody();
     runOptions.applyTo(settings, wattsPerUnit, curve -> curve.alignToSlots(plans.slotCount()));
@@ -105,6 +112,9 @@ final class SolveOptions {
     ClusterSpec spec = createSpec(plans, settings, clusterOptions);
     if (grid != null) {
       validateGrid(grid, spec.plans());
+      if (grid.minNodeMovers() != null) {
+        spec = spec.withFloor(Math.min(spec.minMoversFloor(), grid.minNodeMovers()));
+      }
     }
     if (outputDirectory != null) {
       Files.createDirectories(outputDirectory);

@@ -99,6 +99,19 @@ public record ClusterSpec(
         jvmOptions);
   }
 
+  public ClusterSpec withFloor(int floor) {
+    return new ClusterSpec(
+        plans,
+        day,
+        dayCount,
+        hostCount,
+        layout,
+        replicaCount,
+        floor,
+        enablesFaultInjection,
+        jvmOptions);
+  }
+
   /** Returns the same cluster without stand-in hosts, for homes that enroll themselves. */
   public ClusterSpec withoutHosts() {
     return withProcessCounts(0, replicaCount);

@@ -3,7 +3,6 @@ package org.treeplan.core.grid;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.treeplan.core.cost.Cost;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.plan.Aggregate;
@@ -23,14 +22,50 @@ public record Grid(List<Node> nodes, List<Integer> zoneNodes) {
   public static final Grid NONE = new Grid(List.of(), List.of());
 
   /**
-   * A node whose total must be from {@code -exportLimitWatts} to {@code importLimitWatts}.
+   * A node whose total and other load must add up to between {@code -exportLimitWatts} and {@code
+   * importLimitWatts}, unless {@code slots} has other limits.
    *
    * @param parentIndex of the nearest enforced ancestor, or {@link #NO_NODE}
    */
-  public record Node(String id, int parentIndex, long importLimitWatts, long exportLimitWatts) {
-    /** Returns the value within the limits that is nearest to {@code watts}. */
-    public long clampWatts(long watts) {
-      return Math.max(-exportLimitWatts, Math.min(watts, importLimitWatts));
+  public record Node(
+      String id, int parentIndex, long importLimitWatts, long exportLimitWatts, SlotLimits slots) {
+    public Node(String id, int parentIndex, long importLimitWatts, long exportLimitWatts) {
+      this(id, parentIndex, importLimitWatts, exportLimitWatts, SlotLimits.NONE);
+    }
+
+    public long getImportLimitWatts(int slot) {
+      return SlotLimits.getValue(slots.importWatts(), slot, importLimitWatts);
+    }
+
+    public long getExportLimitWatts(int slot) {
+      return SlotLimits.getValue(slots.exportWatts(), slot, exportLimitWatts);
+    }
+
+    public long getOtherLoadWatts(int slot) {
+      return SlotLimits.getValue(slots.otherLoadWatts(), slot, 0);
+    }
+
+    /** Returns the highest total of the node's zones that meets the import limit. */
+    public long getUpperWatts(int slot) {
+      return getImportLimitWatts(slot) - getOtherLoadWatts(slot);
+    }
+
+    /** Returns the lowest total of the node's zones that meets the export limit. */
+    public long getLowerWatts(int slot) {
+      return -getExportLimitWatts(slot) - getOtherLoadWatts(slot);
+    }
+
+    /** Returns {@code watts} minus the nearest total that meets both limits. */
+    public long computeShortfallWatts(int slot, long watts) {
+      return watts - Math.max(getLowerWatts(slot), Math.min(watts, getUpperWatts(slot)));
+    }
+
+    public Node withParent(int index) {
+      return new Node(id, index, importLimitWatts, exportLimitWatts, slots);
+    }
+
+    public Node withSlots(SlotLimits other) {
+      return new Node(id, parentIndex, importLimitWatts, exportLimitWatts, other);
     }
   }
 
@@ -68,9 +103,22 @@ public record Grid(List<Node> nodes, List<Integer> zoneNodes) {
 
   /** Returns the indexes of the nodes that supply {@code zone}, from the lowest to the highest. */
   public int[] findPath(int zone) {
-    return IntStream.iterate(
-            zoneNodes.get(zone), node -> node != NO_NODE, node -> nodes.get(node).parentIndex())
-        .toArray();
+    int depth = 0;
+    for (int node = zoneNodes.get(zone); node != NO_NODE; node = nodes.get(node).parentIndex()) {
+      depth++;
+    }
+    int[] path = new int[depth];
+    for (int index = 0; index < depth; index++) {
+      path[index] = index == 0 ? zoneNodes.get(zone) : nodes.get(path[index - 1]).parentIndex();
+    }
+    return path;
+  }
+
+  /** Returns the grid for totals that lack their first {@code slotCount} slots. */
+  public Grid dropFirstSlots(int slotCount) {
+    return new Grid(
+        nodes.stream().map(node -> node.withSlots(node.slots().dropFirstSlots(slotCount))).toList(),
+        zoneNodes);
   }
 
   /** Returns each node's total, in the layout of {@code zoneTotals}. */
@@ -81,8 +129,13 @@ public record Grid(List<Node> nodes, List<Integer> zoneNodes) {
     Arguments.requireRange("zone total count", zoneTotals.size(), getZoneCount(), getZoneCount());
     List<long[]> totals = nodes.stream().map(node -> new long[zoneTotals.get(0).length]).toList();
     for (int zone = 0; zone < getZoneCount(); zone++) {
-      for (int node : findPath(zone)) {
-        Aggregate.add(totals.get(node), zoneTotals.get(zone));
+      if (zoneNodes.get(zone) != NO_NODE) {
+        Aggregate.add(totals.get(zoneNodes.get(zone)), zoneTotals.get(zone));
+      }
+    }
+    for (int node = nodes.size() - 1; node >= 0; node--) {
+      if (nodes.get(node).parentIndex() != NO_NODE) {
+        Aggregate.add(totals.get(nodes.get(node).parentIndex()), totals.get(node));
       }
     }
     return totals;
@@ -102,7 +155,7 @@ public record Grid(List<Node> nodes, List<Integer> zoneNodes) {
       List<Integer> slots = new ArrayList<>();
       List<Long> shortfalls = new ArrayList<>();
       for (int slot = firstSlot; slot < Math.min(endSlot, Aggregate.getSlotCount(total)); slot++) {
-        long shortfall = total[slot] - nodes.get(index).clampWatts(total[slot]);
+        long shortfall = nodes.get(index).computeShortfallWatts(slot, total[slot]);
         if (shortfall != 0) {
           slots.add(slot);
           shortfalls.add(shortfall);
@@ -122,10 +175,15 @@ public record Grid(List<Node> nodes, List<Integer> zoneNodes) {
 
   /** Like {@link #computeViolationWatts(List, int)}, for the slots before {@code endSlot}. */
   public long computeViolationWatts(List<long[]> zoneTotals, int firstSlot, int endSlot) {
-    return findViolations(zoneTotals, firstSlot, endSlot).stream()
-        .flatMap(violation -> violation.shortfallWatts().stream())
-        .mapToLong(Math::abs)
-        .sum();
+    List<long[]> totals = computeNodeTotals(zoneTotals);
+    long sum = 0;
+    for (int index = 0; index < totals.size(); index++) {
+      long[] total = totals.get(index);
+      for (int slot = firstSlot; slot < Math.min(endSlot, Aggregate.getSlotCount(total)); slot++) {
+        sum += Math.abs(nodes.get(index).computeShortfallWatts(slot, total[slot]));
+      }
+    }
+    return sum;
   }
 
   /**

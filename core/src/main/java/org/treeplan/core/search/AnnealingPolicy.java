@@ -96,7 +96,7 @@ record AnnealingPolicy(
               .mapToObj(
                   zone ->
                       costTerms.createZoneSignal(
-                          zone, point.prices(), weights, rule, problem.minMovers()))
+                          zone, point.prices(), weights, rule, problem.zoneMinMovers()[zone]))
               .toList();
     }
 

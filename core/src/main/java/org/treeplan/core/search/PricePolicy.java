@@ -87,7 +87,8 @@ final class PricePolicy implements SignalPolicy {
     this.problem = problem;
     this.certifier = certifier;
     costTerms = new CostTerms(problem, limits);
-    response = new ResponseModel(problem.minMovers(), slotCount, state.zones(), state.stepFactor());
+    response =
+        new ResponseModel(problem.zoneMinMovers(), slotCount, state.zones(), state.stepFactor());
     estimator = new PriceEstimator(costTerms, response, slotCount, state);
     localCostPricer = new LocalCostPricer(problem, state.initialLocalCost());
     scaleWatts = state.scaleWatts();
@@ -235,7 +236,7 @@ final class PricePolicy implements SignalPolicy {
                       (flexibleCount == 0 || problem.isAmendment()
                           ? getAgentCount()
                           : flexibleCount)
-                  / problem.minMovers());
+                  / problem.findHighestMinMovers());
       priceUnit = costTerms.computePriceUnit(estimator.getAveragePrices()[0]);
       marginFactor = 1 + MARGIN_GROWTH * progress.missedCycleCount();
       rules = IntStream.range(0, zoneWatts.length).mapToObj(this::createRule).toList();
@@ -375,8 +376,8 @@ final class PricePolicy implements SignalPolicy {
           weights,
           rules.get(zone),
           hasLargePools
-              ? response.getZones().get(zone).computePoolSize(problem.minMovers())
-              : problem.minMovers());
+              ? response.getZones().get(zone).computePoolSize(problem.zoneMinMovers()[zone])
+              : problem.zoneMinMovers()[zone]);
     }
 
     private int getAgentCount() {

@@ -38,14 +38,14 @@ final class ResponseModel {
 
   private static final int SOLVER_STEP_COUNT = 60;
 
-  private final int minMovers;
+  private final int[] zoneMinMovers;
   private final int slotCount;
   private final MoveCovariance covariance;
   private final ZoneState[] zones;
   private double stepFactor;
 
-  ResponseModel(int minMovers, int slotCount, List<ZoneState> zones, double stepFactor) {
-    this.minMovers = minMovers;
+  ResponseModel(int[] zoneMinMovers, int slotCount, List<ZoneState> zones, double stepFactor) {
+    this.zoneMinMovers = zoneMinMovers;
     this.slotCount = slotCount;
     this.zones = zones.toArray(ZoneState[]::new);
     this.stepFactor = stepFactor;
@@ -95,7 +95,8 @@ final class ResponseModel {
             meanWatts > deviationWatts ? Collections.nCopies(proposals.size(), sum) : deviations);
         independentCount += count;
       }
-      double target = requiredZones.get(zone) ? zones[zone].computeMoverTarget(minMovers) : 0;
+      double target =
+          requiredZones.get(zone) ? zones[zone].computeMoverTarget(zoneMinMovers[zone]) : 0;
       zones[zone] =
           zones[zone].recordMovers(
               proposals.isEmpty() ? moversPerUnopenedZone : moverCount, target);
@@ -159,7 +160,7 @@ final class ResponseModel {
   }
 
   private double countMovers(int zone) {
-    return Math.max(zones[zone].moverCount(), zones[zone].computeMoverTarget(minMovers));
+    return Math.max(zones[zone].moverCount(), zones[zone].computeMoverTarget(zoneMinMovers[zone]));
   }
 
   /** Returns each proposal less its share of {@code sum}; a sole proposal as it is. */

@@ -22,7 +22,7 @@ public record SearchProblem(
     SearchSettings settings,
     Grid grid,
     int[] zoneCohortCounts,
-    int minMovers,
+    int[] zoneMinMovers,
     boolean isAmendment,
     int frozenLookaheadCount) {
   /** With fewer cohorts, the proposals are too few to estimate a Hessian. */
@@ -41,9 +41,13 @@ public record SearchProblem(
       SearchSettings settings,
       Grid grid,
       int[] zoneCohortCounts,
-      int minMovers,
+      int[] zoneMinMovers,
       boolean isAmendment) {
-    this(settings, grid, zoneCohortCounts, minMovers, isAmendment, 0);
+    this(settings, grid, zoneCohortCounts, zoneMinMovers, isAmendment, 0);
+  }
+
+  int findHighestMinMovers() {
+    return Arrays.stream(zoneMinMovers).max().orElseThrow();
   }
 
   int countCohorts() {
@@ -94,8 +98,8 @@ public record SearchProblem(
       Grid.Node node = grid.nodes().get(index);
       long[] lowerWatts = new long[slotCount];
       long[] upperWatts = new long[slotCount];
-      Arrays.fill(lowerWatts, -node.exportLimitWatts());
-      Arrays.fill(upperWatts, node.importLimitWatts());
+      Arrays.setAll(lowerWatts, node::getLowerWatts);
+      Arrays.setAll(upperWatts, node::getUpperWatts);
       Arrays.fill(
           lowerWatts, slotCount - frozenLookaheadCount, slotCount, -Objective.MAX_CURVE_VALUE);
       Arrays.fill(

@@ -181,7 +181,13 @@ class SearchLoopTest {
   void aNodeHasNoLimitInFrozenSlotsAfterMidnight() {
     Grid grid = new Grid(List.of(new Grid.Node("feeder", Grid.NO_NODE, 90_000, 0)), List.of(0));
     SearchProblem problem =
-        new SearchProblem(SearchSettings.create(PEAK), grid, createCohortCounts(grid), 32, true, 1);
+        new SearchProblem(
+            SearchSettings.create(PEAK),
+            grid,
+            createCohortCounts(grid),
+            createMinMovers(grid),
+            true,
+            1);
     List<long[]> totals = createTotals(80_000, 100_000);
 
     assertThat(problem.computeCost(totals).meetsLimits()).isTrue();
@@ -328,7 +334,7 @@ class SearchLoopTest {
     SearchSettings settings =
         new SearchSettings(objective, maxIterations, false).withAgentCount(AGENT_COUNT);
     return new SearchLoop(
-        new SearchProblem(settings, grid, createCohortCounts(grid), 32, false),
+        new SearchProblem(settings, grid, createCohortCounts(grid), createMinMovers(grid), false),
         createTotals(watts),
         Optional.empty());
   }
@@ -339,5 +345,9 @@ class SearchLoopTest {
 
   private static List<long[]> createTotals(long... watts) {
     return List.of(Arrays.copyOf(watts, Aggregate.getWidth(watts.length)));
+  }
+
+  private static int[] createMinMovers(Grid grid) {
+    return IntStream.generate(() -> 32).limit(grid.getZoneCount()).toArray();
   }
 }

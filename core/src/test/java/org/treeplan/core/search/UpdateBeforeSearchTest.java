@@ -22,7 +22,7 @@ class UpdateBeforeSearchTest {
             settings.withAgentCount(512 * cohortCount),
             Grid.NONE,
             new int[] {cohortCount},
-            32,
+            new int[] {32},
             false);
     SearchLoop loop = new SearchLoop(problem, createTotals(40_000_000, 0), Optional.empty());
 

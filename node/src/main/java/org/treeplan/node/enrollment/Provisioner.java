@@ -165,7 +165,7 @@ public final class Provisioner {
             spec.name(),
             spec.transportAddress(),
             computeFingerprint(credentials),
-            AgentTable.of(rows)));
+            AgentTable.of(rows).withFloor(spec.minMoversFloor())));
   }
 
   private List<String> listCertificateNames(HostSpec spec) {

@@ -1,5 +1,6 @@
 package org.treeplan.node.ledgerapi;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
@@ -21,10 +22,19 @@ import org.treeplan.node.series.InputErrors;
 import org.treeplan.protocol.grid.GridDefinition;
 import org.treeplan.protocol.registry.Checks;
 
-/** The body of {@code PUT /v1/grid}, with its nodes in any order. */
+/**
+ * The body of {@code PUT /v1/grid}, with its nodes in any order.
+ *
+ * @param minNodeMovers see {@link GridDefinition#minNodeMovers}; null for no small zones
+ */
 public record GridBody(
     @JsonProperty(required = true) @JsonSetter(nulls = Nulls.FAIL, contentNulls = Nulls.FAIL)
-        List<Node> nodes) {
+        List<Node> nodes,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer minNodeMovers) {
+  public GridBody(List<Node> nodes) {
+    this(nodes, null);
+  }
+
   /** A node, and the homes that are connected directly to it. */
   public record Node(
       @JsonProperty(required = true) @JsonSetter(nulls = Nulls.FAIL) String nodeId,
@@ -37,7 +47,21 @@ public record GridBody(
   public GridDefinition createDefinition(Predicate<String> isKnownAgent) {
     validateAgents(isKnownAgent);
     return RunRequests.refuseInvalid(
-        () -> new GridDefinition(sortNodes(), GridDefinition.MIN_HOME_COUNT));
+        () -> {
+          if (minNodeMovers != null) {
+            requireMinNodeMovers("min_node_movers", minNodeMovers);
+          }
+          return new GridDefinition(
+              sortNodes(),
+              GridDefinition.MIN_HOME_COUNT,
+              Objects.requireNonNullElse(minNodeMovers, 0));
+        });
+  }
+
+  /** Throws {@link IllegalArgumentException} unless a small zone can have {@code minMovers}. */
+  public static void requireMinNodeMovers(String name, int minMovers) {
+    Arguments.requireRange(
+        name, minMovers, GridDefinition.MIN_NODE_MOVERS, GridDefinition.MIN_HOME_COUNT / 2);
   }
 
   /** Returns the nodes in their order, except that each one's ancestors precede it. */

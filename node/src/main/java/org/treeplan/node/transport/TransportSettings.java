@@ -24,6 +24,9 @@ public record TransportSettings(
    */
   static final int HOST_INTERVAL_FACTOR = 12;
 
+  /** The root's decision has a total, prices and a checkpoint for each of thousands of zones. */
+  private static final int MAX_HOME_MESSAGE_BYTES = 16 << 20;
+
   /**
    * The limits on the input of one connection.
    *
@@ -38,7 +41,7 @@ public record TransportSettings(
         Duration.ofSeconds(5),
         bufferBytes,
         Integer.MAX_VALUE,
-        new InputLimits(1 << 20, 1000),
+        new InputLimits(MAX_HOME_MESSAGE_BYTES, 1000),
         new InputLimits(Frames.MAX_MESSAGE_BYTES, 2_000_000));
   }
 

@@ -143,8 +143,10 @@ final class Layout {
     openingCount++;
   }
 
+  /** A new draw would give the sole cohort of a zone the same members. */
   boolean needsRedraw() {
     return IntStream.range(0, run.zones.getZoneCount())
+        .filter(zone -> getZoneCohorts().getCohortCount(zone) > 1)
         .anyMatch(
             zone ->
                 run.getOpeningPolicy(zone)

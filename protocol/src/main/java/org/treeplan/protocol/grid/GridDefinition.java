@@ -9,8 +9,15 @@ import org.treeplan.core.grid.Grid;
  *
  * @param nodes each parent precedes its children
  * @param minHomeCount the smallest group of homes whose total may follow from published totals
+ * @param minNodeMovers the {@code min_movers} of a zone with fewer homes, whose total only the
+ *     operator reads; 0 if there are no such zones
  */
-public record GridDefinition(List<Entry> nodes, int minHomeCount) {
+public record GridDefinition(List<Entry> nodes, int minHomeCount, int minNodeMovers) {
+  /**
+   * With fewer movers, combinations of totals isolate single homes (journal/1820-small-zones.md).
+   */
+  public static final int MIN_NODE_MOVERS = 5;
+
   public static final int MIN_HOME_COUNT = 1_000;
   public static final GridDefinition NONE = new GridDefinition(List.of(), 0);
 
@@ -25,6 +32,10 @@ public record GridDefinition(List<Entry> nodes, int minHomeCount) {
     var unused = new Grid(nodes.stream().map(Entry::node).toList(), List.of());
   }
 
+  public GridDefinition(List<Entry> nodes, int minHomeCount) {
+    this(nodes, minHomeCount, 0);
+  }
+
   public GridDefinition withoutAgents(Set<String> agentIds) {
     if (agentIds.isEmpty()) {
       return this;
@@ -37,7 +48,8 @@ public record GridDefinition(List<Entry> nodes, int minHomeCount) {
                         entry.node(),
                         entry.agentIds().stream().filter(id -> !agentIds.contains(id)).toList()))
             .toList(),
-        minHomeCount);
+        minHomeCount,
+        minNodeMovers);
   }
 
   public List<Grid.Node> listNodes() {

@@ -3,13 +3,16 @@ package org.treeplan.protocol.grid;
 import static org.treeplan.core.grid.Grid.NO_NODE;
 
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.Set;
-import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.treeplan.core.grid.Grid;
 import org.treeplan.protocol.privacy.RosterPolicy;
@@ -19,56 +22,87 @@ import org.treeplan.protocol.topology.RosterIndex;
 
 /** Derives a run's grid from the operator's grid and a roster. Deterministic. */
 public final class GridPlanner {
-  private final List<Grid.Node> nodes;
+  /** What the planner needs to know of the agents, by number. */
+  public interface Homes {
+    String getId(int number);
+
+    /** Returns the lowest {@code min_movers} that an agent accepts. */
+    int getFloor(int number);
+
+    /** Returns the sum of the agents' standard profiles in each slot that the run may count. */
+    long[] sumProfiles(IntStream numbers);
+  }
+
+  /**
+   * The zones of a run.
+   *
+   * @param agentNodes for each roster index, the node of its zone or an unenforced one below that
+   * @param minMovers see {@link RunGrid#zoneMinMovers}
+   */
+  private record Zoning(int[] agentNodes, IntPredicate isEnforced, int[] minMovers) {}
+
+  private final NodeTree tree;
   private final RosterPolicy policy;
+  private final Homes homes;
   private final int minHomeCount;
+  private final int minNodeMovers;
 
-  /** For each roster index, an index into {@link #nodes}, or {@code NO_NODE}. */
-  private final int[] agentNodes;
+  /** For each roster index, the node that it is connected to, or {@code NO_NODE}. */
+  private final int[] connectedNodes;
 
-  private final NodeSelector selector;
+  private final int[] homeCounts;
 
   /** Creates a planner for the roster of {@code policy}. */
-  public GridPlanner(
-      GridDefinition definition, RosterPolicy policy, IntFunction<String> agentIdsByNumber) {
+  public GridPlanner(GridDefinition definition, RosterPolicy policy, Homes homes) {
     this.policy = policy;
-    nodes = definition.listNodes();
+    this.homes = homes;
+    tree = new NodeTree(definition.listNodes());
+    minNodeMovers = definition.minNodeMovers();
 
     // Sums are opened within a zone, so a zone must be able to provide min_movers.
     minHomeCount = Math.max(definition.minHomeCount(), 2 * policy.settings().minMovers());
     Map<String, Integer> nodesByAgentId =
         new HashMap<>(
             2 * definition.nodes().stream().mapToInt(entry -> entry.agentIds().size()).sum());
-    for (int node = 0; node < nodes.size(); node++) {
+    for (int node = 0; node < definition.nodes().size(); node++) {
       Integer boxedNode = node;
       for (String agentId : definition.nodes().get(node).agentIds()) {
         nodesByAgentId.put(agentId, boxedNode);
       }
     }
-    agentNodes =
+    connectedNodes =
         IntStream.range(0, policy.roster().getSize())
-            .map(policy.roster()::getAgentNumber)
-            .map(number -> nodesByAgentId.getOrDefault(agentIdsByNumber.apply(number), NO_NODE))
+            .map(agent -> nodesByAgentId.getOrDefault(homes.getId(getNumber(agent)), NO_NODE))
             .toArray();
-    selector = selectNodes(nodes, agentNodes, node -> true);
+    homeCounts = tree.countSubtreeAgents(connectedNodes, policy::countsTowardMinMovers);
   }
 
   /** Returns the homes in the subtree of the definition's node with index {@code node}. */
   public int countHomes(int node) {
-    return selector.countHomes(node);
+    return homeCounts[node];
   }
 
+  /** Returns the fewest homes with which a node can be enforced. */
   public int getMinHomeCount() {
-    return minHomeCount;
+    return getMinHomeCount(minNodeMovers);
   }
 
   /** Returns the roster's agents that the definition connects to no node. */
   public int countUnassignedAgents() {
-    return (int) Arrays.stream(agentNodes).filter(node -> node == NO_NODE).count();
+    return (int) Arrays.stream(connectedNodes).filter(node -> node == NO_NODE).count();
   }
 
   public RunGrid planRun() {
-    return createGrid(nodes, agentNodes, selector);
+    Zoning zoning =
+        minNodeMovers == 0
+            ? formLargeZones(connectedNodes, node -> true)
+            : formSmallZones(
+                minNodeMovers,
+                connectedNodes,
+                agent -> homes.getFloor(getNumber(agent)) > minNodeMovers,
+                node -> true,
+                this::isLarge);
+    return createGrid(zoning, connectedNodes, minNodeMovers, node -> true);
   }
 
   /**
@@ -79,95 +113,221 @@ public final class GridPlanner {
   public RunGrid planContinuation(RunSpec base, IntPredicate isRemovedNumber) {
     RosterIndex baseRoster = base.createRosterIndex();
     Grid baseGrid = base.getGrid();
+    int[] baseIndexes = mapAgents(agent -> baseRoster.findIndex(getNumber(agent)));
+    int[] baseZones =
+        mapAgents(agent -> baseIndexes[agent] < 0 ? -1 : base.getZone(baseIndexes[agent]));
+    BitSet displaced = base.runGrid().coverage().displacedAgents();
+    IntPredicate wasDisplaced =
+        agent -> baseIndexes[agent] >= 0 && displaced.get(baseIndexes[agent]);
     var placement =
         new ZonePlacement(
-            nodes,
-            agentNodes,
-            IntStream.range(0, agentNodes.length)
-                .map(agent -> baseRoster.findIndex(policy.roster().getAgentNumber(agent)))
-                .map(baseIndex -> baseIndex < 0 ? -1 : base.getZone(baseIndex))
-                .toArray(),
-            mapToAncestors(
-                baseGrid.nodes(),
-                baseGrid.zoneNodes().stream().mapToInt(Integer::intValue).toArray(),
-                nodes),
-            agent -> isRemovedNumber.test(policy.roster().getAgentNumber(agent)));
-    Set<String> baseIds = indexById(baseGrid.nodes()).keySet();
-    int[] leaves = placement.getAgentNodes();
-    NodeSelector selection =
-        selectNodes(
-            nodes,
-            leaves,
-            node -> placement.isExact(node) || baseIds.contains(nodes.get(node).id()));
-    return createGrid(nodes, leaves, selection)
+            tree,
+            connectedNodes,
+            baseZones,
+            mapZoneNodes(baseGrid, tree.nodes()),
+            agent -> isRemovedNumber.test(getNumber(agent)),
+            wasDisplaced);
+    Set<String> baseIds = listIds(baseGrid.nodes());
+    int[] placedNodes = placement.getAgentNodes();
+    IntPredicate isCandidate =
+        node -> placement.isExact(node) || baseIds.contains(tree.nodes().get(node).id());
+
+    // Zones only merge, and none gets a lower min_movers than it had.
+    OptionalInt baseMinMovers = Arrays.stream(base.runGrid().zoneMinMovers()).min();
+    int smallMinMovers =
+        minNodeMovers == 0 || baseMinMovers.isEmpty()
+            ? 0
+            : Math.max(minNodeMovers, baseMinMovers.getAsInt());
+    IntPredicate isStrict =
+        agent ->
+            smallMinMovers
+                < (baseZones[agent] < 0
+                    ? homes.getFloor(getNumber(agent))
+                    : base.getMinMovers(baseZones[agent]));
+    Set<Integer> strictZoneNodes =
+        IntStream.range(0, placedNodes.length)
+            .filter(agent -> smallMinMovers > 0 && baseZones[agent] >= 0 && isStrict.test(agent))
+            .mapToObj(agent -> placedNodes[agent])
+            .collect(Collectors.toSet());
+    Zoning zoning =
+        smallMinMovers == 0
+            ? formLargeZones(placedNodes, isCandidate)
+            : formSmallZones(
+                smallMinMovers,
+                placedNodes,
+                isStrict,
+                isCandidate,
+                node -> isLarge(node) || strictZoneNodes.contains(node));
+    BitSet dividingNodes = findDividingNodes(base.runGrid(), baseZones, zoning.agentNodes());
+    return createGrid(
+            zoning,
+            mapAgents(agent -> (wasDisplaced.test(agent) ? connectedNodes : placedNodes)[agent]),
+            smallMinMovers,
+            node -> !dividingNodes.get(node))
         .addOmittedNodes(
-            listOtherIds(Set.of(), node -> selection.isEnforced(node) && !placement.isExact(node)));
+            listOtherIds(
+                Set.of(), node -> zoning.isEnforced().test(node) && !placement.isExact(node)));
   }
 
-  private NodeSelector selectNodes(List<Grid.Node> tree, int[] leaves, IntPredicate isCandidate) {
-    var selection =
-        new NodeSelector(tree, leaves, policy::countsTowardMinMovers, isCandidate, minHomeCount);
-    selection.enforcePublishedNodes(isCandidate);
-    return selection;
+  /**
+   * Returns the nodes that hold only a part of a group of homes that {@code base} has published as
+   * one. The frozen slots of their totals would give that part's load.
+   */
+  private BitSet findDividingNodes(RunGrid base, int[] baseZones, int[] agentNodes) {
+    BitSet restricted = base.coverage().restrictedNodes();
+    BitSet dividing = new BitSet();
+    if (restricted.isEmpty()) {
+      return dividing;
+    }
+    int[] groups =
+        mapZoneNodes(
+            base.grid(),
+            new NodeTree(base.grid().nodes()).selectNodes(node -> !restricted.get(node)));
+    int[] agents =
+        IntStream.range(0, baseZones.length).filter(row -> baseZones[row] >= 0).toArray();
+    Map<Integer, Integer> commonNodes = new HashMap<>();
+    for (int agent : agents) {
+      commonNodes.merge(groups[baseZones[agent]], agentNodes[agent], tree::findCommonAncestor);
+    }
+    for (int agent : agents) {
+      tree.visitExclusivePath(
+          agentNodes[agent],
+          commonNodes.getOrDefault(groups[baseZones[agent]], NO_NODE),
+          dividing::set);
+    }
+    return dividing;
   }
 
-  private RunGrid createGrid(List<Grid.Node> tree, int[] leaves, NodeSelector selection) {
-    List<Grid.Node> selected =
-        IntStream.range(0, tree.size()).filter(selection::isEnforced).mapToObj(tree::get).toList();
+  /**
+   * Agents under no enforced node that are too few for a sum of their own join the zone with the
+   * highest import limit. Otherwise one home that the grid lacks would deselect a whole branch.
+   */
+  private Zoning formLargeZones(int[] agentNodes, IntPredicate isCandidate) {
+    NodeSelector selector = selectNodes(agentNodes, isCandidate);
+    int[] lowestNodes = liftNodes(agentNodes, selector::isEnforcedWithoutRemainder);
+    long remainderCount = Arrays.stream(lowestNodes).filter(node -> node == NO_NODE).count();
+    if (remainderCount == 0
+        || remainderCount >= 2L * policy.settings().minMovers()
+        || remainderCount == agentNodes.length) {
+      return new Zoning(agentNodes, selector::isEnforced, new int[0]);
+    }
+    int host =
+        Arrays.stream(lowestNodes)
+            .filter(node -> node != NO_NODE)
+            .distinct()
+            .boxed()
+            .max(Comparator.comparingLong(node -> tree.nodes().get(node).importLimitWatts()))
+            .orElseThrow();
+    int[] joined = mapAgents(agent -> lowestNodes[agent] == NO_NODE ? host : agentNodes[agent]);
+    return new Zoning(joined, selectNodes(joined, isCandidate)::isEnforced, new int[0]);
+  }
+
+  private Zoning formSmallZones(
+      int smallMinMovers,
+      int[] agentNodes,
+      IntPredicate isStrict,
+      IntPredicate isCandidate,
+      IntPredicate permitsStrictZone) {
+    var builder =
+        new SmallZoneBuilder(
+            tree,
+            new SmallZoneBuilder.Rules(smallMinMovers, policy.settings().minMovers(), minHomeCount),
+            agentNodes,
+            isStrict,
+            policy::countsTowardMinMovers,
+            isCandidate,
+            permitsStrictZone);
+    int[] zoneNodes = builder.getZoneNodes();
+    int[] counts = tree.countSubtreeAgents(zoneNodes, agent -> true);
+    return new Zoning(
+        zoneNodes, node -> counts[node] > 0 && isCandidate.test(node), builder.getMinMovers());
+  }
+
+  private NodeSelector selectNodes(int[] agentNodes, IntPredicate isCandidate) {
+    var selector =
+        new NodeSelector(
+            tree.nodes(), agentNodes, policy::countsTowardMinMovers, isCandidate, minHomeCount);
+    selector.enforcePublishedNodes(isCandidate);
+    return selector;
+  }
+
+  /**
+   * Creates the run's grid.
+   *
+   * @param limitedNodes for each agent, the lowest node against whose limits it must count
+   * @param mayPublish whether the total of a node may be published, if it covers enough homes
+   */
+  private RunGrid createGrid(
+      Zoning zoning, int[] limitedNodes, int smallMinMovers, IntPredicate mayPublish) {
+    int[] indexes = IntStream.range(0, tree.nodes().size()).filter(zoning.isEnforced()).toArray();
+    List<Grid.Node> selected = tree.selectNodes(zoning.isEnforced());
     int[] parents =
-        mapToAncestors(
-            tree, selected.stream().mapToInt(Grid.Node::parentIndex).toArray(), selected);
-    int[] lowestNodes = mapToAncestors(tree, leaves, selected);
-    int[] zoneNodes = Arrays.stream(lowestNodes).distinct().sorted().toArray();
-    Set<String> selectedIds = indexById(selected).keySet();
-    return RunGrid.create(
-        new Grid(
+        tree.mapToAncestors(Arrays.stream(indexes).map(tree::getParent).toArray(), selected);
+    var enforced =
+        new NodeTree(
             IntStream.range(0, parents.length)
-                .mapToObj(node -> copyWithParent(selected.get(node), parents[node]))
-                .toList(),
-            Arrays.stream(zoneNodes).boxed().toList()),
-        Arrays.stream(lowestNodes).map(node -> Arrays.binarySearch(zoneNodes, node)).toArray(),
-        listOtherIds(selectedIds, selector::hasEnoughHomes),
-        listOtherIds(selectedIds, node -> !selector.hasEnoughHomes(node)));
+                .mapToObj(node -> selected.get(node).withParent(parents[node]))
+                .toList());
+    int[] lowestNodes = tree.mapToAncestors(zoning.agentNodes(), selected);
+    int[] zoneNodes = Arrays.stream(lowestNodes).distinct().sorted().toArray();
+    var displacement =
+        new Displacement(enforced, tree.mapToAncestors(limitedNodes, selected), lowestNodes);
+    IntPredicate isPublished =
+        smallMinMovers == 0
+            ? mayPublish
+            : selectNodes(zoning.agentNodes(), zoning.isEnforced().and(mayPublish))::isEnforced;
+    BitSet restricted = new BitSet();
+    IntStream.range(0, indexes.length)
+        .forEach(node -> restricted.set(node, !isPublished.test(indexes[node])));
+    Set<String> selectedIds = listIds(selected);
+    IntPredicate hasEnoughHomes = node -> homeCounts[node] >= getMinHomeCount(smallMinMovers);
+    return RunGrid.create(
+            new Grid(
+                displacement.addProfiles(agents -> homes.sumProfiles(agents.map(this::getNumber))),
+                Arrays.stream(zoneNodes).boxed().toList()),
+            Arrays.stream(lowestNodes).map(node -> Arrays.binarySearch(zoneNodes, node)).toArray(),
+            listOtherIds(selectedIds, hasEnoughHomes),
+            listOtherIds(selectedIds, hasEnoughHomes.negate()))
+        .withPolicy(zoning.minMovers(), displacement.createCoverage(restricted));
+  }
+
+  private int getMinHomeCount(int smallMinMovers) {
+    return smallMinMovers == 0 ? minHomeCount : 2 * smallMinMovers;
+  }
+
+  private boolean isLarge(int node) {
+    return homeCounts[node] >= minHomeCount;
+  }
+
+  /** Replaces each of {@code nodes} by its lowest ancestor that passes {@code filter}. */
+  private int[] liftNodes(int[] nodes, IntPredicate filter) {
+    int[] indexes = IntStream.range(0, tree.nodes().size()).filter(filter).toArray();
+    return Arrays.stream(tree.mapToAncestors(nodes, tree.selectNodes(filter)))
+        .map(node -> node == NO_NODE ? NO_NODE : indexes[node])
+        .toArray();
+  }
+
+  private static int[] mapZoneNodes(Grid grid, List<Grid.Node> targets) {
+    return new NodeTree(grid.nodes())
+        .mapToAncestors(grid.zoneNodes().stream().mapToInt(Integer::intValue).toArray(), targets);
+  }
+
+  private int[] mapAgents(IntUnaryOperator function) {
+    return IntStream.range(0, connectedNodes.length).map(function).toArray();
+  }
+
+  private int getNumber(int agent) {
+    return policy.roster().getAgentNumber(agent);
   }
 
   private List<String> listOtherIds(Set<String> selectedIds, IntPredicate nodeFilter) {
-    return IntStream.range(0, nodes.size())
-        .filter(nodeFilter)
-        .mapToObj(node -> nodes.get(node).id())
+    return tree.selectNodes(nodeFilter).stream()
+        .map(Grid.Node::id)
         .filter(id -> !selectedIds.contains(id))
         .toList();
   }
 
-  /**
-   * Maps each of {@code indexes} into {@code tree} to the index in {@code targets} of that node or
-   * its nearest ancestor, by id; or to {@code NO_NODE}.
-   */
-  private static int[] mapToAncestors(
-      List<Grid.Node> tree, int[] indexes, List<Grid.Node> targets) {
-    Map<String, Integer> targetIndexes = indexById(targets);
-    int[] ancestors = new int[tree.size()];
-    for (int node = 0; node < ancestors.length; node++) {
-      int parent = tree.get(node).parentIndex();
-      ancestors[node] =
-          Objects.requireNonNullElse(
-              targetIndexes.get(tree.get(node).id()),
-              parent == NO_NODE ? NO_NODE : ancestors[parent]);
-    }
-    return Arrays.stream(indexes)
-        .map(node -> node == NO_NODE ? NO_NODE : ancestors[node])
-        .toArray();
-  }
-
-  private static Map<String, Integer> indexById(List<Grid.Node> tree) {
-    Map<String, Integer> indexes = new HashMap<>();
-    for (int node = 0; node < tree.size(); node++) {
-      indexes.put(tree.get(node).id(), node);
-    }
-    return indexes;
-  }
-
-  private static Grid.Node copyWithParent(Grid.Node node, int parentIndex) {
-    return new Grid.Node(node.id(), parentIndex, node.importLimitWatts(), node.exportLimitWatts());
+  private static Set<String> listIds(List<Grid.Node> nodes) {
+    return nodes.stream().map(Grid.Node::id).collect(Collectors.toSet());
   }
 }

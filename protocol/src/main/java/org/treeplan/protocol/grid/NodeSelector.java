@@ -50,6 +50,7 @@ final class NodeSelector {
   private final int minHomeCount;
   private final List<Subtree> subtrees;
   private final BitSet enforced = new BitSet();
+  private final BitSet enforcedWithoutRemainder;
 
   /**
    * Selects among {@code nodes}.
@@ -88,7 +89,15 @@ final class NodeSelector {
         parent.mergeZone(subtree);
       }
     }
+    enforcedWithoutRemainder = (BitSet) enforced.clone();
     enlargeZone(getSubtree(Grid.NO_NODE));
+  }
+
+  /**
+   * Returns whether {@code node} is enforced, or would be without the agents under no such node.
+   */
+  boolean isEnforcedWithoutRemainder(int node) {
+    return enforcedWithoutRemainder.get(node);
   }
 
   /**
@@ -121,15 +130,15 @@ final class NodeSelector {
     return enforced.get(node);
   }
 
-  boolean hasEnoughHomes(int node) {
+  private boolean hasEnoughHomes(int node) {
     return countHomes(node) >= minHomeCount;
   }
 
-  int countAgents(int node) {
+  private int countAgents(int node) {
     return getSubtree(node).agentCount;
   }
 
-  int countHomes(int node) {
+  private int countHomes(int node) {
     return getSubtree(node).homeCount;
   }
 

@@ -1,53 +1,58 @@
 package org.treeplan.protocol.grid;
 
-import static org.treeplan.core.grid.Grid.NO_NODE;
 
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
-import org.treeplan.core.grid.Grid;
 
 /**
  * Places the zones of a result in the current grid. Only their totals are known, so all agents of a
  * zone get one node, even if the grid now connects some of them elsewhere.
  */
 final class ZonePlacement {
-  private final List<Grid.Node> nodes;
+  private final NodeTree tree;
   private final int[] placedNodes;
   private final BitSet inexactNodes = new BitSet();
 
   /**
-   * Places the zones among {@code nodes}, in which each parent precedes its children.
+   * Places the zones among the nodes of {@code tree}.
    *
    * @param agentNodes the current node of each agent
    * @param agentZones the zone of each agent in the result, or -1 for a new agent
    * @param zoneNodes for each zone, its node in the result or the nearest remaining ancestor
    * @param isRemoved whether an agent has left, so that the grid cannot list it
+   * @param isDisplaced whether the result has counted an agent away from its node
    */
   ZonePlacement(
-      List<Grid.Node> nodes,
+      NodeTree tree,
       int[] agentNodes,
       int[] agentZones,
       int[] zoneNodes,
-      IntPredicate isRemoved) {
-    this.nodes = nodes;
+      IntPredicate isRemoved,
+      IntPredicate isDisplaced) {
+    this.tree = tree;
     int[] connectedAgents =
         IntStream.range(0, agentNodes.length)
-            .filter(agent -> agentZones[agent] >= 0 && !isRemoved.test(agent))
+            .filter(
+                agent ->
+                    agentZones[agent] >= 0 && !isRemoved.test(agent) && !isDisplaced.test(agent))
             .toArray();
     Map<Integer, Integer> commonNodes = new HashMap<>();
     for (int agent : connectedAgents) {
-      commonNodes.merge(agentZones[agent], agentNodes[agent], this::findCommonAncestor);
+      commonNodes.merge(agentZones[agent], agentNodes[agent], tree::findCommonAncestor);
     }
+    IntStream.range(0, agentNodes.length)
+        .filter(isDisplaced)
+        .map(agent -> agentZones[agent])
+        .forEach(zone -> commonNodes.merge(zone, zoneNodes[zone], tree::findCommonAncestor));
     // A zone that only some agents have left keeps its node, whose limit then still has an effect.
     for (int agent : connectedAgents) {
       int zoneNode = zoneNodes[agentZones[agent]];
-      if (isWithin(agentNodes[agent], zoneNode)) {
+      if (tree.isWithin(agentNodes[agent], zoneNode)) {
         commonNodes.computeIfPresent(
-            agentZones[agent], (zone, node) -> isWithin(node, zoneNode) ? node : zoneNode);
+            agentZones[agent], (zone, node) -> tree.isWithin(node, zoneNode) ? node : zoneNode);
       }
     }
     placedNodes =
@@ -59,9 +64,8 @@ final class ZonePlacement {
                         : commonNodes.getOrDefault(agentZones[agent], zoneNodes[agentZones[agent]]))
             .toArray();
     for (int agent : connectedAgents) {
-      int ancestor = findCommonAncestor(agentNodes[agent], placedNodes[agent]);
-      markInexact(agentNodes[agent], ancestor);
-      markInexact(placedNodes[agent], ancestor);
+      tree.visitExclusivePath(agentNodes[agent], placedNodes[agent], inexactNodes::set);
+      tree.visitExclusivePath(placedNodes[agent], agentNodes[agent], inexactNodes::set);
     }
   }
 
@@ -74,26 +78,5 @@ final class ZonePlacement {
    */
   boolean isExact(int node) {
     return !inexactNodes.get(node);
-  }
-
-  private void markInexact(int firstNode, int endNode) {
-    for (int node = firstNode; node != endNode; node = nodes.get(node).parentIndex()) {
-      inexactNodes.set(node);
-    }
-  }
-
-  private boolean isWithin(int node, int ancestor) {
-    return findCommonAncestor(node, ancestor) == ancestor;
-  }
-
-  private int findCommonAncestor(int first, int second) {
-    int lower = Math.max(first, second);
-    int upper = Math.min(first, second);
-    while (lower != upper && upper != NO_NODE) {
-      int parent = nodes.get(lower).parentIndex();
-      lower = Math.max(parent, upper);
-      upper = Math.min(parent, upper);
-    }
-    return upper;
   }
 }

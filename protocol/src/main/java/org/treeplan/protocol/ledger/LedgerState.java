@@ -275,7 +275,7 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
 
   /** Returns the planner of the stored grid for the current roster. */
   public synchronized GridPlanner createGridPlanner(TreeSettings tree) {
-    return createAdmission(0).createGridPlanner(registry.createRoster(), tree);
+    return createAdmission(0).createGridPlanner(registry.createRoster(), tree, Optional.empty());
   }
 
   public RosterIndex createRosterIndex(Roster roster) {

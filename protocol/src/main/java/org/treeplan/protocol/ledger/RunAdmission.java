@@ -191,8 +191,9 @@ record RunAdmission(
         .orElseGet(registry::createRoster);
   }
 
-  GridPlanner createGridPlanner(Roster roster, TreeSettings tree) {
-    return new GridPlanner(grid, createPolicy(roster, tree), registry::getAgentId);
+  GridPlanner createGridPlanner(Roster roster, TreeSettings tree, Optional<RunRequest> request) {
+    return new GridPlanner(
+        grid, createPolicy(roster, tree), new RegisteredHomes(registry, request));
   }
 
   boolean includesEnrolledHomes(RunSpec spec) {

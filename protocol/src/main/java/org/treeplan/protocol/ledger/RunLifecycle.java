@@ -119,7 +119,7 @@ final class RunLifecycle {
             .orElse(request)
             .withFrozenLookahead(freezesLookahead(request, roster))
             .withAgentCount(roster.getAgentCount());
-    RunGrid grid = planGrid(request, roster, base);
+    RunGrid grid = planGrid(resolved, roster, base);
     Optional<Inheritance> inheritance =
         base.map(result -> Inheritance.create(result, roster, grid));
     int number = runs.getAll().size() + 1;
@@ -220,7 +220,7 @@ final class RunLifecycle {
     if (admission.grid().nodes().isEmpty()) {
       return RunGrid.NONE;
     }
-    GridPlanner planner = admission.createGridPlanner(roster, request.tree());
+    GridPlanner planner = admission.createGridPlanner(roster, request.tree(), Optional.of(request));
     return base.map(result -> planner.planContinuation(result.getSpec(), registry::isRemoved))
         .orElseGet(planner::planRun);
   }

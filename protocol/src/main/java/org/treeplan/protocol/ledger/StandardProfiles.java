@@ -59,7 +59,7 @@ final class StandardProfiles {
   }
 
   /** Computes each distinct profile once. */
-  private long[] sumProfiles(RunRequest request, IntStream agentNumbers) {
+  long[] sumProfiles(RunRequest request, IntStream agentNumbers) {
     long[] total = new long[Aggregate.getWidth(request.getSlotCount())];
     Map<Profile, int[]> counts = new HashMap<>();
     agentNumbers.forEach(

@@ -32,6 +32,7 @@ import org.treeplan.core.search.SearchLoop;
 import org.treeplan.core.search.SearchProblem;
 import org.treeplan.core.search.SearchState;
 import org.treeplan.core.search.SlowHomeRule;
+import org.treeplan.protocol.privacy.OpeningPolicy;
 import org.treeplan.protocol.privacy.SumSize;
 import org.treeplan.protocol.run.TreeSettings;
 import org.treeplan.protocol.schema.Codec;
@@ -104,6 +105,18 @@ public final class SearchModel {
       TreeSettings settings,
       Grid grid,
       IntUnaryOperator zonesByAgent) {
+    this(plans, joinedCount, search, settings, grid, zonesByAgent, new int[0]);
+  }
+
+  /** {@code zoneMinMovers} is empty if every zone has that of {@code settings}. */
+  public SearchModel(
+      List<PlanSet> plans,
+      int joinedCount,
+      SearchSettings search,
+      TreeSettings settings,
+      Grid grid,
+      IntUnaryOperator zonesByAgent,
+      int[] zoneMinMovers) {
     settings.requireSupport(search);
     if (search.isClassic() && !grid.isEmpty()) {
       throw new IllegalArgumentException(
@@ -124,7 +137,7 @@ public final class SearchModel {
                     new ModelMember(new PlanChooser(planSet, this.search, noiseSeeds.nextLong())))
             .toList();
     this.grid = grid;
-    zones = new ZoneIndex(plans.size(), grid.getZoneCount(), zonesByAgent);
+    zones = new ZoneIndex(plans.size(), grid.getZoneCount(), zoneMinMovers, zonesByAgent);
     cohorts = new ZoneCohorts(zones, settings);
 
     tree = new CohortTree(cohorts.countAll(), settings.fanout());
@@ -330,7 +343,7 @@ public final class SearchModel {
             pool.stream()
                 .map(cohort -> countSum(cohort, batches))
                 .reduce(SumSize.EMPTY, SumSize::add);
-        if (settings.toOpeningPolicy().canOpenDelta(size) && !isDropped()) {
+        if (getOpeningPolicy(pool.get(0)).canOpenDelta(size) && !isDropped()) {
           offered.get(awaits ? pool.get(0) : nodes[index]).add(sum);
         }
       }
@@ -365,12 +378,15 @@ public final class SearchModel {
     return dropRate > 0 && !awaitsAllHomes && random.nextDouble() < dropRate;
   }
 
+  private OpeningPolicy getOpeningPolicy(int cohort) {
+    return new OpeningPolicy(cohorts.getMinMovers(cohorts.getZone(cohort)));
+  }
+
   private List<List<Integer>> formPools(Map<Integer, Batch> batches) {
     return cohorts.groupByZone(List.copyOf(batches.keySet()), cohort -> cohort).values().stream()
         .flatMap(
             zone ->
-                settings
-                    .toOpeningPolicy()
+                getOpeningPolicy(zone.get(0))
                     .formPools(
                         zone,
                         cohort -> countSum(cohort, batches),
@@ -460,7 +476,7 @@ public final class SearchModel {
   private SearchLoop createLoop(Optional<SearchState> saved) {
     return new SearchLoop(
         new SearchProblem(
-            search, grid, cohorts.getCohortCounts(), settings.minMovers(), isAmendment),
+            search, grid, cohorts.getCohortCounts(), cohorts.getMinMovers(), isAmendment),
         totals,
         saved);
   }

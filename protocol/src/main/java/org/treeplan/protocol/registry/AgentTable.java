@@ -13,9 +13,17 @@ import org.treeplan.protocol.runtime.RefusedException.Reason;
  *
  * @param publicKeys the concatenated X25519 public keys
  * @param fallbackWatts the {@link FallbackCurve} that these agents share
+ * @param minMoversFloor the lowest {@code min_movers} that all of them accept, as their host has
+ *     stated it, or {@link #UNKNOWN_FLOOR}
  */
 public record AgentTable(
-    List<String> ids, byte[] publicKeys, long[] dailyWattHours, int[] fallbackWatts) {
+    List<String> ids,
+    byte[] publicKeys,
+    long[] dailyWattHours,
+    int[] fallbackWatts,
+    int minMoversFloor) {
+  public static final int UNKNOWN_FLOOR = 0;
+
   /** One agent of a table. */
   public record Row(String id, byte[] publicKey, long dailyWattHours) {}
 
@@ -39,11 +47,16 @@ public record AgentTable(
         rows.stream().map(Row::id).toList(),
         publicKeys.array(),
         rows.stream().mapToLong(Row::dailyWattHours).toArray(),
-        new int[0]);
+        new int[0],
+        UNKNOWN_FLOOR);
+  }
+
+  public AgentTable withFloor(int floor) {
+    return new AgentTable(ids, publicKeys, dailyWattHours, fallbackWatts, floor);
   }
 
   AgentTable withFallback(int[] hourlyWatts) {
-    return new AgentTable(ids, publicKeys, dailyWattHours, hourlyWatts);
+    return new AgentTable(ids, publicKeys, dailyWattHours, hourlyWatts, minMoversFloor);
   }
 
   /**
@@ -57,7 +70,8 @@ public record AgentTable(
       keptIds.set(index, AgentRecord.ERASED_ID);
       keptWattHours[index] = 0;
     }
-    AgentTable erased = new AgentTable(keptIds, publicKeys, keptWattHours, fallbackWatts);
+    AgentTable erased =
+        new AgentTable(keptIds, publicKeys, keptWattHours, fallbackWatts, minMoversFloor);
     return erased.isErased() ? erased.withFallback(new int[0]) : erased;
   }
 

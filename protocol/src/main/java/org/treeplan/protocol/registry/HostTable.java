@@ -16,11 +16,11 @@ import org.treeplan.protocol.registry.Registry.HostEntry;
  * which takes a third of the heap and spares the collector their marking. Not thread-safe.
  *
  * <pre>
- * | first agent (4 bytes) | daily Wh (8) | public key (32) | id length (2) | id | key fingerprint |
+ * | first agent (4 bytes) | daily Wh (8) | floor (4) | public key (32) | id length (2) | id | key |
  * </pre>
  */
 final class HostTable {
-  private static final int PUBLIC_KEY_OFFSET = Integer.BYTES + Long.BYTES;
+  private static final int PUBLIC_KEY_OFFSET = 2 * Integer.BYTES + Long.BYTES;
   private static final int ID_OFFSET = PUBLIC_KEY_OFFSET + Keys.KEY_BYTES + Short.BYTES;
 
   /** Each is a packed home or a {@link HostEntry}, and is never modified. */
@@ -88,6 +88,7 @@ final class HostTable {
     return ByteBuffer.allocate(ID_OFFSET + id.length + key.length)
         .putInt(entry.firstAgent())
         .putLong(agents.dailyWattHours()[0])
+        .putInt(agents.minMoversFloor())
         .put(agents.publicKeys())
         .putShort((short) id.length)
         .put(id)
@@ -111,7 +112,8 @@ final class HostTable {
             List.of(id),
             Arrays.copyOfRange(bytes, PUBLIC_KEY_OFFSET, PUBLIC_KEY_OFFSET + Keys.KEY_BYTES),
             new long[] {buffer.getLong()},
-            new int[0]));
+            new int[0],
+            buffer.getInt()));
   }
 
   private static String readId(byte[] row) {

@@ -12,6 +12,7 @@ import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.treeplan.protocol.run.TreeSettings;
 import org.treeplan.protocol.runtime.RefusedException;
 import org.treeplan.protocol.runtime.RefusedException.Reason;
 import org.treeplan.protocol.topology.Roster;
@@ -81,6 +82,7 @@ public final class Registry {
   private int[] hostsByAgent = {};
 
   private long[] wattHoursByAgent = {};
+  private int[] floorsByAgent = {};
   private final BitSet agentsWithFallback = new BitSet();
 
   public Registry() {
@@ -270,6 +272,12 @@ public final class Registry {
     return wattHoursByAgent[number];
   }
 
+  /** Returns the lowest {@code min_movers} that an agent is known to accept. */
+  public int getMinMoversFloor(int number) {
+    int floor = floorsByAgent[number];
+    return floor == AgentTable.UNKNOWN_FLOOR ? TreeSettings.DEFAULT_MIN_MOVERS : floor;
+  }
+
   public int[] getFallbackWatts(int number) {
     return agentsWithFallback.get(number)
         ? hosts.getEntry(hostsByAgent[number]).agents().fallbackWatts()
@@ -400,7 +408,9 @@ public final class Registry {
     if (end > hostsByAgent.length) {
       hostsByAgent = Arrays.copyOf(hostsByAgent, end + end / 2);
       wattHoursByAgent = Arrays.copyOf(wattHoursByAgent, hostsByAgent.length);
+      floorsByAgent = Arrays.copyOf(floorsByAgent, hostsByAgent.length);
     }
+    Arrays.fill(floorsByAgent, first, end, entry.agents().minMoversFloor());
     Arrays.fill(hostsByAgent, first, end, entry.host().number());
     System.arraycopy(entry.agents().dailyWattHours(), 0, wattHoursByAgent, first, end - first);
     agentsWithFallback.set(first, end, entry.agents().fallbackWatts().length > 0);

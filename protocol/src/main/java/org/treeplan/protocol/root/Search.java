@@ -296,9 +296,9 @@ final class Search {
     return new SearchLoop(
         new SearchProblem(
             request.getUnfrozenSearch(),
-            spec.getGrid(),
+            spec.getGrid().dropFirstSlots(request.getFrozenSlotCount()),
             cohorts.getCohortCounts(),
-            request.tree().minMovers(),
+            cohorts.getMinMovers(),
             request.findBase().isPresent(),
             request.getSlotCount() - request.getFreeze().endSlot()),
         rounds.getLast().copyUnfrozenSlots(),

@@ -27,19 +27,9 @@ public record RunGrid(
     List<String> omittedNodeIds,
     List<String> smallNodeIds,
     int[] zoneMinMovers,
-    Optional<OwnZones> ownZones) {
-  public RunGrid(
-      Grid grid,
-      int[] zoneSizes,
-      BitSet zoneBits,
-      List<String> omittedNodeIds,
-      List<String> smallNodeIds,
-      int[] zoneMinMovers) {
-    this(grid, zoneSizes, zoneBits, omittedNodeIds, smallNodeIds, zoneMinMovers, Optional.empty());
-  }
-
-  public static final RunGrid NONE =
-      new RunGrid(Grid.NONE, new int[0], new BitSet(), List.of(), List.of(), new int[0]);
+    Optional<OwnZones> ownZones,
+    NodeCoverage coverage) {
+  public static final RunGrid NONE = create(Grid.NONE, new int[0], List.of(), List.of());
 
   /** Creates a run's grid in which roster index {@code i} is in zone {@code zones[i]}. */
   public static RunGrid create(
@@ -54,7 +44,26 @@ public record RunGrid(
       }
     }
     return new RunGrid(
-        grid, grid.isEmpty() ? new int[0] : sizes, bits, omittedNodeIds, smallNodeIds, new int[0]);
+        grid,
+        grid.isEmpty() ? new int[0] : sizes,
+        bits,
+        omittedNodeIds,
+        smallNodeIds,
+        new int[0],
+        Optional.empty(),
+        NodeCoverage.NONE);
+  }
+
+  public RunGrid withPolicy(int[] minMovers, NodeCoverage otherCoverage) {
+    return new RunGrid(
+        grid,
+        zoneSizes,
+        zoneBits,
+        omittedNodeIds,
+        smallNodeIds,
+        minMovers,
+        ownZones,
+        otherCoverage);
   }
 
   public int getZone(int rosterIndex) {
@@ -114,7 +123,8 @@ public record RunGrid(
         List.of(),
         List.of(),
         zoneMinMovers,
-        Optional.of(own).filter(unused -> grid.getZoneCount() > 1));
+        Optional.of(own).filter(unused -> grid.getZoneCount() > 1),
+        NodeCoverage.NONE);
   }
 
   public RunGrid addOmittedNodes(List<String> ids) {
@@ -124,11 +134,21 @@ public record RunGrid(
         zoneBits,
         Stream.concat(omittedNodeIds.stream(), ids.stream()).toList(),
         smallNodeIds,
-        zoneMinMovers);
+        zoneMinMovers,
+        ownZones,
+        coverage);
   }
 
   RunGrid withoutAgents() {
-    return new RunGrid(grid, zoneSizes, new BitSet(), omittedNodeIds, smallNodeIds, zoneMinMovers);
+    return new RunGrid(
+        grid,
+        zoneSizes,
+        new BitSet(),
+        omittedNodeIds,
+        smallNodeIds,
+        zoneMinMovers,
+        Optional.empty(),
+        coverage.withoutAgents());
   }
 
   private static int countZoneBits(Grid grid) {

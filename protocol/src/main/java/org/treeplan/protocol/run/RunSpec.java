@@ -86,10 +86,17 @@ public record RunSpec(
   public ZoneIndex createZoneIndex() {
     return runGrid
         .ownZones()
-        .map(own -> new ZoneIndex(runGrid.zoneSizes(), own::getZone, own::getRank))
+        .map(
+            own ->
+                new ZoneIndex(
+                    runGrid.zoneSizes(), runGrid.zoneMinMovers(), own::getZone, own::getRank))
         .orElseGet(
             () ->
-                new ZoneIndex(roster.getAgentCount(), getGrid().getZoneCount(), runGrid::getZone));
+                new ZoneIndex(
+                    roster.getAgentCount(),
+                    getGrid().getZoneCount(),
+                    runGrid.zoneMinMovers(),
+                    runGrid::getZone));
   }
 
   public RunSpec withAgents(Roster otherRoster, RunGrid otherGrid) {

@@ -1,6 +1,5 @@
 package org.treeplan.protocol.topology;
 
-import java.util.List;
 import java.util.stream.IntStream;
 import org.treeplan.protocol.crypto.SplitMix;
 import org.treeplan.protocol.run.TreeSettings;
@@ -27,40 +26,37 @@ public final class Topology {
   private final ZoneCohorts cohorts;
   private final CohortTree tree;
 
-  /** Per zone, the ranks of its agents by position. */
-  private final List<Permutation> orders;
+  private final long seed;
 
   private final RoleDraw roles;
 
   /** Draws layout number {@code layout}. */
   public Topology(RoleDraw placement, ZoneIndex zones, TreeSettings settings, int layout) {
-    long seed = SplitMix.mix(placement.seed(), layout);
+    seed = SplitMix.mix(placement.seed(), layout);
     this.zones = zones;
     cohorts = new ZoneCohorts(zones, settings);
     tree = new CohortTree(cohorts.countAll(), settings.fanout());
-    orders =
-        IntStream.range(0, zones.getZoneCount())
-            .mapToObj(zone -> new Permutation(zones.getSize(zone), seed + zone))
-            .toList();
+
     roles =
         new RoleDraw(placement.roster(), placement.firstHostRank(), placement.hostCount(), seed);
   }
 
   /** Throws {@link RefusedException} if a zone of {@code size} agents is too small. */
   public static int computeCohortCount(int size, TreeSettings settings) {
-    return computeCohortCount(size, size, settings);
+    return computeCohortCount(size, 2, settings.minMovers(), size, settings);
   }
 
-  static int computeCohortCount(int size, int rosterSize, TreeSettings settings) {
+  static int computeCohortCount(
+      int size, int minCohortCount, int minMovers, int rosterSize, TreeSettings settings) {
     int minCohortSize =
         settings.toOpeningPolicy().isPrivate() ? rosterSize / TARGET_COHORT_COUNT : 0;
-    int cohortCount = Math.max(2, size / Math.max(minCohortSize, settings.cohortSize()));
-    if (size / cohortCount < settings.minMovers()) {
+    int cohortCount =
+        Math.max(minCohortCount, size / Math.max(minCohortSize, settings.cohortSize()));
+    if (size / cohortCount < minMovers) {
       throw new RefusedException(
           RefusedException.Reason.INVALID,
           "min_movers is %s, which needs at least %s agents and a cohort_size of at least min_movers; there are %s agents and cohort_size is %s"
-              .formatted(
-                  settings.minMovers(), 2L * settings.minMovers(), size, settings.cohortSize()));
+              .formatted(minMovers, 2L * minMovers, size, settings.cohortSize()));
     }
     return cohortCount;
   }
@@ -84,7 +80,7 @@ public final class Topology {
 
   public int getMember(int cohort, int memberIndex) {
     int zone = cohorts.getZone(cohort);
-    return zones.getAgent(zone, orders.get(zone).apply(cohorts.getPosition(cohort, memberIndex)));
+    return zones.getAgent(zone, createOrder(zone).apply(cohorts.getPosition(cohort, memberIndex)));
   }
 
   public int getMemberCount(int cohort) {
@@ -94,7 +90,12 @@ public final class Topology {
   }
 
   private int getPosition(int agent) {
-    return orders.get(zones.getZone(agent)).invert(zones.getRank(agent));
+    return createOrder(zones.getZone(agent)).invert(zones.getRank(agent));
+  }
+
+  /** Returns the ranks of a zone's agents by position. */
+  private Permutation createOrder(int zone) {
+    return new Permutation(zones.getSize(zone), seed + zone);
   }
 
   public int[] getMembers(int cohort) {

@@ -14,15 +14,36 @@ public final class ZoneCohorts {
   /** Per zone, its first cohort; then the number of all cohorts. */
   private final int[] firstCohorts;
 
+  private final int[] zonesByCohort;
+  private final int[] minMovers;
+
   /** Throws like {@link Topology#computeCohortCount} if a zone is too small. */
   public ZoneCohorts(ZoneIndex zones, TreeSettings settings) {
     int rosterSize = IntStream.range(0, zones.getZoneCount()).map(zones::getSize).sum();
-    firstCohorts = new int[zones.getZoneCount() + 1];
-    for (int zone = 0; zone < zones.getZoneCount(); zone++) {
+    minMovers = new int[zones.getZoneCount()];
+    Arrays.setAll(minMovers, zone -> zones.getMinMovers(zone, settings));
+    firstCohorts = new int[minMovers.length + 1];
+    // Each cohort costs three holders, and a small zone has too few movers for two pools.
+    int minCohortCount = zones.hasSmallZones() && minMovers.length > 1 ? 1 : 2;
+    for (int zone = 0; zone < minMovers.length; zone++) {
       firstCohorts[zone + 1] =
           firstCohorts[zone]
-              + Topology.computeCohortCount(zones.getSize(zone), rosterSize, settings);
+              + Topology.computeCohortCount(
+                  zones.getSize(zone), minCohortCount, minMovers[zone], rosterSize, settings);
     }
+    zonesByCohort = new int[countAll()];
+    for (int zone = 0; zone < minMovers.length; zone++) {
+      Arrays.fill(zonesByCohort, firstCohorts[zone], firstCohorts[zone + 1], zone);
+    }
+  }
+
+  /** Returns each zone's {@code min_movers}. */
+  public int[] getMinMovers() {
+    return minMovers.clone();
+  }
+
+  public int getMinMovers(int zone) {
+    return minMovers[zone];
   }
 
   public int countAll() {
@@ -38,8 +59,7 @@ public final class ZoneCohorts {
   }
 
   public int getZone(int cohort) {
-    int index = Arrays.binarySearch(firstCohorts, cohort);
-    return index >= 0 ? index : -index - 2;
+    return zonesByCohort[cohort];
   }
 
   /** Returns the cohort of the agent at {@code position} in the random order of its zone. */

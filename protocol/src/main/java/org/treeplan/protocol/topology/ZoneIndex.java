@@ -2,12 +2,16 @@ package org.treeplan.protocol.topology;
 
 import java.util.Arrays;
 import java.util.function.IntUnaryOperator;
+import org.treeplan.protocol.run.TreeSettings;
 
 /** The agents of each zone of a grid, by roster index. A single zone needs no table. Immutable. */
 public final class ZoneIndex {
   private final IntUnaryOperator zonesByAgent;
   private final IntUnaryOperator ranksByAgent;
   private final int[] sizes;
+
+  /** Empty if every zone has the {@code min_movers} of the tree. */
+  private final int[] minMovers;
 
   /** Per zone, its agents in ascending order; empty for a single zone. */
   private final int[][] agents;
@@ -16,7 +20,9 @@ public final class ZoneIndex {
    * Creates an index that knows only the agents that the two functions know, and has no {@link
    * #getAgent}.
    */
-  public ZoneIndex(int[] sizes, IntUnaryOperator zonesByAgent, IntUnaryOperator ranksByAgent) {
+  public ZoneIndex(
+      int[] sizes, int[] minMovers, IntUnaryOperator zonesByAgent, IntUnaryOperator ranksByAgent) {
+    this.minMovers = minMovers;
     this.sizes = sizes;
     this.zonesByAgent = zonesByAgent;
     this.ranksByAgent = ranksByAgent;
@@ -24,6 +30,11 @@ public final class ZoneIndex {
   }
 
   public ZoneIndex(int agentCount, int zoneCount, IntUnaryOperator zonesByAgent) {
+    this(agentCount, zoneCount, new int[0], zonesByAgent);
+  }
+
+  public ZoneIndex(int agentCount, int zoneCount, int[] minMovers, IntUnaryOperator zonesByAgent) {
+    this.minMovers = minMovers;
     this.zonesByAgent = zonesByAgent;
     ranksByAgent = this::searchRank;
     if (zoneCount == 1) {
@@ -49,6 +60,14 @@ public final class ZoneIndex {
 
   public int getZone(int agent) {
     return sizes.length == 1 ? 0 : zonesByAgent.applyAsInt(agent);
+  }
+
+  int getMinMovers(int zone, TreeSettings settings) {
+    return minMovers.length == 0 ? settings.minMovers() : minMovers[zone];
+  }
+
+  boolean hasSmallZones() {
+    return minMovers.length > 0;
   }
 
   public int getSize(int zone) {

@@ -5,7 +5,10 @@ import static org.treeplan.core.grid.Grid.NO_NODE;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -18,7 +21,10 @@ import org.treeplan.protocol.topology.Roster;
 import org.treeplan.protocol.topology.RosterIndex;
 
 class GridPlannerTest {
+  private static final long PROFILE_WATTS = 400;
+
   private final List<GridDefinition.Entry> entries = new ArrayList<>();
+  private final BitSet strictAgents = new BitSet();
   private int agentCount;
 
   @Test
@@ -94,7 +100,7 @@ class GridPlannerTest {
     int enforcedCount = 0;
     for (int trial = 0; trial < 100; trial++) {
       entries.clear();
-      agentCount = random.nextInt(3);
+      agentCount = 64 * random.nextInt(3);
       for (int node = 0; node < 15; node++) {
         int homeCount = random.nextBoolean() ? 0 : random.nextInt(1, 1800);
         addNode("" + node, random.nextInt(NO_NODE, node), homeCount, random.nextInt(1000));
@@ -103,6 +109,7 @@ class GridPlannerTest {
       RunGrid grid = planRun(0);
 
       assertThat(Arrays.stream(grid.zoneSizes())).allMatch(size -> size >= 1000);
+      assertThat(grid.coverage().displacedAgents().cardinality()).isLessThan(64);
       List<String> enforced = grid.grid().nodes().stream().map(Grid.Node::id).toList();
       enforcedCount += enforced.size();
       assertThat(enforced.size() + grid.listUncheckedNodeIds().size()).isEqualTo(entries.size());
@@ -111,6 +118,7 @@ class GridPlannerTest {
         assertThat(
                 entries.get(node).agentIds().stream()
                     .map(Integer::valueOf)
+                    .filter(agent -> !grid.coverage().displacedAgents().get(agent))
                     .map(grid::getZone)
                     .distinct())
             .allMatch(
@@ -122,6 +130,107 @@ class GridPlannerTest {
       }
     }
     assertThat(enforcedCount).isGreaterThan(200);
+  }
+
+  @Test
+  void keepsASubstationWhenTheGridLacksOneHome() {
+    agentCount = 1;
+    int substation = addNode("substation", NO_NODE, 0, 5_000_000);
+    addNode("congested", substation, 1000, 1_000_000);
+    addNode("uncongested", substation, 1000, 3_000_000);
+
+    RunGrid grid = planRun(0);
+
+    assertThat(grid.listUncheckedNodeIds()).isEmpty();
+    assertThat(grid.zoneSizes()).containsExactly(1000, 1001);
+    assertThat(grid.coverage().foreignCounts()).containsExactly(1, 0, 1);
+  }
+
+  @Test
+  void givesSmallZonesTheirOwnMinMovers() {
+    int substation = addNode("substation", NO_NODE, 0, 0);
+    addNode("feeder", substation, 1000, 0);
+    addNode("transformer", substation, 10, 0);
+    addNode("tiny_a", substation, 9, 0);
+    addNode("tiny_b", substation, 1, 0);
+
+    RunGrid grid = planSmallZones();
+
+    assertThat(grid.zoneSizes()).containsExactly(10, 1000, 10);
+    assertThat(grid.zoneMinMovers()).containsExactly(5, 32, 5);
+    assertThat(grid.smallNodeIds()).containsExactly("tiny_a", "tiny_b");
+    // The substation less the feeder would be 20 homes.
+    assertThat(grid.coverage().restrictedNodes().stream()).containsExactly(1, 2);
+  }
+
+  @Test
+  void countsHomesWithAHigherFloorInTheNearestLargeAncestor() {
+    int feeder = addNode("feeder", NO_NODE, 0, 0);
+    addNode("a", feeder, 500, 300_000);
+    addNode("b", feeder, 500, 300_000);
+    strictAgents.set(0, 100);
+
+    RunGrid grid = planSmallZones();
+
+    assertThat(grid.zoneSizes()).containsExactly(100, 400, 500);
+    assertThat(grid.zoneMinMovers()).containsExactly(32, 5, 5);
+    assertThat(grid.coverage().estimatedCounts()).containsExactly(0, 100, 0);
+    assertThat(grid.grid().nodes().get(1).getUpperWatts(0))
+        .isEqualTo(300_000 - 100 * PROFILE_WATTS);
+  }
+
+  @Test
+  void meetsEveryFloorAndPublishesOnlyLargeGroupsInRandomGrids() {
+    Random random = new Random(2);
+    for (int trial = 0; trial < 300; trial++) {
+      entries.clear();
+      strictAgents.clear();
+      agentCount = random.nextInt(3);
+      addNode("0", NO_NODE, 64, 0);
+      for (int node = 1; node < 25; node++) {
+        int homeCount = random.nextInt(1 + random.nextInt(trial % 2 == 0 ? 30 : 1200));
+        addNode("" + node, random.nextInt(NO_NODE, node), homeCount, random.nextInt(1000));
+      }
+      double strictShare = Math.pow(random.nextDouble(), 6);
+      IntStream.range(0, agentCount)
+          .forEach(agent -> strictAgents.set(agent, random.nextDouble() < strictShare));
+
+      RunGrid grid = planSmallZones();
+
+      int[] minMovers = grid.zoneMinMovers();
+      assertThat(strictAgents.stream()).allMatch(agent -> minMovers[grid.getZone(agent)] == 32);
+      assertThat(minMovers).hasSize(grid.grid().getZoneCount());
+      Map<Integer, Integer> publishedSizes = new HashMap<>();
+      for (int zone = 0; zone < minMovers.length; zone++) {
+        assertThat(grid.zoneSizes()[zone]).isGreaterThanOrEqualTo(2 * minMovers[zone]);
+        int publishedNode =
+            Arrays.stream(grid.grid().findPath(zone))
+                .filter(node -> !grid.coverage().restrictedNodes().get(node))
+                .findFirst()
+                .orElse(NO_NODE);
+        publishedSizes.merge(publishedNode, grid.zoneSizes()[zone], Integer::sum);
+      }
+      assertThat(publishedSizes.values()).allMatch(size -> size >= Math.min(1000, agentCount));
+      int[] counts = grid.countNodeAgents();
+      for (int node = 0; node < counts.length; node++) {
+        assertThat(
+                counts[node]
+                    + grid.coverage().getEstimatedCount(node)
+                    - grid.coverage().getForeignCount(node))
+            .isEqualTo(countConnectedHomes(grid.grid().nodes().get(node).id()));
+      }
+    }
+  }
+
+  private int countConnectedHomes(String nodeId) {
+    return IntStream.range(0, entries.size())
+        .filter(node -> listAncestors(node).contains(nodeId))
+        .map(node -> entries.get(node).agentIds().size())
+        .sum();
+  }
+
+  private RunGrid planSmallZones() {
+    return planRun(0, new GridDefinition(entries, GridDefinition.MIN_HOME_COUNT, 5));
   }
 
   private List<String> listAncestors(int node) {
@@ -152,7 +261,22 @@ class GridPlannerTest {
             definition,
             new RosterPolicy(
                 new RosterIndex(roster, standInCount), TreeSettings.create(4, 512, 32, 1)),
-            String::valueOf)
+            new GridPlanner.Homes() {
+              @Override
+              public String getId(int number) {
+                return String.valueOf(number);
+              }
+
+              @Override
+              public int getFloor(int number) {
+                return strictAgents.get(number) ? 32 : 5;
+              }
+
+              @Override
+              public long[] sumProfiles(IntStream numbers) {
+                return new long[] {PROFILE_WATTS * numbers.count()};
+              }
+            })
         .planRun();
   }
 }

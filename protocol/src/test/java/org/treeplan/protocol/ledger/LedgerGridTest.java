@@ -106,17 +106,17 @@ class LedgerGridTest {
   }
 
   @Test
-  void mergesAZoneWithAnUnassignedNewHomeInAnAmendment() {
+  void addsAnUnassignedNewHomeToAZoneInAnAmendment() {
     List<long[]> expected = getBaseline().listZoneTotals();
     apply(new Command.Administer(TestRegistries.createHost(3, 1, 240)));
     openAmendment();
 
-    assertThat(spec.runGrid().omittedNodeIds()).containsExactly("feeder2");
+    assertThat(spec.runGrid().omittedNodeIds()).isEmpty();
     assertThat(spec.runGrid().zoneSizes()).containsExactly(31, 30, 30);
+    assertThat(spec.runGrid().coverage().foreignCounts()).containsExactly(1, 0, 0);
     Aggregate.add(
-        expected.get(2), state.sumStandardProfiles(spec.key(), IntStream.of(AGENT_COUNT)));
-    assertThat(getBaseline().listZoneTotals())
-        .containsExactly(expected.get(2), expected.get(0), expected.get(1));
+        expected.get(0), state.sumStandardProfiles(spec.key(), IntStream.of(AGENT_COUNT)));
+    assertThat(getBaseline().listZoneTotals()).containsExactlyElementsOf(expected);
   }
 
   private void reloadSnapshot() throws IOException {

@@ -74,7 +74,8 @@ public final class TestLedger {
                     List.of(id),
                     AgentIdentity.derivePublicKey(new byte[1]),
                     new long[] {dailyWattHours},
-                    fallbackWatts))));
+                    fallbackWatts,
+                    AgentTable.UNKNOWN_FLOOR))));
   }
 
   void removeAgent(int number) {

@@ -4,8 +4,11 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.cli.grid.GridFiles;
+import org.treeplan.cli.grid.SmallZoneOption;
 import org.treeplan.protocol.grid.GridDefinition;
 import org.treeplan.protocol.grid.GridPlanner;
 import org.treeplan.protocol.privacy.RosterPolicy;
@@ -14,6 +17,7 @@ import org.treeplan.protocol.run.TreeSettings;
 import org.treeplan.protocol.topology.Roster;
 import org.treeplan.protocol.topology.RosterIndex;
 import org.treeplan.testkit.simulation.Population;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The grid of a command that measures plan files. Its agent ids are the indexes of those files. */
@@ -24,6 +28,8 @@ public final class GridOption {
       description = "Directory of grid.csv and homes.csv.")
   private @Nullable Path directory;
 
+  @Mixin private SmallZoneOption smallZones = new SmallZoneOption();
+
   /** Returns the grid with the agent ids of a simulation. */
   public GridDefinition readDefinition() {
     if (directory == null) {
@@ -31,10 +37,13 @@ public final class GridOption {
     }
     try {
       GridDefinition definition =
-          GridFiles.readGrid(directory, null).createDefinition(id -> id.matches("\\d{1,9}"));
+          smallZones
+              .applyTo(GridFiles.readGrid(directory, null))
+              .createDefinition(id -> id.matches("\\d{1,9}"));
       return new GridDefinition(
           definition.nodes().stream().map(GridOption::renameAgents).toList(),
-          definition.minHomeCount());
+          definition.minHomeCount(),
+          definition.minNodeMovers());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -46,8 +55,26 @@ public final class GridOption {
     return new GridPlanner(
             readDefinition(),
             new RosterPolicy(new RosterIndex(roster, 0), tree),
-            agent -> Population.formatAgentId(agent % fileCount))
+            new UniformHomes(agent -> Population.formatAgentId(agent % fileCount)))
         .planRun();
+  }
+
+  /** Homes that accept any zone, and whose standard profiles are zero. */
+  private record UniformHomes(IntFunction<String> ids) implements GridPlanner.Homes {
+    @Override
+    public String getId(int number) {
+      return ids.apply(number);
+    }
+
+    @Override
+    public int getFloor(int number) {
+      return 1;
+    }
+
+    @Override
+    public long[] sumProfiles(IntStream numbers) {
+      return new long[0];
+    }
   }
 
   private static GridDefinition.Entry renameAgents(GridDefinition.Entry entry) {

@@ -122,7 +122,8 @@ public final class SearchCommand implements Callable<Integer> {
             search,
             tree,
             grid.grid(),
-            grid::getZone);
+            grid::getZone,
+            grid.zoneMinMovers());
 
     model.enableDisclosureRule();
     model.setDropRate(dropRate);

@@ -2,7 +2,7 @@ package org.treeplan.migration.frozen.ledger;
 
 import java.util.List;
 import java.util.Set;
-import org.treeplan.core.grid.Grid;
+import org.treeplan.migration.frozen.run.Grid;
 
 /**
  * The operator's whole grid, including the nodes that are too small to be enforced.

@@ -1,6 +1,6 @@
 package org.treeplan.migration.frozen.ledger;
 
-import static org.treeplan.core.grid.Grid.NO_NODE;
+import static org.treeplan.migration.frozen.run.Grid.NO_NODE;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -12,7 +12,7 @@ import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
-import org.treeplan.core.grid.Grid;
+import org.treeplan.migration.frozen.run.Grid;
 import org.treeplan.migration.frozen.run.RosterIndex;
 import org.treeplan.migration.frozen.run.RunGrid;
 import org.treeplan.migration.frozen.run.RunSpec;

@@ -7,7 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
-import org.treeplan.core.grid.Grid;
+import org.treeplan.migration.frozen.run.Grid;
 
 /**
  * Selects the nodes to enforce. Every sum or difference of their totals and the whole roster's is a

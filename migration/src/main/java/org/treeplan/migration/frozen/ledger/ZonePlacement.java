@@ -1,6 +1,6 @@
 package org.treeplan.migration.frozen.ledger;
 
-import static org.treeplan.core.grid.Grid.NO_NODE;
+import static org.treeplan.migration.frozen.run.Grid.NO_NODE;
 
 import java.util.BitSet;
 import java.util.HashMap;
@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
-import org.treeplan.core.grid.Grid;
+import org.treeplan.migration.frozen.run.Grid;
 
 /**
  * Places the zones of a result in the current grid. Only their totals are known, so all agents of a

@@ -3,7 +3,6 @@ package org.treeplan.migration.frozen.run;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.Stream;
-import org.treeplan.core.grid.Grid;
 
 /**
  * The grid as it was frozen when a run opened.

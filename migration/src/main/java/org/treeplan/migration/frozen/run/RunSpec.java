@@ -2,7 +2,6 @@ package org.treeplan.migration.frozen.run;
 
 import java.util.BitSet;
 import java.util.List;
-import org.treeplan.core.grid.Grid;
 
 /**
  * The immutable definition of a run.

@@ -1,0 +1,64 @@
+package org.treeplan.protocol.grid;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.treeplan.core.grid.Grid;
+import org.treeplan.protocol.run.NodeCoverage;
+
+/** The agents whose zone is under other enforced nodes than their connection. */
+final class Displacement {
+  private final NodeTree tree;
+  private final BitSet agents = new BitSet();
+
+  /** Per node, its agents that are in none of its zones. */
+  private final List<List<Integer>> estimatedAgents;
+
+  private final int[] foreignCounts;
+
+  /** Both arrays have a node of {@code tree}, or {@link Grid#NO_NODE}, for each roster index. */
+  Displacement(NodeTree tree, int[] connectedNodes, int[] zoneNodes) {
+    this.tree = tree;
+    foreignCounts = new int[tree.nodes().size()];
+    estimatedAgents =
+        Stream.<List<Integer>>generate(ArrayList::new).limit(foreignCounts.length).toList();
+    IntStream.range(0, zoneNodes.length)
+        .filter(agent -> connectedNodes[agent] != zoneNodes[agent])
+        .forEach(
+            agent -> {
+              agents.set(agent);
+              tree.visitExclusivePath(
+                  connectedNodes[agent],
+                  zoneNodes[agent],
+                  node -> estimatedAgents.get(node).add(agent));
+              tree.visitExclusivePath(
+                  zoneNodes[agent], connectedNodes[agent], node -> foreignCounts[node]++);
+            });
+  }
+
+  /** Returns the nodes, each with the profiles of the agents that its total lacks as other load. */
+  List<Grid.Node> addProfiles(Function<IntStream, long[]> sumProfiles) {
+    List<Grid.Node> nodes = new ArrayList<>(tree.nodes());
+    for (int index = 0; index < nodes.size(); index++) {
+      if (!estimatedAgents.get(index).isEmpty()) {
+        long[] watts =
+            sumProfiles.apply(estimatedAgents.get(index).stream().mapToInt(Integer::intValue));
+        nodes.set(index, nodes.get(index).withSlots(nodes.get(index).slots().addOtherLoad(watts)));
+      }
+    }
+    return nodes;
+  }
+
+  NodeCoverage createCoverage(BitSet restrictedNodes) {
+    return agents.isEmpty()
+        ? new NodeCoverage(restrictedNodes, agents, new int[0], new int[0])
+        : new NodeCoverage(
+            restrictedNodes,
+            agents,
+            estimatedAgents.stream().mapToInt(List::size).toArray(),
+            foreignCounts);
+  }
+}

@@ -1,0 +1,32 @@
+package org.treeplan.protocol.ledger;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.treeplan.core.plan.Aggregate;
+import org.treeplan.protocol.grid.GridPlanner;
+import org.treeplan.protocol.registry.Registry;
+import org.treeplan.protocol.run.RunRequest;
+
+/** The registry's homes. Without a {@code request}, their profiles have no slots. */
+record RegisteredHomes(Registry registry, Optional<RunRequest> request)
+    implements GridPlanner.Homes {
+  @Override
+  public String getId(int number) {
+    return registry.getAgentId(number);
+  }
+
+  @Override
+  public int getFloor(int number) {
+    return registry.getMinMoversFloor(number);
+  }
+
+  @Override
+  public long[] sumProfiles(IntStream numbers) {
+    var profiles = new StandardProfiles(registry, List.of());
+    return request
+        .map(run -> profiles.sumProfiles(run.withLookaheadIncluded(true), numbers))
+        .map(Aggregate::getWatts)
+        .orElse(new long[0]);
+  }
+}
