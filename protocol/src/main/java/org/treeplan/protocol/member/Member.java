@@ -187,8 +187,6 @@ public final class Member {
         counted == null
             ? JOIN_PARTS | parts.findChangedParts(new int[next.getWatts().length], next.getWatts())
             : parts.findChangedParts(counted.getWatts(), next.getWatts());
-    // An opt-out is a change between two candidates, whose energy is exempt as in a move.
-    changedParts &= plans.getStatus() == MemberStatus.OPTED_OUT ? MOVE_PARTS : Change.ALL_PARTS;
     return new Change(
         changedParts,
         changedParts & findNovelParts(poll, parts, next, plans::streamOfferedWatts),

@@ -5,9 +5,7 @@ public enum Part {
   /** The power in all slots that are not frozen; for an update, in those of the delivery day. */
   LOAD,
 
-  /**
-   * The energy in the slots of the delivery day that are not frozen. Moves and opt-outs are exempt.
-   */
+  /** The energy in the slots of the delivery day that are not frozen. Moves are exempt. */
   ENERGY,
 
   /** The power after midnight, less what the public extension of a short plan gives. */

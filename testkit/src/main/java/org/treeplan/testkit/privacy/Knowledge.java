@@ -134,8 +134,7 @@ final class Knowledge {
       long count =
           movers.stream()
               .filter(reply -> !reply.isExposed() && reply.changedParts().contains(part))
-              .filter(
-                  reply -> part != Part.ENERGY || (reply.isUpdate() && !reply.next().isOptOut()))
+              .filter(reply -> part != Part.ENERGY || reply.isUpdate())
               .count();
       requireInvariant(
           count == 0 || count >= getMinMovers(movers),

@@ -1,5 +1,8 @@
 package org.treeplan.testkit.simulation;
 
+import java.util.stream.Stream;
+import java.util.stream.Collectors;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.treeplan.testkit.simulation.SimulatedDate.PEAK;
 import static org.treeplan.testkit.simulation.SimulatedDate.SLOT_COUNT;
@@ -41,35 +44,33 @@ class LookaheadUpdateTest {
     assertThat(audit.verifyOpenableSums()).isNotEmpty();
   }
 
-  /** Some of the homes have moved a charge past midnight, which changes the energy of their day. */
-  @ParameterizedTest
-  @ValueSource(ints = {100, 130})
-  void anAmendmentCountsAllButASplitOfTheOptOuts(int optOutCount) {
-    List<PlanSet> homes =
-        IntStream.range(0, HOME_COUNT).mapToObj(LookaheadUpdateTest::createEveningHome).toList();
-    SimulatedDate date = SimulatedDate.createEnrolled(homes);
-    PrivacyAudit audit = PrivacyAudit.observeCluster(date.cluster);
-    date.executeRun(createRequest(date));
+  /** An opt-out that takes a charge back from after midnight changes the energy of the day. */
+@ParameterizedTest
+@CsvSource({"1, 33", "20, 52", "64, 32"})
+void anOptOutThatChangesTheEnergyNeedsAsManyOthersAsAnyUpdate(int nightCount, int maxWaitingCount) {
+List<PlanSet> homes = IntStream.range(0, HOME_COUNT).mapToObj(LookaheadUpdateTest::createEveningHome).toList();
+SimulatedDate date = SimulatedDate.createEnrolled(homes);
+PrivacyAudit audit = PrivacyAudit.observeCluster(date.cluster);
+date.executeRun(createRequest(date));
+Map<Boolean, List<Integer>> movedByIsNight =
+IntStream.range(0, HOME_COUNT).filter(agent -> !Arrays.equals(date.getCountedWatts(agent), homes.get(agent).getWatts(0)))
+.boxed().collect(Collectors.partitioningBy(LookaheadUpdateTest::chargesAtNight));
 
-    date.setOptedOut(
-        IntStream.range(0, HOME_COUNT)
-            .filter(
-                agent -> !Arrays.equals(date.getCountedWatts(agent), homes.get(agent).getWatts(0)))
-            .limit(optOutCount),
-        true);
-    date.executeRun(createRequest(date));
+date.setOptedOut(Stream.concat(movedByIsNight.get(true).subList(0, nightCount).stream(), movedByIsNight.get(false).subList(0, 70).stream()).mapToInt(Integer::intValue), true);
+date.executeRun(createRequest(date));
 
-    assertThat(date.getStatus().waitingCount())
-        .isLessThanOrEqualTo(TreeSettings.DEFAULT_MIN_MOVERS);
-    assertThat(audit.verifyOpenableSums()).isNotEmpty();
-  }
+assertThat(date.getStatus().waitingCount()).isLessThanOrEqualTo(maxWaitingCount);
+assertThat(audit.verifyOpenableSums()).isNotEmpty();
+}
 
-  /** It charges at 19:00 by default, and otherwise in the morning or the next night. */
+private static boolean chargesAtNight(int agent) { return agent % 5 < 2; }
+
+/** It charges at 19:00 by default, and otherwise in the morning or the next night. */
   private static PlanSet createEveningHome(int agent) {
     SplittableRandom random = new SplittableRandom(agent);
     int[] baseWatts = random.ints(PLAN_SLOT_COUNT, 200, 600).toArray();
     int chargeWatts = random.nextInt(2_000, 4_000);
-    int firstSlot = agent % 5 < 2 ? SLOT_COUNT : 0;
+    int firstSlot = chargesAtNight(agent) ? SLOT_COUNT : 0;
     return SimulatedDate.createPlans(
         IntStream.range(0, 8)
             .mapToObj(

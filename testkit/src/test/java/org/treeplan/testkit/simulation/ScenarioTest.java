@@ -60,22 +60,12 @@ class ScenarioTest {
     "RANDOM_GRID, 500813",
     "RANDOM_GRID, 500670",
     "RANDOM_DATE, 500103",
-    "RANDOM_ENROLLED, 610090"
+    "RANDOM_ENROLLED, 610090",
+"RANDOM_DATE, 4200",
+"RANDOM_GRID, 720327"
   })
   void invariantsHoldInSeedsThatOnceFailed(Name name, long seed) {
     assertFinalRun(name, seed);
-  }
-
-  @Test
-  @ExpectedToFail("51 homes without a novel plan keep waiting; the cause is unknown")
-  void enoughReturningHomesAreCounted() {
-    assertFinalRun(Name.RANDOM_DATE, 4200);
-  }
-
-  @Test
-  @ExpectedToFail("the checker cannot unmask a reply of agent 13; the cause is unknown")
-  void everyReplyCanBeAudited() {
-    assertFinalRun(Name.RANDOM_GRID, 720327);
   }
 
   private static void assertFinalRun(Name name, long seed) {

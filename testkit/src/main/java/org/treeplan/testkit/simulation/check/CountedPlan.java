@@ -12,14 +12,6 @@ import org.treeplan.core.plan.PlanSet;
  * by identity; a reply without a change keeps the instance.
  */
 public final class CountedPlan {
-  /** How a home gets to a plan. */
-  enum Step {
-    MOVE,
-    /** An update between two candidates of one submission. */
-    OPT_OUT,
-    UPDATE
-  }
-
   /** Plan {@code index} of a submitted set. */
   public record Candidate(PlanSet plans, int index) {
     public int[] getWatts() {
@@ -34,7 +26,7 @@ public final class CountedPlan {
   private final int[] watts;
   private final @Nullable Candidate candidate;
   private final @Nullable CountedPlan previous;
-  private final Step step;
+  private final boolean isUpdate;
   private final long[] lookahead;
 
   private CountedPlan(
@@ -42,27 +34,27 @@ public final class CountedPlan {
       long[] lookahead,
       @Nullable Candidate candidate,
       @Nullable CountedPlan previous,
-      Step step) {
+      boolean isUpdate) {
     this.watts = watts;
     this.lookahead = lookahead;
     this.candidate = candidate;
     this.previous = previous;
-    this.step = step;
+    this.isUpdate = isUpdate;
   }
 
   static CountedPlan createProfile(int[] watts) {
-    return new CountedPlan(watts, new long[0], null, null, Step.MOVE);
+    return new CountedPlan(watts, new long[0], null, null, false);
   }
 
   /** Returns the plan that an update or a move to {@code next} makes of this one. */
   CountedPlan createSuccessor(
-      int[] nextWatts, long[] nextLookahead, Candidate next, Step nextStep) {
+      int[] nextWatts, long[] nextLookahead, Candidate next, boolean isUpdated) {
     return new CountedPlan(
         Arrays.equals(nextWatts, next.getWatts()) ? next.getWatts() : nextWatts,
         nextLookahead,
         next,
         this,
-        nextStep);
+        isUpdated);
   }
 
   /** Returns this plan as a delivery run counts it: without the slots after midnight. */
@@ -70,7 +62,7 @@ public final class CountedPlan {
     return watts.length == daySlotCount
         ? this
         : new CountedPlan(
-            Arrays.copyOf(watts, daySlotCount), new long[0], candidate, this, Step.MOVE);
+            Arrays.copyOf(watts, daySlotCount), new long[0], candidate, this, false);
   }
 
   /** Returns the backing array, with each slot of the run's horizon. */
@@ -91,10 +83,6 @@ public final class CountedPlan {
     return Optional.ofNullable(candidate);
   }
 
-  public boolean isOptOut() {
-    return step == Step.OPT_OUT;
-  }
-
   public boolean isJoined() {
     return candidate != null;
   }
@@ -113,7 +101,7 @@ public final class CountedPlan {
   public CountedPlan findEnergyUpdate(ToLongFunction<int[]> energy) {
     CountedPlan plan = this;
     while (plan.previous != null
-        && !(plan.step == Step.UPDATE
+        && !(plan.isUpdate
             && (!plan.previous.isJoined()
                 || energy.applyAsLong(plan.watts) != energy.applyAsLong(plan.previous.watts)))) {
       plan = plan.previous;
@@ -125,10 +113,10 @@ public final class CountedPlan {
   @SuppressWarnings("ReferenceEquality")
   boolean isUpdatedSince(CountedPlan ancestor) {
     CountedPlan plan = this;
-    while (plan != ancestor && plan.previous != null && plan.step == Step.MOVE) {
+    while (plan != ancestor && plan.previous != null && !plan.isUpdate) {
       plan = plan.previous;
     }
-    return plan != ancestor && plan.step != Step.MOVE;
+    return plan != ancestor && plan.isUpdate;
   }
 
   /** Adds this plan to an {@link Aggregate} of as many slots. */

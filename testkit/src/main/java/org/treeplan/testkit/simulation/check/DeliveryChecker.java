@@ -114,7 +114,7 @@ public final class DeliveryChecker {
         var candidate =
             new CountedPlan.Candidate(new PlanSet(new int[][] {watts}, new long[1], 0), 0);
         CountedPlan next =
-            previous.createSuccessor(watts, new long[0], candidate, CountedPlan.Step.UPDATE);
+            previous.createSuccessor(watts, new long[0], candidate, /* isUpdated= */ true);
         readingsByLoad.put(next, readings);
         return next;
       }

@@ -7,7 +7,6 @@ import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.core.plan.Aggregate;
@@ -18,7 +17,6 @@ import org.treeplan.protocol.crypto.MaskKeys;
 import org.treeplan.protocol.message.CohortPoll;
 import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.message.LookaheadMode;
-import org.treeplan.protocol.message.MemberStatus;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.Party;
 import org.treeplan.protocol.message.Poll;
@@ -39,13 +37,11 @@ import org.treeplan.testkit.simulation.Violation.Invariant;
  * unchanged frozen slots. It shares no logic with the member.
  */
 public final class ReplyDecoder implements Observer {
-  /** An agent answers no poll that is older than this many deliveries. */
-  private static final int MAX_PENDING_POLL_COUNT = 64;
-
   private record Polled(Poll poll, CohortPoll cohort, int row) {}
 
   private static final class Home {
-    final Deque<Polled> polls = new ArrayDeque<>(2);
+    /** A paused agent answers the oldest of these when it resumes, so their count has no limit. */
+final Deque<Polled> polls = new ArrayDeque<>(2);
     @Nullable MaskKeys keys;
     long keysId;
   }
@@ -75,11 +71,7 @@ public final class ReplyDecoder implements Observer {
     if (message instanceof Message.HostPoll poll) {
       for (CohortPoll cohort : poll.cohorts()) {
         for (int row = 0; row < cohort.agents().length; row++) {
-          Deque<Polled> polls = homes[cohort.agents()[row]].polls;
-          polls.addFirst(new Polled(poll.poll(), cohort, row));
-          if (polls.size() > MAX_PENDING_POLL_COUNT) {
-            polls.removeLast();
-          }
+          homes[cohort.agents()[row]].polls.addFirst(new Polled(poll.poll(), cohort, row));
         }
       }
     }
@@ -174,7 +166,7 @@ public final class ReplyDecoder implements Observer {
         next =
             run.getRequest().isDelivery()
                 ? rounds.getDeliveries().applyDelta(run, agent, previous, delta)
-                : applyDelta(run, answer, polled, previous, delta);
+                : applyDelta(run, agent, polled, previous, delta);
       }
       tokens.put(agent, answer.reply().orElseThrow().token(), next);
     }
@@ -183,18 +175,8 @@ public final class ReplyDecoder implements Observer {
     return new UnmaskedReply(polled.poll(), polled.cohort().holders(), base, watts, previous, next);
   }
 
-  private static boolean hasPlan(PlanSet plans, int[] watts, Freeze compared) {
-    return IntStream.range(0, plans.getPlanCount())
-        .anyMatch(index -> RunTruth.agreeInUnfrozenSlots(plans.getWatts(index), watts, compared));
-  }
-
   private CountedPlan applyDelta(
-      RunTruth run,
-      Message.MemberAnswer answer,
-      Polled polled,
-      CountedPlan previous,
-      long[] delta) {
-    int agent = answer.member().agent();
+      RunTruth run, int agent, Polled polled, CountedPlan previous, long[] delta) {
     int slotCount = Aggregate.getSlotCount(delta);
     Freeze freeze =
         polled.poll().hasRounds() ? run.getRequest().getFreeze() : new Freeze(0, slotCount);
@@ -217,21 +199,6 @@ public final class ReplyDecoder implements Observer {
             polled.cohort().lookaheadMode() == LookaheadMode.DAY_ONLY
                 ? run.getRequest().getDaySlotCount()
                 : freeze.endSlot());
-    boolean isOptOut =
-        answer.status() == MemberStatus.OPTED_OUT
-            && previous.isJoined()
-            && simulation
-                .getPopulation()
-                .getSubmittedPlans()
-                .getVersions(agent, run.getRequest().date())
-                .stream()
-                .anyMatch(
-                    plans ->
-                        hasPlan(plans, watts, compared)
-                            && hasPlan(plans, previous.getWatts(), compared));
-    CountedPlan.Step updateStep = isOptOut ? CountedPlan.Step.OPT_OUT : CountedPlan.Step.UPDATE;
-    CountedPlan.Step step =
-        polled.poll().kind().asksForUpdate() ? updateStep : CountedPlan.Step.MOVE;
     for (PlanSet plans :
         simulation
             .getPopulation()
@@ -241,7 +208,10 @@ public final class ReplyDecoder implements Observer {
         if (RunTruth.agreeInUnfrozenSlots(plans.getWatts(index), watts, compared)) {
           CountedPlan next =
               previous.createSuccessor(
-                  watts, lookahead, new CountedPlan.Candidate(plans, index), step);
+                  watts,
+                  lookahead,
+                  new CountedPlan.Candidate(plans, index),
+                  polled.poll().kind().asksForUpdate());
           if (Arrays.equals(
               next.toAggregate(), slotCount, sum.length, sum, slotCount, sum.length)) {
             require(
