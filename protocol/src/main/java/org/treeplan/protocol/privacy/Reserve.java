@@ -27,7 +27,7 @@ public final class Reserve {
     int size = minMovers + (int) Math.ceil(SPARE_SHARE * minMovers);
     List<Integer> alike =
         Arrays.stream(candidates)
-            .filter(agent -> isNovel(changes.apply(agent)))
+            .filter(agent -> changes.apply(agent).isNovel())
             .boxed()
             .collect(Collectors.groupingBy(agent -> changes.apply(agent).changedParts()))
             .values()
@@ -39,7 +39,5 @@ public final class Reserve {
         : alike.stream().limit(size).mapToInt(Integer::intValue).toArray();
   }
 
-  private static boolean isNovel(Change change) {
-    return !change.isExposed() && (change.changedParts() & ~change.anonymousParts()) == 0;
-  }
+  
 }

@@ -1,5 +1,7 @@
 package org.treeplan.protocol.privacy;
 
+import java.util.HashSet;
+import java.util.Set;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
@@ -27,7 +29,10 @@ public final class UpdateSelection {
   /** Per part, the homes that its random split has left out. */
   private final Map<Part, int[]> leftOutByPart = new EnumMap<>(Part.class);
 
-  private int[] members;
+  /** The homes that a split has kept because of their novelty. */
+private final Set<Integer> keptAsNovel = new HashSet<>();
+
+private int[] members;
 
   /**
    * Selects among the waiting {@code candidates}.
@@ -53,7 +58,7 @@ public final class UpdateSelection {
         // A split hides nothing among homes that all wait, so the others are drawn again.
         eligible = subtract(eligible, filterMovers(part, eligible));
         members = eligible;
-        leftOutByPart.clear();
+        leftOutByPart.clear(); keptAsNovel.clear();
       }
     }
     if (!hidesLocalCosts(members)) {
@@ -112,7 +117,7 @@ public final class UpdateSelection {
   private boolean isSplit(Part part, int[] agents) {
     int[] leftOut = leftOutByPart.get(part);
     return leftOut != null
-        && Arrays.stream(filterMovers(part, agents)).noneMatch(toPredicate(leftOut));
+        && Arrays.stream(filterMovers(part, agents)).noneMatch(toPredicate(leftOut)) && keptAsNovel.stream().map(changes::apply).allMatch(Change::isNovel);
   }
 
   /**
@@ -130,14 +135,25 @@ public final class UpdateSelection {
     if (leftOutByPart.containsKey(part) || movers.length - drawCount < splitSize) {
       return Optional.empty();
     }
-    int[] drawn =
-        random.ints(0, movers.length).distinct().limit(drawCount).map(row -> movers[row]).toArray();
-    leftOutByPart.put(
+    int[] pool = selectSplitPool(movers, drawCount + splitSize);
+int[] drawn = random.ints(0, pool.length).distinct().limit(drawCount).map(row -> pool[row]).toArray();
+leftOutByPart.put(
         part, IntStream.concat(Arrays.stream(earlier), Arrays.stream(drawn)).toArray());
     return Optional.of(drawn);
   }
 
-  private static int[] subtract(int[] agents, int[] removed) {
+  /**
+ * Returns the {@code movers} among which a split is drawn. A novel plan is in every remainder, so it can stay in instead of a random home. The split may then keep few homes of its pool, which is too little randomness for another part with plans outside that pool (journal/1900-splits-and-opt-outs.md).
+ */
+private int[] selectSplitPool(int[] movers, int balancedSize) {
+IntPredicate isKnown = agent -> !changes.apply(agent).isNovel() && !changes.apply(agent).isExposed();
+int[] known = Arrays.stream(movers).filter(isKnown).toArray();
+if (known.length < balancedSize && known.length < Arrays.stream(members).filter(isKnown).count()) { return movers; }
+Arrays.stream(subtract(movers, known)).forEach(keptAsNovel::add);
+return known;
+}
+
+private static int[] subtract(int[] agents, int[] removed) {
     return Arrays.stream(agents).filter(toPredicate(removed).negate()).toArray();
   }
 

@@ -45,20 +45,8 @@ class LatePlanTest {
   private long gateMillis;
 
   @Test
-  void amendmentMeetsItsCapDuringAStreamOfRevisions() {
-    amendDuringAStreamOfRevisions();
-  }
-
-  @Test
-  @ExpectedToFail("a random split leaves out some of the few novel plans")
-  void amendmentCountsLargeRevisionsDuringAStreamOfSmallOnes() {
-    amendDuringAStreamOfRevisions();
-
-    assertThat(IntStream.range(0, 10)).allMatch(this::isCountedExactly);
-  }
-
-  private void amendDuringAStreamOfRevisions() {
-    createCluster(WorkloadRun.generateHomes(1000), 0);
+void amendmentMeetsItsCapAndCountsLargeRevisionsDuringAStreamOfSmallOnes() {
+createCluster(WorkloadRun.generateHomes(1000), 0);
     Objective capped = createCap(executeRun(PEAK, 120, true), 98);
     IntStream.range(0, 10).forEach(agent -> revisePlans(agent, 5000));
     scheduleRevisions(10, 700, SECOND / 5, 1);
@@ -68,6 +56,7 @@ class LatePlanTest {
     RunTruth amendment = executeRun(capped, 120, true);
 
     assertThat(capped.limits().findViolations(amendment.getLatestRound().total())).isEmpty();
+assertThat(IntStream.range(0, 10)).allMatch(this::isCountedExactly);
   }
 
   @ParameterizedTest
