@@ -1,5 +1,9 @@
 package org.treeplan.testkit.field;
 
+import org.treeplan.testkit.simulation.device.DeviceFault;
+import org.treeplan.protocol.message.RoleTask;
+import org.treeplan.protocol.message.IterationKind;
+import org.treeplan.testkit.simulation.scenario.StepObserver;
 import static org.treeplan.testkit.simulation.EventQueue.MILLISECOND;
 import static org.treeplan.testkit.simulation.EventQueue.SECOND;
 
@@ -121,8 +125,8 @@ public final class SimulatedField {
     request = request.withGateClosure(request.startAtMillis() + (long) (1000 * gateSeconds));
     cluster.openRun(request, 0);
     IntStream.range(0, plans.size()).forEach(this::scheduleHome);
-    NamedScenarios.addRoleFaults(cluster, request);
-    addDeviceFaults();
+    StepObserver roleFaults = NamedScenarios.addRoleFaults(cluster, request);
+DeviceFaultInjector devices = addDeviceFaults(roleFaults);
     schedule(
         conditions.gatewayKillSeconds(),
         () -> simulation.getReplicas().get(simulation.getRandom().nextInt(3)).killFor(20 * SECOND));
@@ -137,7 +141,10 @@ public final class SimulatedField {
         });
     simulation.startMachines();
     simulation.getEvents().runUntil(() -> false, CUTOFF_NANOS);
-    return computeFigures(cluster.getLatestRun());
+    if (roleFaults.getPendingTriggerCount() > 0 || !devices.listPendingFaults().isEmpty()) {
+throw new IllegalStateException("%d role faults and the device faults %s have not fired".formatted(roleFaults.getPendingTriggerCount(), devices.listPendingFaults()));
+}
+return computeFigures(cluster.getLatestRun());
   }
 
   private int[] getInstructedWatts(int agent) {
@@ -188,11 +195,15 @@ public final class SimulatedField {
     return figures;
   }
 
-  /** The first messages of their kind come from homes that the seed has drawn. */
-  private void addDeviceFaults() {
+  /** The first messages of their kind come from homes that the seed has drawn. If the root opens the pools itself, a holder gets the fault of a collector. */
+private DeviceFaultInjector addDeviceFaults(StepObserver steps) {
     DeviceFaultInjector injector =
         DeviceFaultInjector.attachTo(cluster, simulation.getRandom(), false);
     conditions.deviceFaults().forEach(fault -> injector.addFault(fault, 1));
+steps.addTrigger(1, step -> step.poll().kind() == IterationKind.MOVE && step.isRootChild(), step -> {
+if (step.type() == RoleTask.ReleaseMasks.class) { injector.replaceOutput(DeviceFault.Output.COLLECTOR_REPORT, DeviceFault.Output.HOLDER_MASKS); }
+});
+return injector;
   }
 
   private void scheduleHome(int agent) {

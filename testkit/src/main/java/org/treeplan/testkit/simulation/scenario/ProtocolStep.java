@@ -11,8 +11,9 @@ import org.treeplan.protocol.message.RoleTask;
  *
  * @param type one of {@link #TYPES}
  * @param agent the agent that sends or receives the message, or the first that it concerns
+ * @param isRootChild whether the message asks {@code agent} for an output that is sealed to the root
  */
-public record ProtocolStep(Class<?> type, Poll poll, int cohort, int agent) {
+public record ProtocolStep(Class<?> type, Poll poll, int cohort, int agent, boolean isRootChild) {
   static final List<Class<?>> TYPES =
       List.of(
           Message.RelayPoll.class,

@@ -1,5 +1,6 @@
 package org.treeplan.testkit.simulation.scenario;
 
+import org.treeplan.protocol.message.Party;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -51,7 +52,9 @@ public final class StepObserver implements Observer {
         step -> simulation.getEvents().schedule(delayNanos, action));
   }
 
-  /** Returns the agent that was last asked to collect for {@code cohort}. */
+  public int getPendingTriggerCount() { return triggers.size(); }
+
+/** Returns the agent that was last asked to collect for {@code cohort}. */
   public Optional<Integer> findCollector(int cohort) {
     return Optional.ofNullable(collectorsByCohort.get(cohort));
   }
@@ -97,7 +100,12 @@ public final class StepObserver implements Observer {
     }
   }
 
-  private static int getCohort(RoleTask task) {
+  private static Optional<Party> findRecipient(Object body) {
+if (body instanceof RoleTask.ReleaseMasks release) { return Optional.of(release.recipient()); }
+return body instanceof RoleTask.Collect collect ? collect.parent() : Optional.empty();
+}
+
+private static int getCohort(RoleTask task) {
     if (task instanceof RoleTask.CheckList list) {
       return list.scope().cohort();
     } else if (task instanceof RoleTask.ReleaseMasks release) {
@@ -109,7 +117,7 @@ public final class StepObserver implements Observer {
   private Optional<ProtocolStep> fireStep(Object body, long run, int cohort, int agent) {
     Optional<ProtocolStep> step =
         Optional.ofNullable(pollsByRun.get(run))
-            .map(poll -> new ProtocolStep(body.getClass(), poll, cohort, agent));
+            .map(poll -> new ProtocolStep(body.getClass(), poll, cohort, agent, findRecipient(body).filter(recipient -> recipient.agent() == poll.grant().grant().root() && recipient.agent() != agent).isPresent()));
     step.ifPresent(fired -> triggers.removeIf(trigger -> trigger.test(fired)));
     return step;
   }
