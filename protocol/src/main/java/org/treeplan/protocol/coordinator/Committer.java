@@ -182,15 +182,8 @@ final class Committer {
     }
     long addedLimitWatts = computeAddedLimitWatts(round.tokens());
     long[] checksums = run.getState().computeChecksums(run.spec.key(), round.tokens());
-    deputies.requestCopies(
-        id,
-        notice.number(),
-        checksums,
-        copies ->
-            onDeposit.accept(
-                Optional.of(
-                        new Deposit(id, copies, checksums, addedLimitWatts, round.updatedAgents()))
-                    .filter(unused -> !copies.isEmpty())));
+    deputies.requestDeposit(
+        id, notice.number(), checksums, addedLimitWatts, round.updatedAgents(), onDeposit);
   }
 
   private void recordTokens(

@@ -1,6 +1,8 @@
 package org.treeplan.protocol.coordinator;
 
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -29,7 +31,7 @@ import org.treeplan.protocol.timing.Timeouts;
  * are recorded, so a total that was lost then would keep {@code min_movers} homes per zone waiting.
  *
  * <pre>
- * the root seals the round -> deputies verify it -> (record) -> the root or a deputy reveals it
+ * the root masks the round -> deputies verify the mask -> (record) -> the root or a deputy reveals
  * </pre>
  */
 final class Deputies {
@@ -62,33 +64,62 @@ final class Deputies {
   }
 
   /**
-   * Passes on the copies of the root's round {@code number} that deputies have verified. Ends the
-   * epoch instead if the root fails.
+   * Passes on the root's round {@code number} with the copies of its mask that deputies have
+   * verified; empty if there is none. Ends the epoch instead if the root fails.
    */
-  void requestCopies(long id, int number, long[] checksums, Consumer<List<Deposit.Copy>> onCopies) {
+  void requestDeposit(
+      long id,
+      int number,
+      long[] checksums,
+      long addedLimitWatts,
+      BitSet updatedAgents,
+      Consumer<Optional<Deposit>> onDeposit) {
     List<Party> deputies = chooseDeputies();
     if (deputies.isEmpty()) {
-      onCopies.accept(List.of());
+      onDeposit.accept(Optional.empty());
+      return;
     }
-    List<Deposit.Copy> copies = new ArrayList<>();
-    Scope scope = new Scope(id, layout.get().getNumber(), DEPUTY_COHORT);
-    for (Party deputy : deputies) {
-      new DecisionCall(run, scheduler, calls, root, endEpoch)
-          .startRelaxed(
-              new RoleTask.SealRound(number, scope, deputy),
-              result -> {
-                if (!(result instanceof RoleResult.SealedRound sealed)) {
-                  endEpoch.accept("it has restarted, or reports damaged input");
-                  return;
-                }
-                copies.add(
-                    new Deposit.Copy(
-                        deputy, new Sealed(root.agent(), DEPUTY_COHORT, sealed.ciphertext())));
-                if (copies.size() == deputies.size()) {
-                  verifyCopies(id, copies, checksums, onCopies);
-                }
-              });
-    }
+    new DecisionCall(run, scheduler, calls, root, endEpoch)
+        .startRelaxed(
+            new RoleTask.SealRound(
+                number, new Scope(id, layout.get().getNumber(), DEPUTY_COHORT), deputies),
+            result -> {
+              if (!(result instanceof RoleResult.SealedRound sealed)) {
+                endEpoch.accept("it has restarted, or reports damaged input");
+              } else if (sealed.masks().size() != deputies.size()
+                  || !isWellFormed(sealed.maskedRound(), checksums.length)) {
+                run.environment.drops().recordDrop(DropReason.CHECKSUM);
+                run.attendance.excludeFaulty(root.agent(), "its masked round is damaged");
+                endEpoch.accept("it is faulty");
+              } else {
+                List<Deposit.Copy> copies =
+                    IntStream.range(0, deputies.size())
+                        .mapToObj(
+                            index ->
+                                new Deposit.Copy(
+                                    deputies.get(index),
+                                    new Sealed(
+                                        root.agent(),
+                                        DEPUTY_COHORT,
+                                        sealed.masks().get(index).ciphertext())))
+                        .toList();
+                verifyDeposit(
+                    new Deposit(
+                        id,
+                        sealed.maskedRound(),
+                        copies,
+                        checksums,
+                        addedLimitWatts,
+                        updatedAgents),
+                    onDeposit);
+              }
+            });
+  }
+
+  private boolean isWellFormed(RoundProposal masked, int zoneCount) {
+    return masked.total().length == Aggregate.getWidth(run.spec.request().getSlotCount())
+        && masked.findChecksums().filter(checksums -> checksums.length == zoneCount).isPresent()
+        && DecisionChecker.isValid(run.spec, masked);
   }
 
   /** Passes on the round of {@code deposit}, or empty if no deputy can reveal it in time. */
@@ -111,7 +142,7 @@ final class Deputies {
       sendRepeatedly(
           calls.createRequest(
               copy.deputy(),
-              new RoleTask.RevealDeposit(deposit.id(), copy.round()),
+              new RoleTask.RevealDeposit(deposit.id(), copy.mask()),
               result -> {
                 pending.remove(copy);
                 Optional<RoundProposal> round = findIntactRound(deposit, copy.deputy(), result);
@@ -123,20 +154,18 @@ final class Deputies {
     }
   }
 
-  /** Excludes a {@code deputy} that reveals another round than it has verified. */
+  /** Excludes a {@code deputy} that reveals another mask than it has verified. */
   private Optional<RoundProposal> findIntactRound(
       Deposit deposit, Party deputy, RoleResult result) {
-    if (!(result instanceof RoleResult.RevealedRound revealed)) {
+    if (!(result instanceof RoleResult.RevealedMask revealed)) {
       return Optional.empty();
     }
-    if (revealed.round().total().length == Aggregate.getWidth(run.spec.request().getSlotCount())
-        && revealed.round().matchesChecksums(deposit.checksums())) {
-      return Optional.of(revealed.round().withoutClaims())
-          .filter(round -> DecisionChecker.isValid(run.spec, round));
+    RoundProposal round = revealed.mask().unmaskRound(deposit.maskedRound());
+    if (round.matchesChecksums(deposit.checksums())) {
+      return Optional.of(round);
     }
     run.environment.drops().recordDrop(DropReason.CHECKSUM);
-    run.attendance.excludeFaulty(
-        deputy.agent(), "the round that it reveals as a deputy is damaged");
+    run.attendance.excludeFaulty(deputy.agent(), "the mask that it reveals as a deputy is damaged");
     return Optional.empty();
   }
 
@@ -163,15 +192,18 @@ final class Deputies {
     return deputies;
   }
 
-  private void verifyCopies(
-      long id, List<Deposit.Copy> copies, long[] checksums, Consumer<List<Deposit.Copy>> onCopies) {
+  private void verifyDeposit(Deposit deposit, Consumer<Optional<Deposit>> onDeposit) {
+    List<Deposit.Copy> copies = deposit.copies();
+    long[] maskChecksums = deposit.maskedRound().findChecksums().orElseThrow();
+    Arrays.setAll(maskChecksums, zone -> maskChecksums[zone] - deposit.checksums()[zone]);
     calls.callAll(
         CoordinatedRun.Step.COLLECT,
         copies.stream()
             .map(
                 copy ->
                     new RoleCalls.Assignment(
-                        copy.deputy(), new RoleTask.VerifyDeposit(id, copy.round(), checksums)))
+                        copy.deputy(),
+                        new RoleTask.VerifyDeposit(deposit.id(), copy.mask(), maskChecksums)))
             .toList(),
         RoleResult.DepositVerified.class,
         new StepWait(StepWait.Completeness.ANY, 0, 0),
@@ -184,7 +216,8 @@ final class Deputies {
           if (run.attendance.isFaulty(root.agent())) {
             endEpoch.accept("its round does not match the tokens");
           } else {
-            onCopies.accept(verified);
+            onDeposit.accept(
+                verified.isEmpty() ? Optional.empty() : Optional.of(deposit.withCopies(verified)));
           }
         });
   }

@@ -2,12 +2,15 @@ package org.treeplan.protocol.crypto;
 
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.security.GeneralSecurityException;
 import java.security.InvalidKeyException;
 import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.stream.Stream;
+import javax.crypto.Cipher;
 import javax.crypto.Mac;
+import javax.crypto.spec.IvParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
 import org.bouncycastle.math.ec.rfc7748.X25519;
 
@@ -95,6 +98,18 @@ public final class Keys {
       throw new IllegalArgumentException("peerPublicKey is a low-order X25519 point");
     }
     return secret;
+  }
+
+  /** Returns {@code bytes} XOR the AES-CTR keystream of {@code key} and {@code streamId}. */
+  public static byte[] applyKeystream(byte[] key, int streamId, byte[] bytes) {
+    try {
+      Cipher cipher = Cipher.getInstance("AES/CTR/NoPadding");
+      byte[] counter = ByteBuffer.allocate(cipher.getBlockSize()).putInt(streamId).array();
+      cipher.init(Cipher.ENCRYPT_MODE, toAesKey(key), new IvParameterSpec(counter));
+      return cipher.doFinal(bytes);
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("AES-CTR is unavailable", e);
+    }
   }
 
   /** Returns the first 128 bits of a derived key as an AES key. */

@@ -18,7 +18,6 @@ import org.treeplan.protocol.message.Party;
 import org.treeplan.protocol.message.RoleResult;
 import org.treeplan.protocol.message.RoleTask;
 import org.treeplan.protocol.message.Scope;
-import org.treeplan.protocol.message.SealedContent;
 import org.treeplan.protocol.root.Root;
 import org.treeplan.protocol.topology.Role;
 import org.treeplan.protocol.tree.Collector;
@@ -79,9 +78,9 @@ final class AgentRoles {
     } else if (request.task() instanceof RoleTask.SealRound task) {
       respond.accept(createResponse.apply(sealRound(task)));
     } else if (request.task() instanceof RoleTask.VerifyDeposit task) {
-      respond.accept(createResponse.apply(Deputy.verifyRound(context, task, faultyAgents::add)));
+      respond.accept(createResponse.apply(Deputy.verifyMask(context, task, faultyAgents::add)));
     } else if (request.task() instanceof RoleTask.RevealDeposit task) {
-      respond.accept(createResponse.apply(Deputy.revealRound(context, task)));
+      respond.accept(createResponse.apply(Deputy.revealMask(context, task)));
     } else if (request.task() instanceof RoleTask.Decide task) {
       decideOnce(request.id(), task, faultyAgents::add, createResponse).ifPresent(respond);
     } else {
@@ -122,7 +121,7 @@ final class AgentRoles {
     } else if (task instanceof RoleTask.Collect collect) {
       return enterScope(collect.scope(), Role.COLLECTOR);
     } else if (task instanceof RoleTask.VerifyDeposit || task instanceof RoleTask.RevealDeposit) {
-      // The root has checked the role of the agent to which it has sealed the round.
+      // The root has checked the role of the agent to which it has sealed the mask.
       return true;
     }
     return drops.check(
@@ -166,17 +165,9 @@ final class AgentRoles {
   }
 
   private RoleResult sealRound(RoleTask.SealRound task) {
-    Scope scope = task.scope();
-    boolean isPermitted =
-        context
-            .getAuthority()
-            .permitsRole(Role.COLLECTOR, scope.layout(), scope.cohort(), task.deputy().agent());
     return Optional.ofNullable(root)
-        .filter(unused -> context.getDrops().check(isPermitted, DropReason.OUT_OF_ROLE))
         .flatMap(current -> current.findRound(task.number()))
-        .map(SealedContent.DepositedRound::new)
-        .map(content -> context.getKey().seal(scope, task.deputy(), content))
-        .<RoleResult>map(RoleResult.SealedRound::new)
+        .map(round -> Deputy.sealRound(context, task, round))
         .orElseGet(RoleResult.Declined::new);
   }
 

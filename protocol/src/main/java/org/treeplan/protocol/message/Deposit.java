@@ -4,8 +4,9 @@ import java.util.BitSet;
 import java.util.List;
 
 /**
- * A round that the root has sealed to deputies, who have verified it against its tokens. The ledger
- * stores it with those tokens, so that a later epoch can commit the round.
+ * A round under a {@link RoundMask}, which the root has sealed to deputies, who have verified it
+ * against the tokens. The ledger stores it with those tokens, so that a later epoch can commit the
+ * round.
  *
  * @param id of the round, and the iteration to which the {@code copies} are bound
  * @param checksums see {@link RoundProposal#matchesChecksums}
@@ -13,7 +14,16 @@ import java.util.List;
  * @param updatedAgents see {@link Command.CommitRound}
  */
 public record Deposit(
-    long id, List<Copy> copies, long[] checksums, long addedLimitWatts, BitSet updatedAgents) {
-  /** {@code round} is a {@link SealedContent.DepositedRound}. */
-  public record Copy(Party deputy, Sealed round) {}
+    long id,
+    RoundProposal maskedRound,
+    List<Copy> copies,
+    long[] checksums,
+    long addedLimitWatts,
+    BitSet updatedAgents) {
+  /** {@code mask} is a {@link SealedContent.DepositedMask}. */
+  public record Copy(Party deputy, Sealed mask) {}
+
+  public Deposit withCopies(List<Copy> verified) {
+    return new Deposit(id, maskedRound, verified, checksums, addedLimitWatts, updatedAgents);
+  }
 }

@@ -1,5 +1,6 @@
 package org.treeplan.protocol.message;
 
+import java.util.List;
 import java.util.Optional;
 import org.treeplan.protocol.run.Assessment;
 import org.treeplan.protocol.run.TreeHealth;
@@ -73,13 +74,16 @@ public sealed interface RoleResult {
       Optional<Assessment> assessment)
       implements RoleResult {}
 
-  /** The answer to {@link RoleTask.SealRound}. */
-  record SealedRound(byte[] ciphertext) implements RoleResult {}
+  /** The answer to {@link RoleTask.SealRound}, with the {@link RoundMask} for each deputy. */
+  record SealedRound(RoundProposal maskedRound, List<Sealed> masks) implements RoleResult {}
+
+  /** The answer to {@link RoleTask.RevealDeposit}. */
+  record RevealedMask(RoundMask mask) implements RoleResult {}
 
   /** The answer to {@link RoleTask.VerifyDeposit} if the round matches. */
   record DepositVerified() implements RoleResult {}
 
-  /** The answer to {@link RoleTask.Reveal} and {@link RoleTask.RevealDeposit}. */
+  /** The answer to {@link RoleTask.Reveal}. */
   record RevealedRound(RoundProposal round) implements RoleResult {}
 
   /** The root's part of the {@link TreeHealth}. */

@@ -133,26 +133,27 @@ public sealed interface RoleTask {
   record Reveal(int number) implements RoleTask {}
 
   /**
-   * To the root: asks it to seal the round of a {@link RoundNotice} for a {@link Deposit}.
+   * To the root: asks it to mask the round of a {@link RoundNotice} for a {@link Deposit}.
    *
-   * @param scope has the id of the round, and the cohort that {@code deputy} may collect for
+   * @param scope has the id of the round, and the cohort that the {@code deputies} may collect for
    */
-  record SealRound(int number, Scope scope, Party deputy) implements RoleTask {}
+  record SealRound(int number, Scope scope, List<Party> deputies) implements RoleTask {}
 
   /**
-   * To a deputy: asks whether a sealed round matches its tokens.
+   * To a deputy: asks whether a sealed mask is the one that turns the masked round into that of its
+   * tokens.
    *
-   * @param checksums see {@link RoundProposal#matchesChecksums}
+   * @param checksums the expected result of {@link RoundMask#computeChecksums}
    */
-  record VerifyDeposit(long id, Sealed round, long[] checksums) implements RoleTask {
+  record VerifyDeposit(long id, Sealed mask, long[] checksums) implements RoleTask {
     @Override
     public Stream<Sealed> streamSealed() {
-      return Stream.of(round);
+      return Stream.of(mask);
     }
   }
 
-  /** To a deputy: asks for the round of a {@link Deposit}, whose tokens are durable. */
-  record RevealDeposit(long id, Sealed round) implements RoleTask {}
+  /** To a deputy: asks for the mask of a {@link Deposit}, whose tokens are durable. */
+  record RevealDeposit(long id, Sealed mask) implements RoleTask {}
 
   /** The latest committed round, the inherited result, or the total of the standard profiles. */
   record Baseline(RunState state, RoundProposal round) {}

@@ -30,29 +30,21 @@ public record RoundProposal(
 
   /** Returns whether each zone's checksum of its total, plus its blinding value, is as expected. */
   public boolean matchesChecksums(long[] expected) {
-    long[] blindings = zoneBlindings.length == 0 ? new long[] {blinding} : zoneBlindings;
-    if (blindings.length != expected.length
-        || zoneTotals.words().length != zoneBlindings.length * total.length) {
-      return false;
-    }
-    List<long[]> totals = listZoneTotals();
-    long[] actual = new long[expected.length];
-    Arrays.setAll(actual, zone -> LinearChecksum.compute(totals.get(zone)) + blindings[zone]);
-    return Arrays.equals(actual, expected)
-        && LinearChecksum.compute(total) + blinding == Arrays.stream(actual).sum();
+    return findChecksums().filter(actual -> Arrays.equals(actual, expected)).isPresent();
   }
 
-  /** Returns this round without its bound and its stop report. */
-  public RoundProposal withoutClaims() {
-    return new RoundProposal(
-        total,
-        blinding,
-        iterationCount,
-        Optional.empty(),
-        checkpoint,
-        zoneTotals,
-        zoneBlindings,
-        Optional.empty());
+  /** Returns each zone's checksum, or empty if the zones do not add up to the total. */
+  public Optional<long[]> findChecksums() {
+    if (total.length == 0 || zoneTotals.words().length != zoneBlindings.length * total.length) {
+      return Optional.empty();
+    }
+    long[] blindings = zoneBlindings.length == 0 ? new long[] {blinding} : zoneBlindings;
+    List<long[]> totals = listZoneTotals();
+    long[] checksums = new long[blindings.length];
+    Arrays.setAll(checksums, zone -> LinearChecksum.compute(totals.get(zone)) + blindings[zone]);
+    return Optional.of(checksums)
+        .filter(
+            unused -> LinearChecksum.compute(total) + blinding == Arrays.stream(checksums).sum());
   }
 
   /** Returns this round with the totals of {@code other} added, whose tokens must be blank. */

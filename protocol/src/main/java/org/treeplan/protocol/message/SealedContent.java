@@ -82,7 +82,7 @@ public sealed interface SealedContent {
       implements SealedContent {}
 
   /** Root to its deputy. */
-  record DepositedRound(RoundProposal round) implements SealedContent {}
+  record DepositedMask(RoundMask mask) implements SealedContent {}
 
   /** The opened delta section of whole pools. It is accepted or dropped with their tokens. */
   record Proposal(long[] words, int[] pools) {}

@@ -28,6 +28,8 @@ public record Change(int changedParts, int anonymousParts, boolean isExposed) {
     return (anonymousParts & getBit(part)) != 0;
   }
 
-/** Returns whether the next plan hides other homes in every part that it changes. */
-public boolean isNovel() { return !isExposed && (changedParts & ~anonymousParts) == 0; }
+  /** Returns whether the next plan hides other homes in every part that it changes. */
+  public boolean isNovel() {
+    return !isExposed && (changedParts & ~anonymousParts) == 0;
+  }
 }

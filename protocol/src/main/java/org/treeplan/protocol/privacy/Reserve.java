@@ -38,6 +38,4 @@ public final class Reserve {
         ? new int[0]
         : alike.stream().limit(size).mapToInt(Integer::intValue).toArray();
   }
-
-  
 }

@@ -1,14 +1,14 @@
 package org.treeplan.protocol.privacy;
 
-import java.util.HashSet;
-import java.util.Set;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
@@ -30,9 +30,9 @@ public final class UpdateSelection {
   private final Map<Part, int[]> leftOutByPart = new EnumMap<>(Part.class);
 
   /** The homes that a split has kept because of their novelty. */
-private final Set<Integer> keptAsNovel = new HashSet<>();
+  private final Set<Integer> keptAsNovel = new HashSet<>();
 
-private int[] members;
+  private int[] members;
 
   /**
    * Selects among the waiting {@code candidates}.
@@ -58,7 +58,8 @@ private int[] members;
         // A split hides nothing among homes that all wait, so the others are drawn again.
         eligible = subtract(eligible, filterMovers(part, eligible));
         members = eligible;
-        leftOutByPart.clear(); keptAsNovel.clear();
+        leftOutByPart.clear();
+        keptAsNovel.clear();
       }
     }
     if (!hidesLocalCosts(members)) {
@@ -117,7 +118,8 @@ private int[] members;
   private boolean isSplit(Part part, int[] agents) {
     int[] leftOut = leftOutByPart.get(part);
     return leftOut != null
-        && Arrays.stream(filterMovers(part, agents)).noneMatch(toPredicate(leftOut)) && keptAsNovel.stream().map(changes::apply).allMatch(Change::isNovel);
+        && Arrays.stream(filterMovers(part, agents)).noneMatch(toPredicate(leftOut))
+        && keptAsNovel.stream().map(changes::apply).allMatch(Change::isNovel);
   }
 
   /**
@@ -136,24 +138,32 @@ private int[] members;
       return Optional.empty();
     }
     int[] pool = selectSplitPool(movers, drawCount + splitSize);
-int[] drawn = random.ints(0, pool.length).distinct().limit(drawCount).map(row -> pool[row]).toArray();
-leftOutByPart.put(
+    int[] drawn =
+        random.ints(0, pool.length).distinct().limit(drawCount).map(row -> pool[row]).toArray();
+    leftOutByPart.put(
         part, IntStream.concat(Arrays.stream(earlier), Arrays.stream(drawn)).toArray());
     return Optional.of(drawn);
   }
 
   /**
- * Returns the {@code movers} among which a split is drawn. A novel plan is in every remainder, so it can stay in instead of a random home. The split may then keep few homes of its pool, which is too little randomness for another part with plans outside that pool (journal/1900-splits-and-opt-outs.md).
- */
-private int[] selectSplitPool(int[] movers, int balancedSize) {
-IntPredicate isKnown = agent -> !changes.apply(agent).isNovel() && !changes.apply(agent).isExposed();
-int[] known = Arrays.stream(movers).filter(isKnown).toArray();
-if (known.length < balancedSize && known.length < Arrays.stream(members).filter(isKnown).count()) { return movers; }
-Arrays.stream(subtract(movers, known)).forEach(keptAsNovel::add);
-return known;
-}
+   * Returns the {@code movers} among which a split is drawn. A novel plan is in every remainder, so
+   * it can stay in instead of a random home. The split may then keep few homes of its pool, which
+   * is too little randomness for another part with plans outside that pool
+   * (journal/1900-splits-and-opt-outs.md).
+   */
+  private int[] selectSplitPool(int[] movers, int balancedSize) {
+    IntPredicate isKnown =
+        agent -> !changes.apply(agent).isNovel() && !changes.apply(agent).isExposed();
+    int[] known = Arrays.stream(movers).filter(isKnown).toArray();
+    if (known.length < balancedSize
+        && known.length < Arrays.stream(members).filter(isKnown).count()) {
+      return movers;
+    }
+    Arrays.stream(subtract(movers, known)).forEach(keptAsNovel::add);
+    return known;
+  }
 
-private static int[] subtract(int[] agents, int[] removed) {
+  private static int[] subtract(int[] agents, int[] removed) {
     return Arrays.stream(agents).filter(toPredicate(removed).negate()).toArray();
   }
 

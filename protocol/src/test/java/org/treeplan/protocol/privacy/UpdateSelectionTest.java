@@ -72,27 +72,34 @@ class UpdateSelectionTest {
   }
 
   @Test
-void aSplitKeepsThePlansWhileTheyAreNovel() { addHomes(10, ENERGY, ENERGY); addHomes(54, ENERGY, 0);
+  void aSplitKeepsThePlansWhileTheyAreNovel() {
+    addHomes(10, ENERGY, ENERGY);
+    addHomes(54, ENERGY, 0);
 
-UpdateSelection selection = selectMembers(1);
+    UpdateSelection selection = selectMembers(1);
 
-assertThat(selection.getMembers()).hasSize(32).startsWith(IntStream.range(0, 10).toArray());
-assertThat(selection.permitsOpening(selection.getMembers())).isTrue();
-changes.set(0, new Change(ENERGY, 0, false));
-assertThat(selection.permitsOpening(selection.getMembers())).isFalse();
-}
+    assertThat(selection.getMembers()).hasSize(32).startsWith(IntStream.range(0, 10).toArray());
+    assertThat(selection.permitsOpening(selection.getMembers())).isTrue();
+    changes.set(0, new Change(ENERGY, 0, false));
+    assertThat(selection.permitsOpening(selection.getMembers())).isFalse();
+  }
 
-/** Leaving out 32 of the 33 homes that revert would leave a known set in the load. */
-@Test
-void aSplitOfOnePartIsRandomInTheOthers() {
-addHomes(31, ENERGY, ENERGY);
-addHomes(33, ENERGY, 0);
-addHomes(40, LOAD, 0);
+  /** Leaving out 32 of the 33 homes that revert would leave a known set in the load. */
+  @Test
+  void aSplitOfOnePartIsRandomInTheOthers() {
+    addHomes(31, ENERGY, ENERGY);
+    addHomes(33, ENERGY, 0);
+    addHomes(40, LOAD, 0);
 
-assertThat(Arrays.stream(selectMembers(1).getMembers()).filter(agent -> agent >= 31 && agent < 64).count()).isBetween(5L, 25L);
-}
+    assertThat(
+            Arrays.stream(selectMembers(1).getMembers())
+                .filter(agent -> agent >= 31 && agent < 64)
+                .count())
+        .isBetween(5L, 25L);
+  }
 
-@Test void eachSplitIsDrawnAfresh() {
+  @Test
+  void eachSplitIsDrawnAfresh() {
     addHomes(64, LOAD, 0);
 
     int[] first = selectMembers(1).getMembers();

@@ -1,9 +1,5 @@
 package org.treeplan.testkit.field;
 
-import org.treeplan.testkit.simulation.device.DeviceFault;
-import org.treeplan.protocol.message.RoleTask;
-import org.treeplan.protocol.message.IterationKind;
-import org.treeplan.testkit.simulation.scenario.StepObserver;
 import static org.treeplan.testkit.simulation.EventQueue.MILLISECOND;
 import static org.treeplan.testkit.simulation.EventQueue.SECOND;
 
@@ -16,7 +12,9 @@ import org.treeplan.core.grid.Grid;
 import org.treeplan.core.optimize.SearchSettings;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.grid.GridDefinition;
+import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.message.Message;
+import org.treeplan.protocol.message.RoleTask;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunStatus;
 import org.treeplan.protocol.run.TreeSettings;
@@ -30,8 +28,10 @@ import org.treeplan.testkit.simulation.Simulation;
 import org.treeplan.testkit.simulation.Violation;
 import org.treeplan.testkit.simulation.check.CheckedCluster;
 import org.treeplan.testkit.simulation.check.RunTruth;
+import org.treeplan.testkit.simulation.device.DeviceFault;
 import org.treeplan.testkit.simulation.device.DeviceFaultInjector;
 import org.treeplan.testkit.simulation.scenario.NamedScenarios;
+import org.treeplan.testkit.simulation.scenario.StepObserver;
 
 /** One simulated run under {@link FieldConditions}, with every home enrolled on its own host. */
 public final class SimulatedField {
@@ -126,7 +126,7 @@ public final class SimulatedField {
     cluster.openRun(request, 0);
     IntStream.range(0, plans.size()).forEach(this::scheduleHome);
     StepObserver roleFaults = NamedScenarios.addRoleFaults(cluster, request);
-DeviceFaultInjector devices = addDeviceFaults(roleFaults);
+    DeviceFaultInjector devices = addDeviceFaults(roleFaults);
     schedule(
         conditions.gatewayKillSeconds(),
         () -> simulation.getReplicas().get(simulation.getRandom().nextInt(3)).killFor(20 * SECOND));
@@ -142,9 +142,11 @@ DeviceFaultInjector devices = addDeviceFaults(roleFaults);
     simulation.startMachines();
     simulation.getEvents().runUntil(() -> false, CUTOFF_NANOS);
     if (roleFaults.getPendingTriggerCount() > 0 || !devices.listPendingFaults().isEmpty()) {
-throw new IllegalStateException("%d role faults and the device faults %s have not fired".formatted(roleFaults.getPendingTriggerCount(), devices.listPendingFaults()));
-}
-return computeFigures(cluster.getLatestRun());
+      throw new IllegalStateException(
+          "%d role faults and the device faults %s have not fired"
+              .formatted(roleFaults.getPendingTriggerCount(), devices.listPendingFaults()));
+    }
+    return computeFigures(cluster.getLatestRun());
   }
 
   private int[] getInstructedWatts(int agent) {
@@ -195,15 +197,24 @@ return computeFigures(cluster.getLatestRun());
     return figures;
   }
 
-  /** The first messages of their kind come from homes that the seed has drawn. If the root opens the pools itself, a holder gets the fault of a collector. */
-private DeviceFaultInjector addDeviceFaults(StepObserver steps) {
+  /**
+   * The first messages of their kind come from homes that the seed has drawn. If the root opens the
+   * pools itself, a holder gets the fault of a collector.
+   */
+  private DeviceFaultInjector addDeviceFaults(StepObserver steps) {
     DeviceFaultInjector injector =
         DeviceFaultInjector.attachTo(cluster, simulation.getRandom(), false);
     conditions.deviceFaults().forEach(fault -> injector.addFault(fault, 1));
-steps.addTrigger(1, step -> step.poll().kind() == IterationKind.MOVE && step.isRootChild(), step -> {
-if (step.type() == RoleTask.ReleaseMasks.class) { injector.replaceOutput(DeviceFault.Output.COLLECTOR_REPORT, DeviceFault.Output.HOLDER_MASKS); }
-});
-return injector;
+    steps.addTrigger(
+        1,
+        step -> step.poll().kind() == IterationKind.MOVE && step.isRootChild(),
+        step -> {
+          if (step.type() == RoleTask.ReleaseMasks.class) {
+            injector.replaceOutput(
+                DeviceFault.Output.COLLECTOR_REPORT, DeviceFault.Output.HOLDER_MASKS);
+          }
+        });
+    return injector;
   }
 
   private void scheduleHome(int agent) {

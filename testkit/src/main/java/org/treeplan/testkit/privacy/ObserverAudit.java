@@ -10,6 +10,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
@@ -178,6 +179,23 @@ final class ObserverAudit implements Observer {
             zone ->
                 limitByMinMovers.applyAsInt(
                     Math.min(maxMinMovers, run.getSpec().getMinMovers(zone))));
+  }
+
+  /** Returns what the first total of some date adds to that of the first date. */
+  Optional<DisclosureAudit.Remainder> findNewRoundZero() {
+    Map<Object, TotalTruth> firstTotals = new LinkedHashMap<>();
+    rounds
+        .getRecordedTotals()
+        .forEach(total -> firstTotals.putIfAbsent(total.run().getRequest().date(), total));
+    List<TotalTruth> totals = List.copyOf(firstTotals.values());
+    return totals.stream()
+        .skip(1)
+        .flatMap(
+            total ->
+                new DisclosureAudit(
+                        totals.subList(0, 1), total, agent -> !parties.isKnownToOperator(agent))
+                    .findRemainders(zone -> Integer.MAX_VALUE).stream())
+        .findFirst();
   }
 
   /** Returns the fewest homes in which two different working totals of one run differ. */

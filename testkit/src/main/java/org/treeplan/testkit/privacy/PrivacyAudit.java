@@ -33,6 +33,7 @@ public final class PrivacyAudit implements Observer {
   /** Starts to audit {@code cluster}, whose machines must not be started yet. */
   public static PrivacyAudit observeCluster(CheckedCluster cluster) {
     PrivacyAudit audit = new PrivacyAudit(cluster);
+    cluster.getSimulation().addObserver(new PadAudit(audit.parties));
     cluster.getSimulation().addObserver(audit);
     cluster.getSimulation().addObserver(audit.observer);
     return audit;
@@ -72,6 +73,19 @@ public final class PrivacyAudit implements Observer {
         observer.findRemainders(DisclosureAudit::getMinHomeCount);
     Violation.require(leaks.isEmpty(), Violation.Invariant.PRIVATE, () -> leaks.get(0).describe());
     return sums;
+  }
+
+  /**
+   * Throws a {@link Violation} unless round 0 of each date follows from that of the first. Call it
+   * if the homes have behaved alike on all dates: a choice of the protocol that varied then would
+   * give the operator a new equation in their default plans every day.
+   */
+  public void verifyRepeatedDates() {
+    observer
+        .findNewRoundZero()
+        .ifPresent(
+            remainder ->
+                Violation.require(false, Violation.Invariant.PRIVATE, remainder::describe));
   }
 
   ObserverAudit getObserver() {

@@ -1,5 +1,13 @@
 package org.treeplan.testkit.privacy;
 
+import java.util.SplittableRandom;
+import java.util.List;
+import org.treeplan.protocol.message.RoundProposal;
+import org.treeplan.protocol.message.Sealed;
+import org.treeplan.protocol.message.SealedContent;
+import org.treeplan.testkit.simulation.SimulatedCryptography;
+import org.treeplan.testkit.simulation.device.RecordField;
+import org.treeplan.protocol.message.RoleResult;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Arrays;
@@ -179,7 +187,46 @@ class PrivacyMutationTest {
                     task.parent().map(PrivacyMutationTest::substituteKey))));
   }
 
-  /** Leaves only the stand-ins and ten enrolled homes a choice. */
+  @Test
+void detectsConstantPadSeed() {
+assertDetected("two pads have one seed", rewriteResults(RoleResult.SealedOutput.class, output -> (RoleResult) RecordField.replaceField(output, ".ciphertext",
+SimulatedCryptography.rewriteContent(output.ciphertext(), content -> content instanceof SealedContent.Pad ? SealedContent.Pad.create(new SplittableRandom(1), output.remainder().orElseThrow().words().length) : content))));
+}
+
+@Test
+void detectsTotalSealedToADeputy() {
+assertDetected("a deputy can read", rewriteResults(RoleResult.SealedRound.class, sealed -> {
+var total = new SealedContent.Report(List.of(), unmaskRound(sealed).total(), 0);
+return new RoleResult.SealedRound(sealed.maskedRound(), sealed.masks().stream().map(mask -> new Sealed(mask.sender(), mask.cohort(), SimulatedCryptography.rewriteContent(mask.ciphertext(), unused -> total))).toList());
+}));
+}
+
+@Test
+void detectsUnmaskedDeposit() {
+assertDetected("a deposited total before its record", rewriteResults(RoleResult.SealedRound.class, sealed -> new RoleResult.SealedRound(unmaskRound(sealed), sealed.masks())));
+}
+
+@Test
+void detectsDeputyKeyOfTheOperator() {
+assertDetected("the mask of a deposit", rewriteTasks(RoleTask.SealRound.class, task -> new RoleTask.SealRound(task.number(), task.scope(), task.deputies().stream().map(PrivacyMutationTest::substituteKey).toList())));
+}
+
+@Test
+void detectsDepositThatIsRevealedBeforeItsRecord() {
+assertDetected("whose tokens the ledger lacks", rewriteTasks(RoleTask.VerifyDeposit.class, task -> new RoleTask.RevealDeposit(task.id(), task.mask())));
+}
+
+private static RoundProposal unmaskRound(RoleResult.SealedRound sealed) {
+var content = (SealedContent.DepositedMask) SimulatedCryptography.decodeContent(sealed.masks().get(0).ciphertext());
+return content.mask().unmaskRound(sealed.maskedRound());
+}
+
+private static <T extends RoleResult> UnaryOperator<Message> rewriteResults(Class<T> type, Function<T, RoleResult> rewrite) {
+return message -> message instanceof Message.Forwarded forwarded && forwarded.call() instanceof Call.RoleResponse response && type.isInstance(response.result())
+? new Message.Forwarded(forwarded.peer(), new Call.RoleResponse(response.run(), response.id(), response.sender(), rewrite.apply(type.cast(response.result())), response.faultyAgents())) : message;
+}
+
+/** Leaves only the stand-ins and ten enrolled homes a choice. */
   private void scheduleInflexiblePlans() {
     Simulation simulation = audited.simulation;
     simulation
@@ -227,7 +274,7 @@ class PrivacyMutationTest {
   }
 
   private static <T extends RoleTask> UnaryOperator<Message> rewriteTasks(
-      Class<T> type, UnaryOperator<T> rewrite) {
+      Class<T> type, Function<T, RoleTask> rewrite) {
     return message ->
         message instanceof Message.Forwarded forwarded
                 && forwarded.call() instanceof Call.RoleRequest request

@@ -3,9 +3,9 @@ package org.treeplan.testkit.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.treeplan.testkit.simulation.EventQueue.SECOND;
 
+import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.treeplan.core.cost.Objective;
@@ -16,9 +16,12 @@ import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.Reply;
 import org.treeplan.protocol.message.RoleResult;
 import org.treeplan.protocol.message.RoleTask;
+import org.treeplan.protocol.message.Sealed;
 import org.treeplan.protocol.run.TreeSettings;
 import org.treeplan.testkit.privacy.PrivacyAudit;
+import org.treeplan.testkit.simulation.device.Corruptor;
 import org.treeplan.testkit.simulation.device.DeviceFault;
+import org.treeplan.testkit.simulation.device.RecordField;
 
 /** Faults between the record of a round's tokens and its commit, in round 0 or an update. */
 class DepositTest {
@@ -60,13 +63,11 @@ class DepositTest {
     assertThat(date.getStatus().waitingCount()).isEqualTo(TreeSettings.DEFAULT_MIN_MOVERS);
   }
 
-  @Test
-  void aRootThatDamagesEveryCopyOfItsRoundKeepsNoHomeOut() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRootThatDamagesItsDepositKeepsNoHomeOut(boolean damagesMasks) {
     var damage =
         new DeviceFault(DeviceFault.Defect.FLIPPED_BIT, DeviceFault.Output.ROOT_ROUND)
-            .createDamage();
-    var damageCopy =
-        new DeviceFault(DeviceFault.Defect.FLIPPED_BIT, DeviceFault.Output.COLLECTOR_CIPHERTEXT)
             .createDamage();
     int[] faultyRoot = {-1};
     date.simulation.addObserver(
@@ -84,7 +85,7 @@ class DepositTest {
                       request.agent(),
                       output ->
                           hasResult(output, RoleResult.SealedRound.class)
-                              ? damageCopy.apply(output)
+                              ? damageDeposit(output, damagesMasks)
                               : hasResult(output, RoleResult.RevealedRound.class)
                                   ? damage.apply(output)
                                   : output);
@@ -96,6 +97,24 @@ class DepositTest {
 
     assertThat(date.getStatus().health().faultyAgents()).containsExactly(faultyRoot[0]);
     assertThat(date.getStatus().joinedCount()).isEqualTo(HOME_COUNT - 1);
+  }
+
+  /** Flips a bit of every sealed mask, or of the masked total. */
+  private static Message damageDeposit(Message message, boolean damagesMasks) {
+    var response = (Call.RoleResponse) ((Message.Forwarded) message).call();
+    var sealed = (RoleResult.SealedRound) response.result();
+    Corruptor corruptor = new Corruptor(new SplittableRandom(0));
+    return (Message)
+        RecordField.replaceField(
+            message,
+            ".call.result",
+            damagesMasks
+                ? new RoleResult.SealedRound(
+                    sealed.maskedRound(),
+                    sealed.masks().stream()
+                        .map(mask -> (Sealed) corruptor.flipBit(mask, "\\.ciphertext"))
+                        .toList())
+                : corruptor.flipBit(sealed, "\\.maskedRound\\.total"));
   }
 
   private static boolean hasResult(Message message, Class<? extends RoleResult> type) {
@@ -131,7 +150,7 @@ class DepositTest {
   }
 
   private static int getRoot(Deposit deposit) {
-    return deposit.copies().get(0).round().sender();
+    return deposit.copies().get(0).mask().sender();
   }
 
   private void killLeader() {

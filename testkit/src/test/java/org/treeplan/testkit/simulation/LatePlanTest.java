@@ -13,7 +13,6 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.core.cost.Limits;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.optimize.SearchSettings;
@@ -45,8 +44,8 @@ class LatePlanTest {
   private long gateMillis;
 
   @Test
-void amendmentMeetsItsCapAndCountsLargeRevisionsDuringAStreamOfSmallOnes() {
-createCluster(WorkloadRun.generateHomes(1000), 0);
+  void amendmentMeetsItsCapAndCountsLargeRevisionsDuringAStreamOfSmallOnes() {
+    createCluster(WorkloadRun.generateHomes(1000), 0);
     Objective capped = createCap(executeRun(PEAK, 120, true), 98);
     IntStream.range(0, 10).forEach(agent -> revisePlans(agent, 5000));
     scheduleRevisions(10, 700, SECOND / 5, 1);
@@ -56,7 +55,7 @@ createCluster(WorkloadRun.generateHomes(1000), 0);
     RunTruth amendment = executeRun(capped, 120, true);
 
     assertThat(capped.limits().findViolations(amendment.getLatestRound().total())).isEmpty();
-assertThat(IntStream.range(0, 10)).allMatch(this::isCountedExactly);
+    assertThat(IntStream.range(0, 10)).allMatch(this::isCountedExactly);
   }
 
   @ParameterizedTest

@@ -1,8 +1,5 @@
 package org.treeplan.testkit.simulation;
 
-import java.util.stream.Stream;
-import java.util.stream.Collectors;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.treeplan.testkit.simulation.SimulatedDate.PEAK;
 import static org.treeplan.testkit.simulation.SimulatedDate.SLOT_COUNT;
@@ -10,14 +7,15 @@ import static org.treeplan.testkit.simulation.SimulatedDate.addLoad;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.run.RunRequest;
-import org.treeplan.protocol.run.TreeSettings;
 import org.treeplan.testkit.privacy.PrivacyAudit;
 
 /** Revisions of homes whose candidates charge at different times of the night. */
@@ -45,27 +43,39 @@ class LookaheadUpdateTest {
   }
 
   /** An opt-out that takes a charge back from after midnight changes the energy of the day. */
-@ParameterizedTest
-@CsvSource({"1, 33", "20, 52", "64, 32"})
-void anOptOutThatChangesTheEnergyNeedsAsManyOthersAsAnyUpdate(int nightCount, int maxWaitingCount) {
-List<PlanSet> homes = IntStream.range(0, HOME_COUNT).mapToObj(LookaheadUpdateTest::createEveningHome).toList();
-SimulatedDate date = SimulatedDate.createEnrolled(homes);
-PrivacyAudit audit = PrivacyAudit.observeCluster(date.cluster);
-date.executeRun(createRequest(date));
-Map<Boolean, List<Integer>> movedByIsNight =
-IntStream.range(0, HOME_COUNT).filter(agent -> !Arrays.equals(date.getCountedWatts(agent), homes.get(agent).getWatts(0)))
-.boxed().collect(Collectors.partitioningBy(LookaheadUpdateTest::chargesAtNight));
+  @ParameterizedTest
+  @CsvSource({"1, 33", "20, 52", "64, 32"})
+  void anOptOutThatChangesTheEnergyNeedsAsManyOthersAsAnyUpdate(
+      int nightCount, int maxWaitingCount) {
+    List<PlanSet> homes =
+        IntStream.range(0, HOME_COUNT).mapToObj(LookaheadUpdateTest::createEveningHome).toList();
+    SimulatedDate date = SimulatedDate.createEnrolled(homes);
+    PrivacyAudit audit = PrivacyAudit.observeCluster(date.cluster);
+    date.executeRun(createRequest(date));
+    Map<Boolean, List<Integer>> movedByIsNight =
+        IntStream.range(0, HOME_COUNT)
+            .filter(
+                agent -> !Arrays.equals(date.getCountedWatts(agent), homes.get(agent).getWatts(0)))
+            .boxed()
+            .collect(Collectors.partitioningBy(LookaheadUpdateTest::chargesAtNight));
 
-date.setOptedOut(Stream.concat(movedByIsNight.get(true).subList(0, nightCount).stream(), movedByIsNight.get(false).subList(0, 70).stream()).mapToInt(Integer::intValue), true);
-date.executeRun(createRequest(date));
+    date.setOptedOut(
+        Stream.concat(
+                movedByIsNight.get(true).subList(0, nightCount).stream(),
+                movedByIsNight.get(false).subList(0, 70).stream())
+            .mapToInt(Integer::intValue),
+        true);
+    date.executeRun(createRequest(date));
 
-assertThat(date.getStatus().waitingCount()).isLessThanOrEqualTo(maxWaitingCount);
-assertThat(audit.verifyOpenableSums()).isNotEmpty();
-}
+    assertThat(date.getStatus().waitingCount()).isLessThanOrEqualTo(maxWaitingCount);
+    assertThat(audit.verifyOpenableSums()).isNotEmpty();
+  }
 
-private static boolean chargesAtNight(int agent) { return agent % 5 < 2; }
+  private static boolean chargesAtNight(int agent) {
+    return agent % 5 < 2;
+  }
 
-/** It charges at 19:00 by default, and otherwise in the morning or the next night. */
+  /** It charges at 19:00 by default, and otherwise in the morning or the next night. */
   private static PlanSet createEveningHome(int agent) {
     SplittableRandom random = new SplittableRandom(agent);
     int[] baseWatts = random.ints(PLAN_SLOT_COUNT, 200, 600).toArray();

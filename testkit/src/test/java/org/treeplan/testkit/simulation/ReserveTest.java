@@ -1,6 +1,7 @@
 package org.treeplan.testkit.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.treeplan.testkit.simulation.EventQueue.SECOND;
 import static org.treeplan.testkit.simulation.SimulatedDate.PEAK;
 
@@ -9,9 +10,12 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.treeplan.core.plan.PlanSet;
+import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.testkit.privacy.PrivacyAudit;
+import org.treeplan.testkit.simulation.device.RecordField;
 
 /** The punctual homes that round 0 leaves out, so that the gate's update can count a few others. */
 class ReserveTest {
@@ -56,6 +60,44 @@ class ReserveTest {
     assertThat(IntStream.range(0, 150))
         .filteredOn(agent -> !date.cluster.getLatestRun().getToken(agent).isJoined())
         .isEqualTo(IntStream.rangeClosed(0, RESERVE_SIZE).boxed().toList());
+  }
+
+  /** The mutation shifts the second date's reserve by one home. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRepeatedDateHasTheSameRoundZero(boolean isMutated) {
+    var date = SimulatedDate.createEnrolled(WorkloadRun.generateHomes(100), 1);
+    PrivacyAudit audit = PrivacyAudit.observeCluster(date.cluster);
+    date.simulation.getAgentFaults().crashAgent(0, AgentFaultTable.PERMANENT_NANOS);
+    executeRunWithGate(date);
+
+    date.simulation.setMutation(
+        new Mutation() {
+          @Override
+          public Message rewriteMessage(Message message) {
+            return isMutated
+                    && message instanceof Message.MemberAnswer answer
+                    && answer.member().agent() == 1
+                ? (Message) RecordField.replaceField(answer, ".update.anonymousParts", 0)
+                : message;
+          }
+        });
+    date.advanceDate();
+    executeRunWithGate(date);
+
+    if (isMutated) {
+      assertThatThrownBy(audit::verifyRepeatedDates)
+          .hasMessageContaining("leave the load of agents");
+    } else {
+      audit.verifyRepeatedDates();
+    }
+    assertThat(date.cluster.getLatestRun().getRounds().get(0).round().standardProfileCount())
+        .isGreaterThan(RESERVE_SIZE);
+  }
+
+  private static void executeRunWithGate(SimulatedDate date) {
+    RunRequest request = date.createRequest(PEAK, 40, false);
+    date.executeRun(request.withGateClosure(request.startAtMillis() + 15_000));
   }
 
   /** Returns a second after round 0. */

@@ -10,7 +10,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.testkit.simulation.check.CheckedCluster;
 import org.treeplan.testkit.simulation.check.RunTruth;
@@ -61,8 +60,8 @@ class ScenarioTest {
     "RANDOM_GRID, 500670",
     "RANDOM_DATE, 500103",
     "RANDOM_ENROLLED, 610090",
-"RANDOM_DATE, 4200",
-"RANDOM_GRID, 720327"
+    "RANDOM_DATE, 4200",
+    "RANDOM_GRID, 720327"
   })
   void invariantsHoldInSeedsThatOnceFailed(Name name, long seed) {
     assertFinalRun(name, seed);

@@ -61,8 +61,7 @@ public final class CountedPlan {
   CountedPlan cropToDay(int daySlotCount) {
     return watts.length == daySlotCount
         ? this
-        : new CountedPlan(
-            Arrays.copyOf(watts, daySlotCount), new long[0], candidate, this, false);
+        : new CountedPlan(Arrays.copyOf(watts, daySlotCount), new long[0], candidate, this, false);
   }
 
   /** Returns the backing array, with each slot of the run's horizon. */

@@ -41,7 +41,8 @@ public final class ReplyDecoder implements Observer {
 
   private static final class Home {
     /** A paused agent answers the oldest of these when it resumes, so their count has no limit. */
-final Deque<Polled> polls = new ArrayDeque<>(2);
+    final Deque<Polled> polls = new ArrayDeque<>(2);
+
     @Nullable MaskKeys keys;
     long keysId;
   }

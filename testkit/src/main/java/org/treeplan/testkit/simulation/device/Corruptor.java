@@ -7,15 +7,15 @@ import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 
 /** Damages one random field of a message. It never modifies its argument. */
-final class Corruptor {
+public final class Corruptor {
   private final RandomGenerator random;
 
-  Corruptor(RandomGenerator random) {
+  public Corruptor(RandomGenerator random) {
     this.random = random;
   }
 
   /** Flips one bit in a field whose path matches the regular expression {@code paths}. */
-  Object flipBit(Object message, String paths) {
+  public Object flipBit(Object message, String paths) {
     return editField(message, paths, Corruptor::hasBits, this::flipBitOfValue);
   }
 

@@ -92,14 +92,21 @@ public final class DeviceFaultInjector implements Observer {
   }
 
   /** Gives the faults that still await {@code output} to the next sender of {@code substitute}. */
-public void replaceOutput(Output output, Output substitute) {
-pendingFaults.replaceAll(pending -> pending.fault.output() == output ? new Pending(new DeviceFault(pending.fault.defect(), substitute), 1) : pending);
-}
+  public void replaceOutput(Output output, Output substitute) {
+    pendingFaults.replaceAll(
+        pending ->
+            pending.fault.output() == output
+                ? new Pending(new DeviceFault(pending.fault.defect(), substitute), 1)
+                : pending);
+  }
 
-/** Returns the scheduled faults that no device has got. */
-public List<DeviceFault> listPendingFaults() { return pendingFaults.stream().map(pending -> pending.fault).toList(); }
+  /** Returns the scheduled faults that no device has got. */
+  public List<DeviceFault> listPendingFaults() {
+    return pendingFaults.stream().map(pending -> pending.fault).toList();
+  }
 
-@Override public void onSend(int from, int to, Message message, byte[] bytes) {
+  @Override
+  public void onSend(int from, int to, Message message, byte[] bytes) {
     int agent = DeviceFaultTable.findSender(message).orElse(-1);
     if (!Peers.isHost(from) || agent < 0 || simulation.getDeviceFaults().isFaulty(agent)) {
       return;

@@ -1,14 +1,14 @@
 package org.treeplan.testkit.simulation.scenario;
 
-import java.util.function.ToIntFunction;
-import java.util.HashSet;
-import java.util.Set;
 import static org.treeplan.testkit.simulation.AgentFaultTable.PERMANENT_NANOS;
 import static org.treeplan.testkit.simulation.EventQueue.MILLISECOND;
 import static org.treeplan.testkit.simulation.EventQueue.SECOND;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.treeplan.cli.generate.HomeGenerator;
@@ -144,20 +144,32 @@ public final class NamedScenarios {
   }
 
   /**
- * Adds the standard faults, except for the churn, to another scenario, and returns their triggers. A child of the root crashes in the second move or later, and the root pauses in the fourth. With few pools, that child is a holder.
- */
-public static StepObserver addRoleFaults(CheckedCluster cluster, RunRequest request) {
-NamedScenarios builder = new NamedScenarios(cluster, request);
-builder.rotateStragglers();
-StepObserver steps = builder.steps;
-Set<Long> moves = new HashSet<>();
-ToIntFunction<ProtocolStep> countMoves = step -> step.poll().kind() == IterationKind.MOVE && moves.add(step.poll().iteration()) ? moves.size() : 0;
-steps.addTrigger(1, step -> countMoves.applyAsInt(step) == 4, step -> builder.injectFault(Fault.AGENT_PAUSE, step.getRoot(), 5 * SECOND));
-steps.addTrigger(1, step -> moves.size() >= 2 && step.isRootChild(), step -> builder.injectFault(Fault.AGENT_CRASH, step.agent(), 5 * SECOND));
-return steps;
-}
+   * Adds the standard faults, except for the churn, to another scenario, and returns their
+   * triggers. A child of the root crashes in the second move or later, and the root pauses in the
+   * fourth. With few pools, that child is a holder.
+   */
+  public static StepObserver addRoleFaults(CheckedCluster cluster, RunRequest request) {
+    NamedScenarios builder = new NamedScenarios(cluster, request);
+    builder.rotateStragglers();
+    StepObserver steps = builder.steps;
+    Set<Long> moves = new HashSet<>();
+    ToIntFunction<ProtocolStep> countMoves =
+        step ->
+            step.poll().kind() == IterationKind.MOVE && moves.add(step.poll().iteration())
+                ? moves.size()
+                : 0;
+    steps.addTrigger(
+        1,
+        step -> countMoves.applyAsInt(step) == 4,
+        step -> builder.injectFault(Fault.AGENT_PAUSE, step.getRoot(), 5 * SECOND));
+    steps.addTrigger(
+        1,
+        step -> moves.size() >= 2 && step.isRootChild(),
+        step -> builder.injectFault(Fault.AGENT_CRASH, step.agent(), 5 * SECOND));
+    return steps;
+  }
 
-private void addRoleFaults(Class<?> stepType) {
+  private void addRoleFaults(Class<?> stepType) {
     rotateStragglers();
     failRootChild(stepType, 2, Fault.AGENT_CRASH, 5 * SECOND);
     runAfterRounds(4, step -> injectFault(Fault.AGENT_PAUSE, step.getRoot(), 5 * SECOND));

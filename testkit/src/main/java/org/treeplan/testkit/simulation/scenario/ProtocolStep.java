@@ -11,7 +11,8 @@ import org.treeplan.protocol.message.RoleTask;
  *
  * @param type one of {@link #TYPES}
  * @param agent the agent that sends or receives the message, or the first that it concerns
- * @param isRootChild whether the message asks {@code agent} for an output that is sealed to the root
+ * @param isRootChild whether the message asks {@code agent} for an output that is sealed to the
+ *     root
  */
 public record ProtocolStep(Class<?> type, Poll poll, int cohort, int agent, boolean isRootChild) {
   static final List<Class<?>> TYPES =

@@ -1,6 +1,5 @@
 package org.treeplan.testkit.simulation.scenario;
 
-import org.treeplan.protocol.message.Party;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -11,6 +10,7 @@ import java.util.function.Predicate;
 import org.treeplan.protocol.message.Call;
 import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.message.Message;
+import org.treeplan.protocol.message.Party;
 import org.treeplan.protocol.message.Poll;
 import org.treeplan.protocol.message.RoleTask;
 import org.treeplan.protocol.runtime.Peers;
@@ -52,9 +52,11 @@ public final class StepObserver implements Observer {
         step -> simulation.getEvents().schedule(delayNanos, action));
   }
 
-  public int getPendingTriggerCount() { return triggers.size(); }
+  public int getPendingTriggerCount() {
+    return triggers.size();
+  }
 
-/** Returns the agent that was last asked to collect for {@code cohort}. */
+  /** Returns the agent that was last asked to collect for {@code cohort}. */
   public Optional<Integer> findCollector(int cohort) {
     return Optional.ofNullable(collectorsByCohort.get(cohort));
   }
@@ -101,11 +103,13 @@ public final class StepObserver implements Observer {
   }
 
   private static Optional<Party> findRecipient(Object body) {
-if (body instanceof RoleTask.ReleaseMasks release) { return Optional.of(release.recipient()); }
-return body instanceof RoleTask.Collect collect ? collect.parent() : Optional.empty();
-}
+    if (body instanceof RoleTask.ReleaseMasks release) {
+      return Optional.of(release.recipient());
+    }
+    return body instanceof RoleTask.Collect collect ? collect.parent() : Optional.empty();
+  }
 
-private static int getCohort(RoleTask task) {
+  private static int getCohort(RoleTask task) {
     if (task instanceof RoleTask.CheckList list) {
       return list.scope().cohort();
     } else if (task instanceof RoleTask.ReleaseMasks release) {
@@ -117,7 +121,19 @@ private static int getCohort(RoleTask task) {
   private Optional<ProtocolStep> fireStep(Object body, long run, int cohort, int agent) {
     Optional<ProtocolStep> step =
         Optional.ofNullable(pollsByRun.get(run))
-            .map(poll -> new ProtocolStep(body.getClass(), poll, cohort, agent, findRecipient(body).filter(recipient -> recipient.agent() == poll.grant().grant().root() && recipient.agent() != agent).isPresent()));
+            .map(
+                poll ->
+                    new ProtocolStep(
+                        body.getClass(),
+                        poll,
+                        cohort,
+                        agent,
+                        findRecipient(body)
+                            .filter(
+                                recipient ->
+                                    recipient.agent() == poll.grant().grant().root()
+                                        && recipient.agent() != agent)
+                            .isPresent()));
     step.ifPresent(fired -> triggers.removeIf(trigger -> trigger.test(fired)));
     return step;
   }
