@@ -1,18 +1,12 @@
 package org.treeplan.testkit.privacy;
 
-import java.util.SplittableRandom;
-import java.util.List;
-import org.treeplan.protocol.message.RoundProposal;
-import org.treeplan.protocol.message.Sealed;
-import org.treeplan.protocol.message.SealedContent;
-import org.treeplan.testkit.simulation.SimulatedCryptography;
-import org.treeplan.testkit.simulation.device.RecordField;
-import org.treeplan.protocol.message.RoleResult;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -30,14 +24,20 @@ import org.treeplan.protocol.message.MemberStatus;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.Party;
 import org.treeplan.protocol.message.ReplyLayout;
+import org.treeplan.protocol.message.RoleResult;
 import org.treeplan.protocol.message.RoleTask;
+import org.treeplan.protocol.message.RoundProposal;
+import org.treeplan.protocol.message.Sealed;
+import org.treeplan.protocol.message.SealedContent;
 import org.treeplan.protocol.privacy.Change;
 import org.treeplan.protocol.privacy.Part;
 import org.treeplan.protocol.token.LinearChecksum;
 import org.treeplan.protocol.token.Token;
 import org.treeplan.testkit.simulation.Mutation;
+import org.treeplan.testkit.simulation.SimulatedCryptography;
 import org.treeplan.testkit.simulation.Simulation;
 import org.treeplan.testkit.simulation.Violation;
+import org.treeplan.testkit.simulation.device.RecordField;
 
 /** Injects one privacy defect at a time into a mixed roster, which the audit must report. */
 class PrivacyMutationTest {
@@ -188,45 +188,104 @@ class PrivacyMutationTest {
   }
 
   @Test
-void detectsConstantPadSeed() {
-assertDetected("two pads have one seed", rewriteResults(RoleResult.SealedOutput.class, output -> (RoleResult) RecordField.replaceField(output, ".ciphertext",
-SimulatedCryptography.rewriteContent(output.ciphertext(), content -> content instanceof SealedContent.Pad ? SealedContent.Pad.create(new SplittableRandom(1), output.remainder().orElseThrow().words().length) : content))));
-}
+  void detectsConstantPadSeed() {
+    assertDetected(
+        "two pads have one seed",
+        rewriteResults(
+            RoleResult.SealedOutput.class,
+            output ->
+                (RoleResult)
+                    RecordField.replaceField(
+                        output,
+                        ".ciphertext",
+                        SimulatedCryptography.rewriteContent(
+                            output.ciphertext(),
+                            content ->
+                                content instanceof SealedContent.Pad
+                                    ? SealedContent.Pad.create(
+                                        new SplittableRandom(1),
+                                        output.remainder().orElseThrow().words().length)
+                                    : content))));
+  }
 
-@Test
-void detectsTotalSealedToADeputy() {
-assertDetected("a deputy can read", rewriteResults(RoleResult.SealedRound.class, sealed -> {
-var total = new SealedContent.Report(List.of(), unmaskRound(sealed).total(), 0);
-return new RoleResult.SealedRound(sealed.maskedRound(), sealed.masks().stream().map(mask -> new Sealed(mask.sender(), mask.cohort(), SimulatedCryptography.rewriteContent(mask.ciphertext(), unused -> total))).toList());
-}));
-}
+  @Test
+  void detectsTotalSealedToADeputy() {
+    assertDetected(
+        "a deputy can read",
+        rewriteResults(
+            RoleResult.SealedRound.class,
+            deposit -> {
+              var total = new SealedContent.Report(List.of(), unmaskRound(deposit).total(), 0);
+              return new RoleResult.SealedRound(
+                  deposit.maskedRound(),
+                  deposit.masks().stream()
+                      .map(
+                          mask ->
+                              new Sealed(
+                                  mask.sender(),
+                                  mask.cohort(),
+                                  SimulatedCryptography.rewriteContent(
+                                      mask.ciphertext(), unused -> total)))
+                      .toList());
+            }));
+  }
 
-@Test
-void detectsUnmaskedDeposit() {
-assertDetected("a deposited total before its record", rewriteResults(RoleResult.SealedRound.class, sealed -> new RoleResult.SealedRound(unmaskRound(sealed), sealed.masks())));
-}
+  @Test
+  void detectsUnmaskedDeposit() {
+    assertDetected(
+        "a deposited total before its record",
+        rewriteResults(
+            RoleResult.SealedRound.class,
+            deposit -> new RoleResult.SealedRound(unmaskRound(deposit), deposit.masks())));
+  }
 
-@Test
-void detectsDeputyKeyOfTheOperator() {
-assertDetected("the mask of a deposit", rewriteTasks(RoleTask.SealRound.class, task -> new RoleTask.SealRound(task.number(), task.scope(), task.deputies().stream().map(PrivacyMutationTest::substituteKey).toList())));
-}
+  @Test
+  void detectsDeputyKeyOfTheOperator() {
+    assertDetected(
+        "the mask of a deposit",
+        rewriteTasks(
+            RoleTask.SealRound.class,
+            task ->
+                new RoleTask.SealRound(
+                    task.number(),
+                    task.scope(),
+                    task.deputies().stream().map(PrivacyMutationTest::substituteKey).toList())));
+  }
 
-@Test
-void detectsDepositThatIsRevealedBeforeItsRecord() {
-assertDetected("whose tokens the ledger lacks", rewriteTasks(RoleTask.VerifyDeposit.class, task -> new RoleTask.RevealDeposit(task.id(), task.mask())));
-}
+  @Test
+  void detectsDepositThatIsRevealedBeforeItsRecord() {
+    assertDetected(
+        "whose tokens the ledger lacks",
+        rewriteTasks(
+            RoleTask.VerifyDeposit.class,
+            task -> new RoleTask.RevealDeposit(task.id(), task.mask())));
+  }
 
-private static RoundProposal unmaskRound(RoleResult.SealedRound sealed) {
-var content = (SealedContent.DepositedMask) SimulatedCryptography.decodeContent(sealed.masks().get(0).ciphertext());
-return content.mask().unmaskRound(sealed.maskedRound());
-}
+  private static RoundProposal unmaskRound(RoleResult.SealedRound deposit) {
+    var content =
+        (SealedContent.DepositedMask)
+            SimulatedCryptography.decodeContent(deposit.masks().get(0).ciphertext());
+    return content.mask().unmaskRound(deposit.maskedRound());
+  }
 
-private static <T extends RoleResult> UnaryOperator<Message> rewriteResults(Class<T> type, Function<T, RoleResult> rewrite) {
-return message -> message instanceof Message.Forwarded forwarded && forwarded.call() instanceof Call.RoleResponse response && type.isInstance(response.result())
-? new Message.Forwarded(forwarded.peer(), new Call.RoleResponse(response.run(), response.id(), response.sender(), rewrite.apply(type.cast(response.result())), response.faultyAgents())) : message;
-}
+  private static <T extends RoleResult> UnaryOperator<Message> rewriteResults(
+      Class<T> type, Function<T, RoleResult> rewrite) {
+    return message ->
+        message instanceof Message.Forwarded forwarded
+                && forwarded.call() instanceof Call.RoleResponse response
+                && type.isInstance(response.result())
+            ? new Message.Forwarded(
+                forwarded.peer(),
+                new Call.RoleResponse(
+                    response.run(),
+                    response.id(),
+                    response.sender(),
+                    rewrite.apply(type.cast(response.result())),
+                    response.faultyAgents()))
+            : message;
+  }
 
-/** Leaves only the stand-ins and ten enrolled homes a choice. */
+  /** Leaves only the stand-ins and ten enrolled homes a choice. */
   private void scheduleInflexiblePlans() {
     Simulation simulation = audited.simulation;
     simulation
