@@ -109,7 +109,7 @@ public record Acceptance(
                     reasons.entrySet().stream()
                         .map(entry -> new Exclusion(entry.getKey(), entry.getValue()))
                         .toList(),
-                    terms.carryOver().filter(unused -> submitted.startsAfter(fixedSecond))))),
+                    terms.carryOver().filter(unused -> fixedSecond > 0 || submitted.isPartial())))),
         elapsedRefusal,
         ambiguity.or(() -> conflict));
   }

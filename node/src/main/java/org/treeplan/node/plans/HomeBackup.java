@@ -56,7 +56,7 @@ public record HomeBackup(
                 fixedSecond,
                 Optional.of(served),
                 List.of(),
-                terms.carryOver().filter(unused -> own.startSecond() > fixedSecond))),
+                terms.carryOver().filter(unused -> served.getEndSecond() > 0))),
         new byte[0]);
   }
 

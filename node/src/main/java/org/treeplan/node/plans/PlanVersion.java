@@ -96,17 +96,17 @@ public final class PlanVersion {
     PlanCurve carried =
         terms.carryOver().map(carryOver -> carryOver.applyTo(own, startSecond)).orElse(own);
     Continuation continuation = terms.continuation();
-    int second = findStepStart(planIndex, continuation.fixedSecond(), slotSeconds);
-    if (startSecond > second && continuation.carryOver().isPresent()) {
-      PlanCurve omitted = continuation.instruction().orElse(own).crop(0, startSecond);
-      PlanCurve changed =
-          terms.carryOver().orElseThrow().applyChanges(omitted, continuation.carryOver().get());
-      return continueCurve(omitted.splice(second, changed), startSecond, carried);
-    }
-    return continuation
-        .instruction()
-        .map(earlier -> continueCurve(earlier, Math.max(startSecond, second), carried))
-        .orElse(carried);
+    int takeoverSecond =
+        Math.max(startSecond, findStepStart(planIndex, continuation.fixedSecond(), slotSeconds));
+    PlanCurve earlier =
+        continuation.instruction().orElseGet(() -> own.crop(0, startSecond)).crop(0, takeoverSecond);
+    return continueCurve(
+        continuation
+            .carryOver()
+            .map(accepted -> terms.carryOver().orElseThrow().applyChanges(earlier, accepted))
+            .orElse(earlier),
+        takeoverSecond,
+        carried);
   }
 
   /**

@@ -125,12 +125,7 @@ public record Submission(PlanSet plans, List<Annotation> annotations) {
 
   /** Returns whether a plan omits the start of the day. */
   public boolean isPartial() {
-    return startsAfter(0);
-  }
-
-  boolean startsAfter(int second) {
-    return annotations.stream()
-        .anyMatch(annotation -> annotation.startSecond() > Math.max(0, second));
+    return annotations.stream().anyMatch(annotation -> annotation.startSecond() > 0);
   }
 
   /** Returns this submission with {@code instruction} in the time that each plan has omitted. */

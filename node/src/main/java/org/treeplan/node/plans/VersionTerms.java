@@ -97,8 +97,7 @@ public record VersionTerms(
    * @param acceptedMillis the host's time at the check
    * @param fixedSecond the plans apply from their step that contains it
    * @param instruction applies until then; empty for a date's first plans
-   * @param carryOver at the check, if a plan starts later. Until then, the instruction follows its
-   *     changes
+   * @param carryOver at the check. Until the plans apply, the instruction follows its later changes. Empty if they apply from midnight
    */
   public record Continuation(
       long acceptedMillis,

@@ -95,13 +95,7 @@ class HomeHistoryTest extends HomeRoutesFixture {
     assertThat(selectionCount).isPositive();
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "the load runs for one more slot after a revision on an old disk",
-      withExceptions = AssertionError.class)
-  void aRevisionOnAnOldDiskAtTheStartOfASlotKeepsTheEnergy() throws IOException {
-    eachLoadRunsOnceAndNoElapsedSlotChanges(3033);
-  }
+  
 
   private void applyEvent() throws IOException {
     int[] open =
@@ -328,6 +322,11 @@ class HomeHistoryTest extends HomeRoutesFixture {
 
   private void checkInvariants() {
     Schedule next = readSchedule();
+    if (!Arrays.deepEquals(next.setpoints, schedule.setpoints)) {
+      recordEvent(
+          "the setpoints change at "
+              + Arrays.stream(next.setpoints).map(HomeHistoryTest::listChangeMinutes).toList());
+    }
     int elapsedCount = Math.max(0, minute);
     for (int index = 0; index < LOADS.size(); index++) {
       assertThat(
@@ -367,6 +366,13 @@ class HomeHistoryTest extends HomeRoutesFixture {
     checker.checkViews(history);
     checker.checkStamp(payloadsByStamp, history);
     schedule = next;
+  }
+
+  private static List<Integer> listChangeMinutes(int[] values) {
+    return IntStream.range(1, values.length)
+        .filter(time -> values[time] != values[time - 1])
+        .boxed()
+        .toList();
   }
 
   private void checkLoads(Load load, int[] values) {

@@ -49,7 +49,8 @@ abstract class HomeRoutesFixture {
 
   final HostApiTest.ScriptedHost host = new HostApiTest.ScriptedHost();
   private final NavigableMap<LocalDate, TestRounds> ledgers = new TreeMap<>();
-  final TestRounds ledger = getLedger(TODAY.date());
+  private final RestartableApi routes = new RestartableApi();
+ final TestRounds ledger = getLedger(TODAY.date());
   final TestRounds nextLedger = getLedger(TOMORROW.date());
   @TempDir Path directory;
   Instant now;
@@ -63,7 +64,8 @@ abstract class HomeRoutesFixture {
   @BeforeEach
   void startServer() throws IOException {
     setHour(-10);
-    startHost();
+ startHost();
+ server = new TestServer(routes);
   }
 
   @AfterEach
@@ -73,7 +75,7 @@ abstract class HomeRoutesFixture {
   }
 
   void restartHost() throws IOException {
-    stopServer();
+ rounds.close();
     startHost();
   }
 
@@ -89,7 +91,7 @@ abstract class HomeRoutesFixture {
             () -> Instant.now().plus(host.ledgerClockOffset).plus(localClockError));
     homePlans = new HomePlans(config, store, rounds, new DeviceStore(directory.resolve("devices")));
     api = new HostApi(config, host, homePlans, new SignInRoute("", directory));
-    server = new TestServer(api);
+    routes.setApi(api);
   }
 
   final TestRounds getLedger(LocalDate date) {
@@ -143,7 +145,7 @@ abstract class HomeRoutesFixture {
 
   /** Starts a disconnected process on a copy of {@code disk}. */
   void replaceDisk(Path disk) throws IOException {
-    stopServer();
+ rounds.close();
     DurableFiles.deleteRecursively(directory.resolve("plans"));
     DurableFiles.deleteRecursively(directory.resolve("rounds"));
     DurableFiles.deleteRecursively(directory.resolve("devices"));

@@ -50,8 +50,7 @@ class InstructionRoutesTest extends HomeRoutesFixture {
         .isEqualTo(1);
     assertThat(getInstruction(TODAY).get("plan_index")).isEqualTo(confirmed.get("plan_index"));
     assertThat(getInstruction(TODAY).get("default").asBoolean()).isFalse();
-    stopServer();
-    startServer();
+    restartHost();
     setHour(13);
     sendRequest("DELETE", "opt-out/" + TODAY.date(), "");
 
@@ -138,8 +137,7 @@ class InstructionRoutesTest extends HomeRoutesFixture {
       putPlans(TODAY, -1, hour, hour + 1);
       ledger.openRun().countPlan(1);
     }
-    stopServer();
-    startServer();
+    restartHost();
 
     assertThat(sendRequest("PUT", "opt-out/" + TODAY.date(), "").get("opted_out").asBoolean())
         .isTrue();
