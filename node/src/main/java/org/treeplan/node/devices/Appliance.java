@@ -1,11 +1,11 @@
 package org.treeplan.node.devices;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.OptBoolean;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.time.LocalTime;
 import java.time.ZoneId;
-import java.util.Collections;
 import java.util.List;
 import org.treeplan.core.calendar.Horizon;
 import org.treeplan.core.plan.PlanSet;
@@ -15,7 +15,7 @@ import org.treeplan.core.validation.Arguments;
 public record Appliance(
     Integer powerWatts,
     Duration duration,
-    @JsonFormat(pattern = WeeklyWindow.TIME_PATTERN) LocalTime from,
+    @JsonFormat(pattern = WeeklyWindow.TIME_PATTERN, lenient = OptBoolean.FALSE) LocalTime from,
     @JsonFormat(pattern = WeeklyWindow.TIME_PATTERN) LocalTime until,
     List<Integer> weekdays)
     implements DeviceDescription {
@@ -49,10 +49,7 @@ public record Appliance(
   public List<Session> listSessions(LocalDate date, ZoneId zone) {
     return new WeeklyWindow(weekdays, from, until)
             .findSession(date, zone, computeWattMinutes())
-            .map(
-                run ->
-                    run.withEnd(
-                        Collections.max(List.of(run.end(), run.computeEarliestEnd(powerWatts)))))
+            .map(run -> run.withTimeFor(powerWatts))
             .stream()
             .toList();
   }

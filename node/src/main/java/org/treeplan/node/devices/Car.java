@@ -1,6 +1,7 @@
 package org.treeplan.node.devices;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.OptBoolean;
 import java.time.LocalDate;
 import java.time.LocalTime;
 import java.time.ZoneId;
@@ -22,7 +23,7 @@ public record Car(Integer maxPowerWatts, Integer minPowerWatts, List<WeeklySessi
   /** When the car is usually plugged in, and what it then needs. */
   public record WeeklySession(
       List<Integer> weekdays,
-      @JsonFormat(pattern = WeeklyWindow.TIME_PATTERN) LocalTime from,
+      @JsonFormat(pattern = WeeklyWindow.TIME_PATTERN, lenient = OptBoolean.FALSE) LocalTime from,
       @JsonFormat(pattern = WeeklyWindow.TIME_PATTERN) LocalTime until,
       Double energyKwh) {
     public WeeklySession {

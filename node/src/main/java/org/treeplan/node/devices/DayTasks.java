@@ -6,6 +6,7 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -25,7 +26,14 @@ import org.treeplan.core.devices.Task;
  */
 public record DayTasks(
     DeliveryDay day, List<String> setpointNames, List<Task> tasks, int[] baseWatts) {
-  public static DayTasks create(HomeDevices home, DeliveryDay day) {
+  /** Reads the energy that a device has been told to draw in a period. */
+  public interface Deliveries {
+    long sumWattMinutes(Device device, Instant from, Instant to);
+  }
+
+  /** {@code now} is the whole minute from which plans can change. */
+  public static DayTasks create(
+      HomeDevices home, DeliveryDay day, Instant now, Deliveries deliveries) {
     Horizon horizon = createHorizon(day);
     int[] slotWatts = Horizon.fitValues(home.computeBaseWatts(day), horizon.mapToDaySlots());
     int[] baseWatts =
@@ -57,7 +65,7 @@ public record DayTasks(
         }
       } else {
         for (Session session : device.listSessions(day.date(), day.timeZone())) {
-          createTask(names.size(), device.description(), session, horizon).ifPresent(tasks::add);
+          createTask(names.size(), device, session, horizon, now, deliveries).ifPresent(tasks::add);
         }
         device.findSetpointName().ifPresent(names::add);
       }
@@ -95,7 +103,13 @@ public record DayTasks(
   }
 
   private static Optional<Task> createTask(
-      int index, DeviceDescription description, Session session, Horizon horizon) {
+      int index,
+      Device device,
+      Session session,
+      Horizon horizon,
+      Instant now,
+      Deliveries deliveries) {
+    DeviceDescription description = device.description();
     DeliveryDay day = horizon.day();
     int maxWatts = description.computeMaxWatts();
     int start = toMinute(day, session.start());
@@ -103,9 +117,9 @@ public record DayTasks(
     long wattMinutes = session.wattMinutes();
     if (start < 0) {
       var previous = new DeliveryDay(day.date().minusDays(1), day.timeZone(), day.slotSeconds());
-      int nightEnd = toMinute(day, createHorizon(previous).getEnd());
-      wattMinutes -= (long) maxWatts * (nightEnd - start);
-      start = nightEnd;
+      Instant nightEnd = createHorizon(previous).getEnd();
+      start = toMinute(day, nightEnd);
+      wattMinutes = start < end ? computeRest(device, session, nightEnd, now, deliveries) : 0;
     }
     if (wattMinutes <= 0
         || start >= end
@@ -126,6 +140,21 @@ public record DayTasks(
             minWatts,
             maxWatts,
             session.event() == DeviceEvent.Type.CHARGE_NOW ? EnergyTask.Mode.IMMEDIATE : mode));
+  }
+
+  /** Returns the energy that earlier dates can no longer deliver by {@code nightEnd}. */
+  private static long computeRest(
+      Device device, Session session, Instant nightEnd, Instant now, Deliveries deliveries) {
+    Instant first =
+        Collections.min(List.of(nightEnd, Collections.max(List.of(session.start(), now))));
+    long delivered = deliveries.sumWattMinutes(device, session.start(), first);
+    long capacity =
+        device.description().computeMaxWatts() * Duration.between(first, nightEnd).toMinutes();
+    long rest = session.wattMinutes() - delivered - capacity;
+    if (device.description() instanceof Appliance) {
+      return rest > 0 && delivered == 0 ? session.wattMinutes() : 0;
+    }
+    return rest;
   }
 
   private static Horizon createHorizon(DeliveryDay day) {

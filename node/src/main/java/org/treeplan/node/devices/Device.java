@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.treeplan.protocol.runtime.RefusedException;
 
 /**
  * A described device and its recent events. Each event ends the session of the one before, and adds
@@ -21,6 +22,7 @@ import java.util.stream.Stream;
  * plugged_in   until the departure                            the stated or regular energy
  * charge_now   until it has run, or the current one's end     the stated or lacking energy, at once
  * finished     until the current one's end                    nothing
+ * skip         until the current or next one's end            nothing
  * unplugged    one minute, so that later ones stay            nothing
  * </pre>
  *
@@ -77,10 +79,11 @@ public record Device(
         description instanceof Car
             || (description instanceof Appliance
                 && (event.type() == DeviceEvent.Type.FINISHED
+                    || event.type() == DeviceEvent.Type.SKIP
                     || event.equals(DeviceEvent.of(DeviceEvent.Type.CHARGE_NOW))));
     if (!isApplicable) {
       throw new IllegalArgumentException(
-          "%s takes no such event; an ev takes all, and a shiftable device finished and charge_now without energy_kwh"
+          "%s takes no such event; an ev takes all, and a shiftable device finished, skip and charge_now without energy_kwh"
               .formatted(name));
     }
     Optional<Session> current =
@@ -90,8 +93,9 @@ public record Device(
           case PLUGGED_IN -> createPluggedSession(event, now, zone, current);
           case CHARGE_NOW ->
               Optional.of(createImmediateSession(event, now, zone, current, dispatches));
-          case FINISHED ->
-              current.map(session -> new Session(now, session.end(), 0, DeviceEvent.Type.FINISHED));
+          case FINISHED, SKIP ->
+              Optional.of(
+                  new Session(now, requireCurrentSession(event, current).end(), 0, event.type()));
           case UNPLUGGED ->
               Optional.of(new Session(now, now.plusSeconds(60), 0, DeviceEvent.Type.UNPLUGGED));
         };
@@ -108,14 +112,15 @@ public record Device(
         description instanceof Appliance
             && event.type() == DeviceEvent.Type.CHARGE_NOW
             && LocalDate.ofInstant(session.start(), zone).equals(LocalDate.ofInstant(now, zone));
-    return session.contains(now) || session.event() == DeviceEvent.Type.PLUGGED_IN || startsEarly;
+    return event.type() == DeviceEvent.Type.SKIP
+        || session.contains(now)
+        || session.event() == DeviceEvent.Type.PLUGGED_IN
+        || startsEarly;
   }
 
-  /**
-   * Returns the device with {@code other}. A run that has no departure gets the time that it now
-   * needs.
-   */
-  Device withDescription(DeviceDescription other, Instant now) {
+  /** Returns the device with {@code other}, which also applies to the latest event's session. */
+  Device withDescription(DeviceDescription other, Instant now, ZoneId zone) {
+    var changed = new Device(name, number, other, now, List.of());
     return new Device(
         name,
         number,
@@ -124,34 +129,38 @@ public record Device(
         eventSessions.stream()
             .map(
                 session ->
-                    session.event() == DeviceEvent.Type.CHARGE_NOW && session.contains(now)
-                        ? session.withEnd(
-                            Collections.max(
-                                List.of(
-                                    session.end(),
-                                    session.computeEarliestEnd(other.computeMaxWatts()))))
-                        : session)
+                    session.end().isAfter(now) ? changed.adaptSession(session, now, zone) : session)
             .toList());
+  }
+
+  /** An immediate run gets the time that it needs, and a plug-in what it has not stated. */
+  private Session adaptSession(Session session, Instant now, ZoneId zone) {
+    return session.event() == DeviceEvent.Type.CHARGE_NOW
+        ? session.withTimeFor(description.computeMaxWatts())
+        : findRegularSession(Collections.min(List.of(session.start(), now)), zone)
+            .map(regular -> session.withRegularSession(regular, now))
+            .orElse(session);
   }
 
   /** Empty if a bare event only repeats what is known, as after a charger has reconnected. */
   private Optional<Session> createPluggedSession(
       DeviceEvent event, Instant now, ZoneId zone, Optional<Session> current) {
-    if (event.equals(DeviceEvent.of(DeviceEvent.Type.PLUGGED_IN))
-        && current
-            .map(Session::event)
-            .filter(type -> type != DeviceEvent.Type.UNPLUGGED)
-            .isPresent()) {
+    Optional<Session> plugged =
+        current.filter(
+            session -> session.event() != null && session.event() != DeviceEvent.Type.UNPLUGGED);
+    if (event.equals(DeviceEvent.of(DeviceEvent.Type.PLUGGED_IN)) && plugged.isPresent()) {
       return Optional.empty();
     }
+    // A new departure continues the session of a car that is known to be there.
+    Optional<Session> continued = plugged.filter(unused -> event.energyKwh() == null);
     Optional<Session> stated =
-        current
-            .filter(session -> session.event() == DeviceEvent.Type.PLUGGED_IN)
+        continued
+            .or(() -> plugged.filter(session -> session.event() == DeviceEvent.Type.PLUGGED_IN))
             .or(() -> findRegularSession(now, zone));
     Instant start =
         event.departure() == null
             ? stated.map(Session::start).filter(now::isBefore).orElse(now)
-            : now;
+            : continued.map(Session::start).filter(now::isAfter).orElse(now);
     Instant end =
         event.departure() == null
             ? requireSession(stated, "departure").end()
@@ -168,7 +177,14 @@ public record Device(
         event.energyKwh() == null
             ? requireSession(stated, "energy_kwh").wattMinutes()
             : Session.toWattMinutes(event.energyKwh());
-    return Optional.of(new Session(start, end, wattMinutes, DeviceEvent.Type.PLUGGED_IN));
+    return Optional.of(
+        new Session(
+            start,
+            end,
+            wattMinutes,
+            DeviceEvent.Type.PLUGGED_IN,
+            event.energyKwh() == null && stated.orElseThrow().followsDescribedEnergy(),
+            event.departure() == null && stated.orElseThrow().followsDescribedEnd()));
   }
 
   private Session createImmediateSession(
@@ -196,19 +212,17 @@ public record Device(
     } else {
       wattMinutes = requireSession(findRegularSession(now, zone), "energy_kwh").wattMinutes();
     }
-    var session =
-        new Session(
-            now, current.map(Session::end).orElse(now), wattMinutes, DeviceEvent.Type.CHARGE_NOW);
-    return session.withEnd(
-        Collections.max(
-            List.of(session.end(), session.computeEarliestEnd(description.computeMaxWatts()))));
+    return new Session(
+            now, current.map(Session::end).orElse(now), wattMinutes, DeviceEvent.Type.CHARGE_NOW)
+        .withTimeFor(description.computeMaxWatts());
   }
 
   private Device addSession(Session added, Instant now) {
     Stream<Session> earlier =
         eventSessions.stream()
             .skip(Math.max(0, eventSessions.size() + 1 - MAX_EVENT_COUNT))
-            .filter(session -> session.start().isBefore(now))
+            .filter(
+                session -> session.start().isBefore(now) && !session.start().equals(added.start()))
             .filter(session -> session.end().isAfter(now.minus(EVENT_RETENTION)))
             .map(session -> session.end().isAfter(now) ? session.withEnd(now) : session);
     return new Device(
@@ -235,6 +249,18 @@ public record Device(
 
   private static Optional<Session> findUnended(List<Session> sessions, Instant now) {
     return sessions.stream().filter(session -> session.end().isAfter(now)).findFirst();
+  }
+
+  /** A late report cannot be told from an early one, so only {@code skip} cancels the next run. */
+  private Session requireCurrentSession(DeviceEvent event, Optional<Session> current) {
+    return current.orElseThrow(
+        () ->
+            new RefusedException(
+                RefusedException.Reason.CONFLICT,
+                event.type() == DeviceEvent.Type.SKIP
+                    ? name + " has no session by the end of tomorrow"
+                    : name
+                        + " has no current session; send the event skip to cancel the next one"));
   }
 
   private Session requireSession(Optional<Session> session, String fieldName) {

@@ -29,10 +29,14 @@ public sealed interface DeviceDescription permits Car, Appliance, HeatPump, Base
   /** Throws an {@code INVALID} refusal that names the field and the cause. */
   static DeviceDescription parse(byte[] json) {
     List<String> types = List.of("ev", "shiftable", "heat_pump", "base_load");
+    JsonNode fields = Json.parse(json, JsonNode.class);
     Reason.INVALID.require(
-        types.contains(Json.parse(json, JsonNode.class).path("type").asText()),
-        "type: expected one of %s",
-        types);
+        types.contains(fields.path("type").asText()), "type: expected one of %s", types);
+    for (String name : List.of("duration", "max_pause")) {
+      // The mapper would read a number as seconds.
+      Reason.INVALID.require(
+          !fields.path(name).isNumber(), "%s: expected an ISO 8601 duration, such as PT2H", name);
+    }
     return Json.parse(json, DeviceDescription.class);
   }
 }

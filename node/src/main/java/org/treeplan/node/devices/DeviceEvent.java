@@ -13,7 +13,7 @@ import org.treeplan.core.validation.Arguments;
  */
 public record DeviceEvent(
     Type type, @Nullable Double energyKwh, @Nullable OffsetDateTime departure) {
-  /** An appliance takes only the last two. */
+  /** An appliance takes only the last three. */
   public enum Type {
     @JsonProperty("plugged_in")
     PLUGGED_IN,
@@ -21,6 +21,8 @@ public record DeviceEvent(
     UNPLUGGED,
     @JsonProperty("finished")
     FINISHED,
+    @JsonProperty("skip")
+    SKIP,
     @JsonProperty("charge_now")
     CHARGE_NOW
   }

@@ -2,6 +2,7 @@ package org.treeplan.node.devices;
 
 import java.time.Instant;
 import java.time.LocalDate;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -34,7 +35,8 @@ public record HomeDevices(
   }
 
   /** Adds or changes a device. One that keeps its type keeps its setpoint and its events. */
-  public HomeDevices withDescription(String name, DeviceDescription description, Instant now) {
+  public HomeDevices withDescription(
+      String name, DeviceDescription description, Instant now, ZoneId zone) {
     if (!name.matches("[a-z0-9][a-z0-9_-]{0,31}")) {
       throw new IllegalArgumentException(
           "the name must have 1 to 32 of the characters a-z, 0-9, _ and -, and start with a letter or digit");
@@ -49,7 +51,7 @@ public record HomeDevices(
         "the number of devices", withoutDevice(name).devices.size() + 1L, 1, MAX_DEVICE_COUNT);
     Device device =
         known
-            .map(earlier -> earlier.withDescription(description, now))
+            .map(earlier -> earlier.withDescription(description, now, zone))
             .orElseGet(() -> new Device(name, nextNumber, description, now, List.of()));
     boolean takesNumber = known.isEmpty() && device.findSetpointName().isPresent();
     return new HomeDevices(nextNumber + (takesNumber ? 1 : 0), devices, forecasts)

@@ -2,6 +2,8 @@ package org.treeplan.node.devices;
 
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
+import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
@@ -9,11 +11,23 @@ import org.jspecify.annotations.Nullable;
  * Energy that a device needs between two whole minutes.
  *
  * @param event that has created it; null for a regular session of the description
+ * @param followsDescribedEnergy whether a plug-in has left the energy to the description
+ * @param followsDescribedEnd the same for the departure
  */
 public record Session(
-    Instant start, Instant end, long wattMinutes, DeviceEvent.@Nullable Type event) {
+    Instant start,
+    Instant end,
+    long wattMinutes,
+    DeviceEvent.@Nullable Type event,
+    boolean followsDescribedEnergy,
+    boolean followsDescribedEnd) {
+
   private static final double WATT_MINUTES_PER_KWH = 60_000;
   private static final int MAX_KWH = 100_000;
+
+  Session(Instant start, Instant end, long wattMinutes, DeviceEvent.@Nullable Type event) {
+    this(start, end, wattMinutes, event, event == null, event == null);
+  }
 
   static long toWattMinutes(double energyKwh) {
     if (!(energyKwh > 0 && energyKwh <= MAX_KWH)) {
@@ -50,11 +64,28 @@ public record Session(
   }
 
   Session withEnd(Instant other) {
-    return new Session(start, other, wattMinutes, event);
+    return new Session(
+        start, other, wattMinutes, event, followsDescribedEnergy, followsDescribedEnd);
   }
 
-  /** Returns when {@code watts} from the start have delivered the energy. */
-  Instant computeEarliestEnd(int watts) {
-    return start.plus(Duration.ofMinutes((wattMinutes + watts - 1) / watts));
+  /** Returns this plug-in with the values of {@code regular} that its event has not stated. */
+  Session withRegularSession(Session regular, Instant now) {
+    return new Session(
+        followsDescribedEnd && start.isAfter(now)
+            ? Collections.max(List.of(now, regular.start))
+            : start,
+        followsDescribedEnd ? regular.end : end,
+        followsDescribedEnergy ? regular.wattMinutes : wattMinutes,
+        event,
+        followsDescribedEnergy,
+        followsDescribedEnd);
+  }
+
+  /**
+   * Returns this session, extended until {@code watts} from the start have delivered its energy.
+   */
+  Session withTimeFor(int watts) {
+    Instant earliestEnd = start.plus(Duration.ofMinutes((wattMinutes + watts - 1) / watts));
+    return end.isBefore(earliestEnd) ? withEnd(earliestEnd) : this;
   }
 }

@@ -56,16 +56,19 @@ public final class DeviceControl {
     return describeDevice(requireDevice(getHome(agent), name), listSlots(agent), schedule.getNow());
   }
 
-  /** Revises the plans from the next whole minute. Refused while today has explicit plans. */
+  /**
+   * Revises the plans from the next whole minute. Refused while explicit plans control the device.
+   */
   public void applyEvent(AgentConfig agent, String name, DeviceEvent event) throws IOException {
     changeDevices(
         agent,
         home -> {
           Device device = requireDevice(home, name);
+          Optional<LocalDate> explicitDate = planner.findExplicitDate(agent, device);
           Reason.CONFLICT.require(
-              !planner.hasExplicitPlans(agent, schedule.getToday()),
+              explicitDate.isEmpty(),
               "the plans that were submitted for %s take precedence over events; revise those",
-              schedule.getToday());
+              explicitDate.map(LocalDate::toString).orElse(""));
           return home.withDevice(
               device.applyEvent(
                   event,
@@ -79,7 +82,8 @@ public final class DeviceControl {
     changeDevices(
         agent,
         home -> {
-          HomeDevices changed = home.withDescription(name, description, planner.getRevisionStart());
+          HomeDevices changed =
+              home.withDescription(name, description, planner.getRevisionStart(), getZone());
           changed.requirePowerLimit(
               schedule.createDay(schedule.getToday()), agent.powerLimitWatts());
           return changed;

@@ -4,12 +4,14 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.time.ZoneId;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
@@ -18,6 +20,7 @@ import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.core.devices.CandidateGenerator;
 import org.treeplan.node.config.AgentConfig;
 import org.treeplan.node.devices.DayTasks;
+import org.treeplan.node.devices.Device;
 import org.treeplan.node.devices.DeviceStore;
 import org.treeplan.node.devices.Dispatch;
 import org.treeplan.node.devices.HomeDevices;
@@ -48,8 +51,26 @@ record DevicePlanner(PlanEditor editor, HomeSchedule schedule, DeviceStore devic
     return schedule.getNow().plus(REVISION_LEAD).truncatedTo(ChronoUnit.MINUTES).plusSeconds(60);
   }
 
+  /** Returns today if it has explicit plans, or yesterday if its plans still run {@code device}. */
+  Optional<LocalDate> findExplicitDate(AgentConfig agent, Device device) {
+    LocalDate today = schedule.getToday();
+    if (hasExplicitPlans(agent, today)) {
+      return Optional.of(today);
+    }
+    Instant now = getRevisionStart();
+    return Optional.of(today.minusDays(1))
+        .filter(yesterday -> hasExplicitPlans(agent, yesterday))
+        .flatMap(yesterday -> schedule.findPlan(agent, schedule.createDay(yesterday)))
+        .filter(
+            plan ->
+                listDispatches(plan.streamSlots().toList(), device.findSetpointName().orElse(""))
+                    .stream()
+                    .anyMatch(run -> run.end().isAfter(now)))
+        .map(plan -> plan.getDay().date());
+  }
+
   /** Returns whether the member has submitted plans for {@code date}. */
-  boolean hasExplicitPlans(AgentConfig agent, LocalDate date) {
+  private boolean hasExplicitPlans(AgentConfig agent, LocalDate date) {
     return schedule.store().listLatest(agent.number(), date.toString()).stream()
         .anyMatch(version -> version.getTerms().source().taskDigest() == 0);
   }
@@ -64,9 +85,10 @@ record DevicePlanner(PlanEditor editor, HomeSchedule schedule, DeviceStore devic
       if (home.isEmpty()) {
         return;
       }
+      Instant now = getRevisionStart();
       var drafts = new TreeMap<LocalDate, Draft>();
       for (LocalDate date : listDates(agent, laterDate)) {
-        findDraft(agent, home.get(), schedule.createDay(date))
+        findDraft(agent, home.get(), schedule.createDay(date), now)
             .ifPresent(draft -> drafts.put(date, draft));
       }
       var refusals = new ArrayList<RefusedException>();
@@ -124,11 +146,22 @@ record DevicePlanner(PlanEditor editor, HomeSchedule schedule, DeviceStore devic
     return dates;
   }
 
+  private long sumWattMinutes(AgentConfig agent, Device device, Instant from, Instant to) {
+    ZoneId zone = schedule.cluster().timeZone();
+    Collection<Slot> slots =
+        schedule.listSlots(agent, LocalDate.ofInstant(from, zone), LocalDate.ofInstant(to, zone));
+    return Dispatch.sumWattMinutes(
+        listDispatches(slots, device.findSetpointName().orElseThrow()), from, to);
+  }
+
   /** Empty if the date needs no new plans. */
-  private Optional<Draft> findDraft(AgentConfig agent, HomeDevices home, DeliveryDay day) {
+  private Optional<Draft> findDraft(
+      AgentConfig agent, HomeDevices home, DeliveryDay day, Instant now) {
     LocalDate date = day.date();
-    DayTasks tasks = DayTasks.create(home, day);
-    int nowMinute = tasks.toIndex(getRevisionStart());
+    DayTasks tasks =
+        DayTasks.create(
+            home, day, now, (device, from, to) -> sumWattMinutes(agent, device, from, to));
+    int nowMinute = tasks.toIndex(now);
     if (nowMinute == tasks.baseWatts().length || hasExplicitPlans(agent, date)) {
       return Optional.empty();
     }
@@ -197,7 +230,7 @@ record DevicePlanner(PlanEditor editor, HomeSchedule schedule, DeviceStore devic
         Stream.concat(
                 draft.tasks().setpointNames().stream(),
                 current.stream()
-                    .flatMap(plan -> plan.curve().setpoints().stream())
+                    .flatMap(plan -> plan.curve().omitIdleLoads(Set.of()).setpoints().stream())
                     .map(Setpoint::name)
                     .filter(Setpoint::isDeferrable))
             .distinct()

@@ -97,6 +97,28 @@ record HomeSchedule(ClusterConfig cluster, HostQueries host, PlanStore store, Ro
     return slots.values();
   }
 
+  /** Returns the curve of {@code plan} without what the next date's instruction has replaced. */
+  PlanCurve getFollowedCurve(AgentConfig agent, DayPlan plan) {
+    AdjacentDates dates = plan.eligibility().dates();
+    try {
+      return dates
+          .next()
+          .filter(unused -> !plan.curve().setpoints().isEmpty())
+          .flatMap(unused -> findPlan(agent, createDay(dates.day().date().plusDays(1))))
+          .map(
+              next ->
+                  plan.curve()
+                      .withNextDate(
+                          next.curve(),
+                          FollowedPlan.getDaySeconds(dates.day()),
+                          dates.nightSeconds()))
+          .orElse(plan.curve());
+    } catch (RefusedException unreadable) {
+      LOG.debug("Cannot read the date after {}", dates.day().date(), unreadable);
+      return plan.curve();
+    }
+  }
+
   /** Returns what new plans for {@code day} continue. */
   FollowedPlan findFollowedPlan(AgentConfig agent, DeliveryDay day) {
     if (hasEnded(day)) {
@@ -176,11 +198,13 @@ record HomeSchedule(ClusterConfig cluster, HostQueries host, PlanStore store, Ro
     PlanCurve curve =
         isServed
             ? served.curve().orElse(candidate)
-            : PlanVersion.continueCurve(
-                served.curve().orElseGet(() -> getRest(previous)),
-                version.findStepStart(
-                    index, served.curve().isPresent() ? nowSecond : firstSecond, slotSeconds),
-                candidate);
+            : version.omitDeletedDevices(
+                index,
+                PlanVersion.continueCurve(
+                    served.curve().orElseGet(() -> getRest(previous)),
+                    version.findStepStart(
+                        index, served.curve().isPresent() ? nowSecond : firstSecond, slotSeconds),
+                    candidate));
     return Optional.of(
         new DayPlan(
             agent.number(), instruction, round, eligibility, index, curve, exclusions, nowSecond));

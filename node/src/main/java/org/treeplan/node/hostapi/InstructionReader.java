@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.node.config.AgentConfig;
+import org.treeplan.node.plans.PlanCurve;
 import org.treeplan.protocol.host.Instruction;
 import org.treeplan.protocol.host.KnownRound;
 import org.treeplan.protocol.host.KnownRound.Confirmation;
@@ -110,9 +111,16 @@ public final class InstructionReader {
     Instruction instruction = plan.instruction();
     Optional<KnownRound> round = plan.round();
     Optional<Confirmation> confirmation = round.map(KnownRound::confirmation);
+    PlanCurve curve = schedule.getFollowedCurve(agent, plan);
+    boolean isReplaced =
+        curve.findPowerDifference(plan.curve(), plan.nowSecond(), curve.getEndSecond()).isPresent();
     return new InstructionView(
         agent.id(),
-        instruction.source().name().toLowerCase(Locale.ROOT),
+        (isReplaced && instruction.source() == Instruction.Source.SELECTION
+                ? Instruction.Source.NEAREST
+                : instruction.source())
+            .name()
+            .toLowerCase(Locale.ROOT),
         confirmation.map(Confirmation::timeMillis).map(Instant::ofEpochMilli).orElse(null),
         round.map(KnownRound::runId).orElse(null),
         round.flatMap(known -> known.findRoundNumber(agent.number())).orElse(null),
@@ -120,6 +128,6 @@ public final class InstructionReader {
         round.flatMap(known -> known.findToken(agent.number())).isPresent()
             ? HostSelections.formatKind(instruction.countedAs())
             : null,
-        SelectedPlan.describe(plan, schedule.store()));
+        SelectedPlan.describe(plan, curve, schedule.store()));
   }
 }

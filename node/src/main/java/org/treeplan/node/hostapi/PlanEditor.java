@@ -291,17 +291,28 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
             ? OptOut.PERSISTENT
             : OptOut.NONE;
     // Plans that are sent again have not been planned around the latest night.
-    Optional<PlanVersion> known =
+    Optional<PlanVersion> same =
         latest.stream()
-            .filter(version -> version.isRestored() || keepsMeaning(version, options.overlap()))
+            .filter(version -> version.isRestored() || !isReplacedByPreviousDate(version))
             .filter(version -> !version.isImported())
             .filter(version -> version.getTerms().source().digest() == digest)
             .reduce((reserved, current) -> isReserved ? reserved : current);
+    Optional<PlanVersion> known =
+        same.filter(version -> version.isRestored() || keepsMeaning(version, options.overlap()));
     Optional<DayPlan> previous = schedule.findPreviousPlan(agent, day);
     CarryOver carryOver =
         known
             .flatMap(version -> version.getTerms().carryOver())
-            .orElseGet(() -> createCarryOver(agent, day, previous, filled, options.overlap()));
+            .orElseGet(
+                () -> {
+                  CarryOver created =
+                      createCarryOver(agent, day, previous, filled, options.overlap());
+                  return same.filter(unused -> options.overlap() != Overlap.ADD)
+                      .filter(version -> version.getTerms().source().overlap() == Overlap.REPLACE)
+                      .flatMap(version -> version.getTerms().carryOver())
+                      .map(created::withIncludedNight)
+                      .orElse(created);
+                });
     var source =
         new VersionTerms.Source(
             known
@@ -331,8 +342,8 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
         previous.flatMap(
             plan -> new CountedVersionFinder(schedule, agent, day).findCountedVersion(draft, plan));
     if (counted.isEmpty()
-        && known.filter(same -> isReplacedByNextDate(agent, day, same)).isEmpty()
-        && known.filter(same -> isRepetition(same, options, isReserved)).isPresent()) {
+        && known.filter(version -> isReplacedByNextDate(agent, day, version)).isEmpty()
+        && known.filter(version -> isRepetition(version, options, isReserved)).isPresent()) {
       return known
           .orElseThrow()
           .withTerms(
@@ -419,9 +430,11 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
   /** Returns whether the same plans with {@code overlap} mean what they did for {@code known}. */
   private static boolean keepsMeaning(PlanVersion known, Overlap overlap) {
     Overlap earlier = known.getTerms().source().overlap();
-    return earlier != Overlap.REPLACE
-        && (overlap == earlier || overlap == Overlap.UNSTATED)
-        && known.getTerms().carryOver().filter(CarryOver::isReplaced).isEmpty();
+    return earlier != Overlap.REPLACE && (overlap == earlier || overlap == Overlap.UNSTATED);
+  }
+
+  private static boolean isReplacedByPreviousDate(PlanVersion version) {
+    return version.getTerms().carryOver().filter(CarryOver::isReplaced).isPresent();
   }
 
   private boolean isReplacedByNextDate(AgentConfig agent, DeliveryDay day, PlanVersion version) {

@@ -11,6 +11,7 @@ import java.util.concurrent.TimeUnit;
 import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.node.config.AgentConfig;
 import org.treeplan.node.http.Requests;
+import org.treeplan.node.plans.FollowedPlan;
 import org.treeplan.node.plans.Overlap;
 import org.treeplan.node.plans.PlanVersion;
 import org.treeplan.node.plans.Submission;
@@ -57,9 +58,14 @@ final class PlanRoutes {
                 .orElse(PlanEditor.IncludedNight.UNSTATED),
             0,
             0);
+    FollowedPlan followed = schedule.findFollowedPlan(agent, day);
+    boolean isRolling = options.ignoresElapsed() && options.overlap() == Overlap.REPLACE;
     Submission submission =
         parser.parseSubmission(
-            context, body, schedule.findFollowedPlan(agent, day), agent.powerLimitWatts());
+            context,
+            body,
+            isRolling ? followed.withRollingPlans(schedule.getNow()) : followed,
+            agent.powerLimitWatts());
     context.future(
         () -> {
           if (!pendingBytes.tryAcquire(byteCount)) {

@@ -53,8 +53,8 @@ public record SelectedPlan(
         version.map(stored -> stored.getCurve(index, slotSeconds)).orElse(PlanCurve.EMPTY));
   }
 
-  /** Describes the plan to follow. */
-  static SelectedPlan describe(DayPlan plan, PlanStore store) {
+  /** Describes the plan to follow, with the values of {@code curve}. */
+  static SelectedPlan describe(DayPlan plan, PlanCurve curve, PlanStore store) {
     return create(
         store.hasNewerPlans(
             plan.agent(), plan.getDay().date().toString(), plan.getVersion().getPlans()),
@@ -62,8 +62,8 @@ public record SelectedPlan(
         plan.planIndex(),
         plan.getStart(),
         plan.getSlotSeconds(),
-        plan.computeWatts(),
-        plan.curve());
+        curve.power().computeSlotMeans(plan.getSlotSeconds()),
+        curve);
   }
 
   private static SelectedPlan create(

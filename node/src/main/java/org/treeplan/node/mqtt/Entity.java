@@ -39,6 +39,7 @@ enum Entity {
 
   // The key of a button is the type of its event.
   CHARGE_NOW("button", "Start now", false, Map.of()),
+  SKIP("button", "Skip", false, Map.of()),
   FINISHED("button", "Finished", false, Map.of()),
   PLUGGED_IN("button", "Plugged in", false, Map.of()),
   UNPLUGGED("button", "Unplugged", false, Map.of());

@@ -286,9 +286,16 @@ public record Acceptance(
                 || reasons.size() == submitted.plans().getPlanCount());
   }
 
+  /** A planner that answers for the elapsed time is a rolling one, and sends the next date next. */
   private Optional<String> findConflict(PlanVersion draft, int index) {
     return dates
-        .findConflict(draft, index)
+        .findAmbiguity(draft, index)
+        .or(() -> dates.findConflict(draft, index))
+        .or(
+            () ->
+                dates
+                    .findPartialReplacement(draft, index)
+                    .filter(unused -> comparedSecond != IGNORES_ELAPSED))
         .or(() -> instruction.flatMap(served -> dates.findReplacedNight(draft, index, served)));
   }
 

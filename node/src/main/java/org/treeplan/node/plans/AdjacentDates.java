@@ -2,6 +2,7 @@ package org.treeplan.node.plans;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -24,8 +25,7 @@ public record AdjacentDates(
   public record NextPlan(PlanVersion version, int planIndex) {}
 
   /** One candidate's runs of a device and the other date's, in seconds of the later date. */
-  private record SharedDevice(
-      String name, StepSeries earlier, StepSeries later, Overlap overlap, boolean outlastsNight) {}
+  private record SharedDevice(String name, StepSeries earlier, StepSeries later, Overlap overlap) {}
 
   /** Returns the part of a curve of {@code day} that the next date shares. */
   public PlanCurve extractNight(PlanCurve curve) {
@@ -35,29 +35,73 @@ public record AdjacentDates(
 
   /** Returns why a candidate cannot run beside an adjacent date's instruction. */
   Optional<String> findConflict(PlanVersion version, int planIndex) {
-    return Stream.concat(
-            listPreviousDevices(version, planIndex).stream()
-                .flatMap(device -> describeConflict(device, day, "previous").stream()),
-            listNextDevices(version, planIndex).stream()
-                .flatMap(device -> describeConflict(device, getNextDay(), "next").stream()))
-        .findFirst()
-        .or(() -> findCutRun(version, planIndex));
+    return findSharedDevice(version, planIndex, AdjacentDates::describeCollision)
+        .or(() -> findCutRun(version, planIndex).filter(unused -> !isReplacing(version)));
   }
 
-  /** The next date's plans end this date's setpoints, which must not stop a run halfway. */
-  private Optional<String> findCutRun(PlanVersion version, int planIndex) {
-    if (next.isEmpty() || version.getTerms().source().overlap() == Overlap.REPLACE) {
+  /**
+   * Returns why a submission must state its overlap. A later switch between its candidates moves a
+   * load, so it is never ambiguous.
+   */
+  Optional<String> findAmbiguity(PlanVersion version, int planIndex) {
+    return findSharedDevice(version, planIndex, AdjacentDates::describeAmbiguity);
+  }
+
+  /** Returns why a replacement, which ends with the night, would leave a part of a run. */
+  Optional<String> findPartialReplacement(PlanVersion version, int planIndex) {
+    if (next.isEmpty() || !isReplacing(version)) {
       return Optional.empty();
     }
     int end = FollowedPlan.getDaySeconds(day) + nightSeconds;
     PlanCurve own = version.getSubmitted().getStatedSetpoints(planIndex);
-    PlanCurve later =
-        next.get().version().getSubmitted().getStatedSetpoints(next.get().planIndex());
     return own.streamNames()
         .filter(Setpoint::isDeferrable)
-        .filter(name -> StepSeries.isRunning(own.getSeries(name).getValue(end - 1)))
-        .filter(name -> StepSeries.isRunning(own.getSeries(name).getValue(end)))
-        .filter(name -> !StepSeries.isRunning(later.getSeries(name).getValue(nightSeconds)))
+        .filter(name -> getNextSeries(name).runsAcross(nightSeconds))
+        .filter(
+            name ->
+                own.getSeries(name).getValue(end - 1) == 0
+                    || own.getSeries(name).getValue(end) == 0)
+        .findFirst()
+        .map(
+            name ->
+                "the plans for %s run %s past %s, where a replacement ends; first remove that run from them"
+                    .formatted(getNextDay().date(), name, FollowedPlan.describeSlot(day, end)))
+        .or(() -> findCutRun(version, planIndex));
+  }
+
+  private Optional<String> findSharedDevice(
+      PlanVersion version,
+      int planIndex,
+      BiFunction<SharedDevice, DeliveryDay, Optional<String>> describeDevice) {
+    return Stream.concat(
+            listPreviousDevices(version, planIndex).stream()
+                .flatMap(device -> describeDevice.apply(device, day).stream()),
+            listNextDevices(version, planIndex).stream()
+                .flatMap(device -> describeDevice.apply(device, getNextDay()).stream()))
+        .findFirst();
+  }
+
+  private static boolean isReplacing(PlanVersion version) {
+    return version.getTerms().source().overlap() == Overlap.REPLACE;
+  }
+
+  private StepSeries getNextSeries(String name) {
+    return next.map(plan -> plan.version().getSubmitted().getStatedSetpoints(plan.planIndex()))
+        .orElse(PlanCurve.EMPTY)
+        .getSeries(name);
+  }
+
+  /** The next date's plans end this date's setpoints, which must not stop a run halfway. */
+  private Optional<String> findCutRun(PlanVersion version, int planIndex) {
+    if (next.isEmpty()) {
+      return Optional.empty();
+    }
+    int end = FollowedPlan.getDaySeconds(day) + nightSeconds;
+    PlanCurve own = version.getSubmitted().getStatedSetpoints(planIndex);
+    return own.streamNames()
+        .filter(Setpoint::isDeferrable)
+        .filter(name -> own.getSeries(name).runsAcross(end))
+        .filter(name -> !StepSeries.isRunning(getNextSeries(name).getValue(nightSeconds)))
         .findFirst()
         .map(
             name ->
@@ -216,51 +260,47 @@ public record AdjacentDates(
                                   : stored.omitReplacedOwn(name, submitted))
                       .orElse(submitted)
                       .crop(start, nightSeconds);
-              boolean outlastsNight =
-                  StepSeries.isRunning(
-                      own.getValue(nightSeconds - 1) * plan.getSeries(name).getValue(nightSeconds));
               return overlap == Overlap.ADD
-                  ? new SharedDevice(name, earlier, own, overlap, outlastsNight)
+                  ? new SharedDevice(name, earlier, own, overlap)
                   : new SharedDevice(
-                      name,
-                      earlier.removeRuns(submitted),
-                      own.removeRuns(earlier),
-                      overlap,
-                      outlastsNight);
+                      name, earlier.removeRuns(submitted), own.removeRuns(earlier), overlap);
             })
         .toList();
   }
 
-  private static Optional<String> describeConflict(
-      SharedDevice device, DeliveryDay laterDay, String otherDate) {
+  private static Optional<String> describeCollision(SharedDevice device, DeliveryDay laterDay) {
+    return device
+        .earlier()
+        .combine(device.later(), (first, second) -> first * second)
+        .listRuns()
+        .stream()
+        .findFirst()
+        .filter(unused -> device.overlap() != Overlap.REPLACE)
+        .map(
+            both ->
+                "the plans for %s and %s both run %s in %s; move one run, or submit with overlap=replace"
+                    .formatted(
+                        laterDay.date().minusDays(1),
+                        laterDay.date(),
+                        device.name(),
+                        describeStart(laterDay, both)));
+  }
+
+  private static Optional<String> describeAmbiguity(SharedDevice device, DeliveryDay laterDay) {
     List<StepSeries> earlier = device.earlier().listRuns();
     List<StepSeries> later = device.later().listRuns();
-    if (device.overlap() == Overlap.REPLACE || earlier.isEmpty() || later.isEmpty()) {
+    if (device.overlap() != Overlap.UNSTATED || earlier.isEmpty() || later.isEmpty()) {
       return Optional.empty();
     }
-    if (device.overlap() == Overlap.ADD) {
-      return device
-          .earlier()
-          .combine(device.later(), (first, second) -> first * second)
-          .listRuns()
-          .stream()
-          .findFirst()
-          .map(
-              both ->
-                  "it runs %s in %s, as does the %s date's instruction; move that run, or submit with overlap=replace"
-                      .formatted(device.name(), describeStart(laterDay, both), otherDate));
-    }
     return Optional.of(
-        "%s runs from %s by %s and from %s by %s; %s, or submit with overlap=add for a second run"
+        ("%s runs from %s by the plans for %s and from %s by those for %s; submit with"
+                + " overlap=replace to move the run, or submit with overlap=add for a second run")
             .formatted(
                 device.name(),
                 describeStart(laterDay, earlier.get(0)),
-                "the plans for " + laterDay.date().minusDays(1),
+                laterDay.date().minusDays(1),
                 describeStart(laterDay, later.get(0)),
-                "those for " + laterDay.date(),
-                device.outlastsNight() && otherDate.equals("next")
-                    ? "to move the run, which outlasts the night, first remove it from that date"
-                    : "submit with overlap=replace to move the run"));
+                laterDay.date()));
   }
 
   private static String describeStart(DeliveryDay day, StepSeries run) {

@@ -53,6 +53,21 @@ public record CarryOver(
         isReplaced);
   }
 
+  /** Returns this carry-over for the plans of {@code earlier}, whose power has an older night. */
+  public CarryOver withIncludedNight(CarryOver earlier) {
+    return new CarryOver(
+        PlanCurve.create(
+            StepSeries.EMPTY,
+            earlier.included.streamNames(),
+            name -> earlier.omitReplaced(earlier.included, name)),
+        night,
+        earlier.addedWatts,
+        powerLimitWatts,
+        replacedNight,
+        replacedOwn,
+        isReplaced);
+  }
+
   /** Returns the coverage of the night's runs that this date has replaced. */
   public PlanCurve findReplacedRuns() {
     return selectRuns(

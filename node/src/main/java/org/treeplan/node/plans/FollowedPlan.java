@@ -1,6 +1,8 @@
 package org.treeplan.node.plans;
 
 import java.math.BigDecimal;
+import java.time.Duration;
+import java.time.Instant;
 import java.time.OffsetDateTime;
 import org.treeplan.core.calendar.DeliveryDay;
 
@@ -9,8 +11,23 @@ import org.treeplan.core.calendar.DeliveryDay;
  *
  * @param curve on a day without plans, the rest of the previous day's instruction
  * @param nowSecond since the start of {@code day}; negative before it
+ * @param acceptsRollingDay whether a plan of 24 hours stands for {@code day} despite a clock change
  */
-public record FollowedPlan(DeliveryDay day, PlanCurve curve, int nowSecond) {
+public record FollowedPlan(
+    DeliveryDay day, PlanCurve curve, int nowSecond, boolean acceptsRollingDay) {
+  public FollowedPlan(DeliveryDay day, PlanCurve curve, int nowSecond) {
+    this(day, curve, nowSecond, false);
+  }
+
+  /**
+   * Returns this for a rolling optimizer at {@code now}. Around midnight, its 24 hours count from
+   * now and do not follow the wall clock, and its next results will cover the rest of a long day.
+   */
+  public FollowedPlan withRollingPlans(Instant now) {
+    return new FollowedPlan(
+        day, curve, nowSecond, Duration.between(day.getStart(), now).abs().toMinutes() < 120);
+  }
+
   public static FollowedPlan createEmpty(DeliveryDay day) {
     return new FollowedPlan(day, PlanCurve.EMPTY, -1);
   }

@@ -213,6 +213,7 @@ public final class JsonPlans {
     if (duration.equals(Duration.ofDays(1))
         && !durationText.matches("P1DT[1-9].*")
         && day.hasTransition()
+        && !followed.acceptsRollingDay()
         && start.equals(day.getStart())) {
       throw timeline.createMismatchError(
           "ignore the daylight saving time transition (send the day's own hours, or 25 hours or more)",

@@ -4,6 +4,7 @@ import java.math.BigInteger;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -19,7 +20,7 @@ public record PlanCurve(StepSeries power, List<Setpoint> setpoints) {
   public static final PlanCurve EMPTY = new PlanCurve(StepSeries.EMPTY, List.of());
 
   /** The first instant at which two curves differ, in the power or in the setpoint {@code name}. */
-  record Difference(int second, String name, double value, double otherValue) {}
+  public record Difference(int second, String name, double value, double otherValue) {}
 
   public PlanCurve {
     setpoints =
@@ -164,6 +165,50 @@ public record PlanCurve(StepSeries power, List<Setpoint> setpoints) {
         .min(Comparator.comparingInt(Difference::second));
   }
 
+  /**
+   * Returns this curve without the runs that {@code next} has moved or cancelled, so that no client
+   * follows both. Any other setpoint takes the value of {@code next}.
+   *
+   * @param next the instruction from {@code midnightSecond} on, in seconds since then
+   * @param nightSeconds the power loses those runs for this long
+   */
+  public PlanCurve withNextDate(PlanCurve next, int midnightSecond, int nightSeconds) {
+    PlanCurve followed =
+        create(
+            power,
+            streamNames(),
+            name -> {
+              boolean isDeferrable = Setpoint.isDeferrable(name);
+              return getSeries(name)
+                  .combine(
+                      next.getSeries(name).shift(midnightSecond),
+                      (own, later) ->
+                          Double.isNaN(own) || Double.isNaN(later) || (isDeferrable && own == 0)
+                              ? own
+                              : later);
+            });
+    StepSeries change =
+        followed
+            .shiftDeferrableLoads(0)
+            .sumLoads()
+            .addScaled(shiftDeferrableLoads(0).sumLoads(), -1)
+            .crop(0, Math.min(getEndSecond(), midnightSecond + nightSeconds));
+    return new PlanCurve(power.addScaled(change, 1), followed.setpoints);
+  }
+
+  /** Returns this curve without the deferrable loads that never run, except {@code keptNames}. */
+  public PlanCurve omitIdleLoads(Set<String> keptNames) {
+    return create(
+        power,
+        streamNames()
+            .filter(
+                name ->
+                    keptNames.contains(name)
+                        || !Setpoint.isDeferrable(name)
+                        || !getSeries(name).listRuns().isEmpty()),
+        this::getSeries);
+  }
+
   /** Returns only the setpoints of deferrable loads, {@code seconds} later. */
   public PlanCurve shiftDeferrableLoads(int seconds) {
     return create(
@@ -172,7 +217,7 @@ public record PlanCurve(StepSeries power, List<Setpoint> setpoints) {
         name -> getSeries(name).shift(seconds));
   }
 
-  Optional<Difference> findPowerDifference(PlanCurve other, int fromSecond, int toSecond) {
+  public Optional<Difference> findPowerDifference(PlanCurve other, int fromSecond, int toSecond) {
     return findDifference("the power", power, other.power, fromSecond, toSecond);
   }
 

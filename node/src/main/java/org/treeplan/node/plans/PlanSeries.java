@@ -3,6 +3,8 @@ package org.treeplan.node.plans;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.function.IntToDoubleFunction;
@@ -16,7 +18,8 @@ import org.treeplan.node.series.Timeline;
 /**
  * The power of one plan over its whole period.
  *
- * @param timeline has steps with row index -1 where the plan omits the start of {@code day}
+ * @param timeline has steps with row index -1 where the plan omits the start or the end of {@code
+ *     day}
  * @param rows the submitted steps, including those that {@code timeline} omits
  * @param startSecond the plan omits the time before it
  */
@@ -39,6 +42,10 @@ record PlanSeries(
     long rowsSecond = Duration.between(day.getStart(), rows.getStart()).toSeconds();
     Timeline padded =
         rowsSecond > 0 && followed.canStartAt(rowsSecond) ? rows.padSteps(day.getStart()) : rows;
+    if (followed.acceptsRollingDay()
+        && !rows.getEnd().isBefore(day.getStart().plus(Duration.ofDays(1)))) {
+      padded = padded.padStepsUntil(new Horizon(day, 0).getEnd());
+    }
     Timeline.ValueReader reader =
         (row, stepSeconds) -> row < 0 ? 0 : wattsReader.readValue(row, stepSeconds);
     padded.resampleValues(day, Resampling.MEAN, reader);
@@ -112,13 +119,15 @@ record PlanSeries(
     if (isPower && length == rows.getStepCount()) {
       return Optional.of(readSteps((row, stepSeconds) -> getValue.applyAsDouble(row)));
     }
-    Instant dayEnd = new Horizon(day, 0).getEnd();
+    Instant dayEnd = Collections.min(List.of(new Horizon(day, 0).getEnd(), rows.getEnd()));
     Instant end = rows.getStart().plusSeconds((long) length * day.slotSeconds());
     long planSeconds = Duration.between(rows.getStart(), rows.getEnd()).toSeconds();
     long rowsSecond = Duration.between(day.getStart(), rows.getStart()).toSeconds();
     if (end.isBefore(dayEnd)
         || end.isAfter(rows.getEnd())
-        || (!isPower && planSeconds < FollowedPlan.getDaySeconds(day))) {
+        || (!isPower
+            && planSeconds
+                < Math.min(FollowedPlan.getDaySeconds(day), Duration.ofDays(1).toSeconds()))) {
       return Optional.empty();
     }
     if (length == rows.getStepCount() && !end.equals(rows.getEnd())) {

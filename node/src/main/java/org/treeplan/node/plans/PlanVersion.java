@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.node.plans.VersionTerms.Continuation;
@@ -99,7 +100,10 @@ public final class PlanVersion {
     int takeoverSecond =
         Math.max(startSecond, findStepStart(planIndex, continuation.fixedSecond(), slotSeconds));
     PlanCurve earlier =
-        continuation.instruction().orElseGet(() -> own.crop(0, startSecond)).crop(0, takeoverSecond);
+        continuation
+            .instruction()
+            .orElseGet(() -> own.crop(0, startSecond))
+            .crop(0, takeoverSecond);
     return continueCurve(
         continuation
             .carryOver()
@@ -131,6 +135,14 @@ public final class PlanVersion {
   /** Returns {@code plan} with the values that {@code served} has before {@code second}. */
   public static PlanCurve continueCurve(PlanCurve served, int second, PlanCurve plan) {
     return served.splice(Math.min(second, served.getEndSecond()), plan);
+  }
+
+  /** Generated plans name every device that exists, so any other that never runs is deleted. */
+  public PlanCurve omitDeletedDevices(int planIndex, PlanCurve instruction) {
+    return terms.source().taskDigest() == 0
+        ? instruction
+        : instruction.omitIdleLoads(
+            submitted.getStatedSetpoints(planIndex).streamNames().collect(Collectors.toSet()));
   }
 
   /** Returns the start of a candidate's step that contains {@code second}, within its slot. */

@@ -171,6 +171,11 @@ public record StepSeries(int[] startSeconds, double[] values) {
         .reduce(this, (rest, run) -> rest.addScaled(run, -1));
   }
 
+  /** Returns whether a run has begun before {@code second} and goes on. */
+  boolean runsAcross(int second) {
+    return isRunning(getValue(second - 1)) && isRunning(getValue(second));
+  }
+
   static boolean isRunning(double value) {
     return value != 0 && !Double.isNaN(value);
   }

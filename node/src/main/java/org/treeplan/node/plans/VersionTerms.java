@@ -97,7 +97,8 @@ public record VersionTerms(
    * @param acceptedMillis the host's time at the check
    * @param fixedSecond the plans apply from their step that contains it
    * @param instruction applies until then; empty for a date's first plans
-   * @param carryOver at the check. Until the plans apply, the instruction follows its later changes. Empty if they apply from midnight
+   * @param carryOver at the check. Until the plans apply, the instruction follows its later
+   *     changes. Empty if they apply from midnight
    */
   public record Continuation(
       long acceptedMillis,

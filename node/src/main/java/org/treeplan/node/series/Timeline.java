@@ -133,6 +133,16 @@ public final class Timeline {
     return new Timeline(List.copyOf(padded), hasExplicitEnds);
   }
 
+  /** Adds steps with row index -1 after the last, until {@code end} or later. */
+  public Timeline padStepsUntil(Instant end) {
+    Duration length = steps.get(steps.size() - 1).getLength();
+    Deque<Step> padded = new ArrayDeque<>(steps);
+    while (padded.getLast().end.isBefore(end) && length.toSeconds() > 0) {
+      padded.addLast(createStep(-1, padded.getLast().end, length));
+    }
+    return new Timeline(List.copyOf(padded), hasExplicitEnds);
+  }
+
   /** Returns the dates in {@code zone} from the first step to the last. */
   List<LocalDate> listDates(ZoneId zone) {
     return LocalDate.ofInstant(getStart(), zone)

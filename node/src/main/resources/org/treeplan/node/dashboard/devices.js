@@ -8,6 +8,7 @@ const SESSION_NOTES = {
   plugged_in: "It is plugged in.",
   charge_now: "You asked for an immediate start.",
   finished: "You reported that it has finished.",
+  skip: "You asked to skip this run.",
   unplugged: "It is unplugged.",
 };
 /** A change applies from the next whole minute that is at least 3 s away. */
@@ -55,6 +56,13 @@ function listDevicePeriods({ description, planned_dispatches: dispatches, power_
   return pauses.length === 0 && dispatches.length > 0 ? ["No pause is planned"] : pauses;
 }
 
+/** A run that has yet to start can be skipped, but cannot have finished. */
+function listDeviceEvents({ description, session: need }, status) {
+  const isUpcoming = Date.parse(need?.start) - Date.parse(status.time) > MAX_REVISION_DELAY_MILLIS;
+  return Object.entries(DEVICE_EVENTS[description.type] ?? {})
+    .map((event) => (isUpcoming && event[0] === "finished" ? ["skip", "Skip next run"] : event));
+}
+
 function createDeviceButton(action, value, label, name) {
   const button = createElement("button", { type: "button", className: "secondary", value, ariaLabel: `${label}: ${name}` }, label);
   button.dataset.action = action;
@@ -70,7 +78,7 @@ function createDeviceCard(device, status) {
     createElement("p", { className: "failure" }, ...(shortfallKwh > 0 ? [`${formatEnergy(shortfallKwh)} of that are not planned.`] : [])),
     createElement("ul", {}, ...createList(listDevicePeriods(device, status))),
     createElement("div", { className: "controls" },
-      ...Object.entries(DEVICE_EVENTS[device.description.type] ?? {})
+      ...listDeviceEvents(device, status)
         .map(([type, label]) => createDeviceButton("reportEvent", `${device.name} ${type}`, label, device.name)),
       createDeviceButton("editDevice", device.name, "Edit", device.name)),
     createElement("p", { role: "status" },

@@ -200,7 +200,7 @@ paths:
     post:
       operationId: postDeviceEvent
       summary: Report an event, which revises the plans from the next minute
-      description: 409 while today has plans that the member has submitted.
+      description: 409 while today has plans that the member has submitted, and for finished or skip without a session.
       parameters:
         - $ref: "#/components/parameters/Agent"
         - $ref: "#/components/parameters/DeviceName"
@@ -514,7 +514,7 @@ components:
           properties:
             type: {type: string, enum: [base_load]}
             daily_kwh: {type: number, description: Scales the standard profile. A home without a base_load has 8.}
-    DeviceEventType: {type: string, enum: [plugged_in, unplugged, finished, charge_now]}
+    DeviceEventType: {type: string, enum: [plugged_in, unplugged, finished, skip, charge_now]}
     DeviceEvent:
       type: object
       required: [type]

@@ -13,7 +13,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.node.devices.Dispatch;
 import org.treeplan.node.http.Json;
 
@@ -57,6 +56,7 @@ class DevicesTest extends HomeRoutesFixture {
           7400                   | 100000                      | power_limit_watts
           1400                   | 7401                        | min_power_watts is 7401
           '18:00'                | '18:00:30'                  | sessions[0].from: expected a time of day
+          '18:00'                | '24:00'                     | sessions[0].from: expected a time of day
           'from':'18:00',        | ``                          | from is missing
           'from'                 | 'weekdays':[0],'from'       | weekdays is 0
           'from'                 | 'weekday':1,'from'          | unknown field
@@ -74,7 +74,6 @@ class DevicesTest extends HomeRoutesFixture {
   }
 
   @Test
-  @ExpectedToFail("each deleted device keeps a setpoint of zeros in that date's plans")
   void devicesThatNeverRanLeaveNoSetpoints() throws IOException {
     setHour(1);
     putDevice("car", CAR);
@@ -97,6 +96,9 @@ class DevicesTest extends HomeRoutesFixture {
         .contains("60 minutes");
     assertThat(sendRefused(400, "POST", "devices/boiler/events", "{'type':'unplugged'}"))
         .contains("no such event");
+    assertThat(sendRefused(400, "PUT", "devices/boiler", BOILER.replace("'PT2H'", "120")))
+        .contains("duration");
+    sendRefused(400, "POST", "devices/boiler/events", "{'type':2}");
     sendRefused(404, "POST", "devices/car/events", "{'type':'unplugged'}");
     for (String method : List.of("GET", "PUT", "DELETE")) {
       assertThat(
@@ -199,6 +201,78 @@ class DevicesTest extends HomeRoutesFixture {
   }
 
   @Test
+  void anEditAppliesToWhatAPlugInHasNotStated() throws IOException {
+    setHour(17);
+    putDevice("car", CAR);
+    postEvent("{'type':'plugged_in'}");
+    setHour(17.5);
+
+    putDevice("car", CAR.replace("07:00", "23:00").replace("22.2", "25"));
+    assertThat(sumKwh(18, 23)).isBetween(25.0, 25.13);
+
+    postEvent("{'type':'plugged_in','energy_kwh':5}");
+    JsonNode car = putDevice("car", CAR);
+    assertThat(sumKwh(17, 36)).isBetween(5.0, 5.13);
+    assertThat(car.at("/session/end").asText()).isEqualTo(toInstant(31).toString());
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {19, 23})
+  void aNewDepartureDoesNotRepeatTheEnergy(double hour) throws IOException {
+    setHour(18);
+    putDevice("car", CAR);
+    postEvent("{'type':'plugged_in','energy_kwh':20}");
+    setHour(hour);
+
+    postEvent("{'type':'plugged_in','departure':'%s'}".formatted(toInstant(30)));
+
+    assertThat(sumKwh(18, 36)).isBetween(20.0, 20.13);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"7400,1400,30", "1400,3700,38"})
+  void aLongSessionCountsWhatHasBeenDelivered(String firstWatts, String laterWatts, int hour)
+      throws IOException {
+    setHour(18);
+    putDevice("car", CAR.replace("7400", firstWatts).replace("22.2", "1"));
+    postEvent("{'type':'plugged_in','energy_kwh':60,'departure':'%s'}".formatted(toInstant(68)));
+    setHour(hour);
+    api.checkTime();
+
+    putDevice("car", CAR.replace("7400", laterWatts).replace("22.2", "1"));
+
+    setHour(48);
+    api.checkTime();
+    assertThat(sumKwh(18, 68)).isBetween(60.0, 60.2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {11.5, 13})
+  void aWindowFromYesterdayIsUsedAfterNoon(double hour) throws IOException {
+    setHour(hour);
+
+    putDevice("car", CAR.replace("07:00", "17:00"));
+    putDevice("boiler", BOILER.replace("22:00", "18:00").replace("10:00", "20:00"));
+
+    assertThat(sumKwh(0, 17)).isBetween(22.2, 22.33);
+    assertThat(Dispatch.sumWattMinutes(listDispatches(1, 0, 18), toInstant(0), toInstant(18)))
+        .isEqualTo(2000 * 120);
+  }
+
+  @Test
+  void onlySkipCancelsARunWhoseWindowHasYetToOpen() throws IOException {
+    setHour(8);
+    putDevice("boiler", BOILER);
+
+    assertThat(sendRefused(409, "POST", "devices/boiler/events", "{'type':'finished'}"))
+        .contains("skip");
+    assertThat(listDispatches(0, 0, 48)).hasSize(2);
+    sendRequest("POST", "devices/boiler/events", "{\"type\":\"skip\"}");
+
+    assertThat(listDispatches(0, 0, 48)).containsExactly(createDispatch(34, 36, 2000));
+  }
+
+  @Test
   void explicitPlansTakePrecedenceOnTheirDateOnly() throws IOException {
     setHour(-1);
     putDevice("boiler", BOILER);
@@ -211,6 +285,21 @@ class DevicesTest extends HomeRoutesFixture {
         .contains("precedence");
     assertThat(listDispatches(0, 0, 48))
         .containsExactly(createDispatch(5, 6, CAR_WATTS), createDispatch(34, 36, 1000));
+  }
+
+  @Test
+  void eventsAreRefusedWhileYesterdaysExplicitPlansRunTheDevice() throws IOException {
+    putDevice("car", CAR);
+    putPlans(TODAY, "?overlap=replace", -1, 26);
+    setHour(25);
+    api.checkTime();
+
+    assertThat(sendRefused(409, "POST", "devices/car/events", "{'type':'unplugged'}"))
+        .contains(TODAY.date() + " take precedence");
+
+    setHour(28);
+    postEvent("{'type':'charge_now','energy_kwh':10}");
+    assertThat(sumKwh(28, 30)).isBetween(10.0, 10.13);
   }
 
   @Test
@@ -340,7 +429,9 @@ class DevicesTest extends HomeRoutesFixture {
 
   private List<Dispatch> listDispatches(int device) {
     return DevicePlanner.listDispatches(
-        api.getInstructions().streamSlots(AGENT, TODAY.date(), TOMORROW.date()).toList(),
+        api.getInstructions()
+            .streamSlots(AGENT, TODAY.date(), TOMORROW.date().plusDays(1))
+            .toList(),
         "P_deferrable" + device);
   }
 

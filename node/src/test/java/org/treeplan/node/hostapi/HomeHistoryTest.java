@@ -17,10 +17,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.core.plan.Freeze;
 import org.treeplan.node.config.ClusterConfig;
@@ -94,8 +92,6 @@ class HomeHistoryTest extends HomeRoutesFixture {
 
     assertThat(selectionCount).isPositive();
   }
-
-  
 
   private void applyEvent() throws IOException {
     int[] open =

@@ -50,7 +50,7 @@ abstract class HomeRoutesFixture {
   final HostApiTest.ScriptedHost host = new HostApiTest.ScriptedHost();
   private final NavigableMap<LocalDate, TestRounds> ledgers = new TreeMap<>();
   private final RestartableApi routes = new RestartableApi();
- final TestRounds ledger = getLedger(TODAY.date());
+  final TestRounds ledger = getLedger(TODAY.date());
   final TestRounds nextLedger = getLedger(TOMORROW.date());
   @TempDir Path directory;
   Instant now;
@@ -64,8 +64,8 @@ abstract class HomeRoutesFixture {
   @BeforeEach
   void startServer() throws IOException {
     setHour(-10);
- startHost();
- server = new TestServer(routes);
+    startHost();
+    server = new TestServer(routes);
   }
 
   @AfterEach
@@ -75,7 +75,7 @@ abstract class HomeRoutesFixture {
   }
 
   void restartHost() throws IOException {
- rounds.close();
+    rounds.close();
     startHost();
   }
 
@@ -145,7 +145,7 @@ abstract class HomeRoutesFixture {
 
   /** Starts a disconnected process on a copy of {@code disk}. */
   void replaceDisk(Path disk) throws IOException {
- rounds.close();
+    rounds.close();
     DurableFiles.deleteRecursively(directory.resolve("plans"));
     DurableFiles.deleteRecursively(directory.resolve("rounds"));
     DurableFiles.deleteRecursively(directory.resolve("devices"));

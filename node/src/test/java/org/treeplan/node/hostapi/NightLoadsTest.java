@@ -646,12 +646,63 @@ class NightLoadsTest extends HomeRoutesFixture {
   }
 
   @Test
-  void noRefusalOffersToReplaceARunThatOutlastsTheNight() throws IOException {
+  void aReplacementLeavesNoPartOfARunThatOutlastsTheNight() throws IOException {
     submitPlans(200, TOMORROW, "", planCharge(TOMORROW, 0, DEVICE, 11, 12));
+    PlanBuilder moved = planCharge(TODAY, 0, DEVICE, 26, 27);
 
-    assertThat(submitRefused(TODAY, "", planCharge(TODAY, 0, DEVICE, 26, 27)))
-        .contains("first remove it")
-        .doesNotContain("overlap=replace");
+    assertThat(submitRefused(TODAY, REPLACE, moved)).contains("slot 144", "first remove");
+    assertChargingHours(35, 36);
+
+    submitPlans(200, TOMORROW, "", planCharge(TOMORROW, 0, DEVICE));
+    assertThat(submitRefused(TODAY, REPLACE, planToday(0, 40).addLoad(DEVICE, 35, 37, CAR_WATTS)))
+        .contains("slot 144", "plan its rest");
+    submitPlans(200, TODAY, REPLACE, moved);
+    assertChargingHours(26, 27);
+  }
+
+  @Test
+  void anInstructionLosesTheRunThatTheNextDateHasReplaced() throws IOException {
+    putPlans(TODAY, -1, 18, 26);
+    commitPlan(1);
+    putPlans(TOMORROW, -1, 2);
+    assertThat(getInstruction(TODAY).at("/payload/" + DEVICE + "/104").asInt())
+        .isEqualTo(CAR_WATTS);
+    assertThat(getSource(TODAY)).isEqualTo("selection");
+
+    putPlans(TOMORROW, REPLACE, -1, 5);
+
+    assertThat(getInstruction(TODAY).at("/payload/" + DEVICE))
+        .hasSize(144)
+        .allMatch(watts -> watts.asInt() == 0);
+    assertThat(getInstruction(TODAY).get("values")).allMatch(watts -> watts.asInt() == BASE_WATTS);
+    assertThat(getSource(TODAY)).isEqualTo("nearest");
+  }
+
+  @Test
+  void anOptOutMovesALoadIntoANightInWhichTheNextDateHasItsOwnRun() throws IOException {
+    putPlans(TODAY, -1, 26, 20);
+    commitPlan(1);
+    putPlans(TOMORROW, -1, 8);
+
+    setOptOut(TODAY, true);
+
+    assertChargingHours(26, 32);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {REPLACE, ""})
+  void replacingPlansThatArriveAgainKeepTheCarriedChangeOfAnotherDevice(String query)
+      throws IOException {
+    String boiler = "P_deferrable1";
+    submitPlans(200, TODAY, "", planCharge(TODAY, 0, DEVICE, 26).addLoad(boiler, 27, 28, 1000));
+    PlanBuilder next = planCharge(TOMORROW, 0, DEVICE, 5).addPower(3, 4, 1000);
+    submitPlans(200, TOMORROW, REPLACE, next);
+    submitPlans(200, TODAY, "", planToday(0, 36).addLoad(boiler, 0, 0, 0));
+    assertChargingHours(29);
+
+    submitPlans(200, TOMORROW, query, next);
+
+    assertChargingHours(29);
   }
 
   @Test

@@ -34,7 +34,8 @@ class PlannerRecipesTest extends HomeRoutesFixture {
     "2027-02-02,30,24",
     "2027-03-27,15,24",
     "2027-10-30,30,36",
-    "2027-03-27,10,30"
+    "2027-03-27,10,30",
+    "2027-10-30,15,24"
   })
   void aRollingOptimizerChargesTheCarOnceEachNight(LocalDate date, int stepMinutes, int hourCount)
       throws IOException {
@@ -63,8 +64,9 @@ class PlannerRecipesTest extends HomeRoutesFixture {
       }
       Instant end = first.getStart().plusSeconds(60L * endMinute);
       LocalDate today = LocalDate.ofInstant(now, ZONE);
-      for (LocalDate covered : today.datesUntil(LocalDate.ofInstant(end, ZONE)).toList()) {
-        putResults(covered, "?elapsed=ignore&overlap=replace", plan);
+      putResults(today, "?elapsed=ignore&overlap=replace", plan);
+      if (LocalDate.ofInstant(end, ZONE).isAfter(today.plusDays(1))) {
+        putResults(today.plusDays(1), "?elapsed=ignore&overlap=replace", plan);
       }
       if (minute % (24 * 60) == 14 * 60) {
         completeRun(today.plusDays(1), 0);
@@ -134,7 +136,14 @@ class PlannerRecipesTest extends HomeRoutesFixture {
   }
 
   @ParameterizedTest
-  @CsvSource({"2027-03-28,-0.5", "2027-03-28,0.5", "2027-10-31,1.5"})
+  @CsvSource({
+    "2027-03-28,-0.5",
+    "2027-03-28,0.5",
+    "2027-03-28,0",
+    "2027-10-31,0",
+    "2027-10-31,0.5",
+    "2027-10-31,1.5"
+  })
   void aRollingScheduleOf24HoursMayContainAClockChange(LocalDate date, double hour)
       throws IOException {
     var day = new DeliveryDay(date, ZONE, 900);
