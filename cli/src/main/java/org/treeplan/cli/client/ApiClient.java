@@ -113,6 +113,13 @@ public final class ApiClient {
     return new ApiClient(http, servers, otherToken);
   }
 
+  /** Like {@link #withToken}, and asks the server at {@code index}, modulo their count, first. */
+  public ApiClient withToken(String otherToken, int index) {
+    ApiClient client = withToken(otherToken);
+    client.preferredIndex = index;
+    return client;
+  }
+
   /** Percent-encodes {@code text} for use as one path segment or query value. */
   public static String encodeSegment(String text) {
     return URLEncoder.encode(text, StandardCharsets.UTF_8).replace("+", "%20");

@@ -18,15 +18,14 @@ import org.treeplan.node.tls.Tls;
 
 /** An API through which the driver controls a fleet or a machine, with the operator's token. */
 abstract class ControlApi implements HttpApi {
-  private final DeploymentDirectory deployment;
   private final String token;
 
-  ControlApi(DeploymentDirectory deployment) throws IOException {
-    this.deployment = deployment;
-    token = deployment.readOperatorConfig().token();
+  ControlApi(String token) {
+    this.token = token;
   }
 
-  final HttpServer startServer(Endpoint address) throws IOException {
+  final HttpServer startServer(DeploymentDirectory deployment, Endpoint address)
+      throws IOException {
     // Clients trust only the cluster's CA, and the history's also check the name. No host has this
     // peer number.
     Credentials credentials =
@@ -52,7 +51,7 @@ abstract class ControlApi implements HttpApi {
   }
 
   @Override
-  public final CompletableFuture<?> checkHealth() {
+  public CompletableFuture<?> checkHealth() {
     return CompletableFuture.completedFuture(Map.of("status", "ok"));
   }
 

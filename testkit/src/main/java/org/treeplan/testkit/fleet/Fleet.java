@@ -47,7 +47,7 @@ final class Fleet {
   }
 
   private final Path directory;
-  private final List<ApiClient> replicaClients;
+  private final ApiClient ledger;
   private final List<EventLoopScheduler> threads;
   private final Map<Integer, FleetHome> homesByIndex = new ConcurrentSkipListMap<>();
   private final Map<String, FleetHome> homesById = new ConcurrentHashMap<>();
@@ -57,15 +57,10 @@ final class Fleet {
    */
   private final ConcurrencyLimit enrollmentLimit = new ConcurrencyLimit(MIN_ENROLLMENT_COUNT);
 
-  /**
-   * Creates a fleet without homes.
-   *
-   * @param directory gets a subdirectory for each
-   * @param replicaClients take turns to enroll them
-   */
-  Fleet(Path directory, List<ApiClient> replicaClients, int threadCount) {
+  /** Creates a fleet without homes. {@code directory} gets a subdirectory for each. */
+  Fleet(Path directory, ApiClient ledger, int threadCount) {
     this.directory = directory;
-    this.replicaClients = replicaClients;
+    this.ledger = ledger;
     threads = Stream.generate(EventLoopScheduler::new).limit(threadCount).toList();
   }
 
@@ -117,11 +112,16 @@ final class Fleet {
   }
 
   /** Returns the hosts of the running homes, in the order of their indexes. */
-  List<HostRuntime> listHosts() {
+  List<HostRuntime> listRunningHomes() {
     return homesByIndex.values().stream().flatMap(home -> home.findHost().stream()).toList();
   }
 
-  FleetHome getHome(String agentId) {
+  /** Returns the host of a running home. */
+  HostRuntime getHome(String agentId) {
+    return getFleetHome(agentId).getHost();
+  }
+
+  FleetHome getFleetHome(String agentId) {
     return Optional.ofNullable(homesById.get(agentId))
         .orElseThrow(() -> FleetHome.createAbsenceError(agentId));
   }
@@ -139,11 +139,7 @@ final class Fleet {
       throws IOException, InterruptedException {
     String agentId = added.agent().id();
     ProcessDirectory homeDirectory = getHomeDirectory(agentId);
-    FleetEnrollment.joinCluster(
-        replicaClients.get(added.index() % replicaClients.size()),
-        added.agent(),
-        added.enrollmentToken(),
-        homeDirectory.getConfigDirectory());
+    FleetEnrollment.joinCluster(ledger, added, homeDirectory.getConfigDirectory());
     if (gatewayFile.isPresent() && Files.notExists(homeDirectory.getDataDirectory())) {
       Files.createDirectory(homeDirectory.getDataDirectory());
       Files.copy(gatewayFile.get(), getGatewayFile(homeDirectory));
@@ -159,7 +155,7 @@ final class Fleet {
 
   /** Makes the enrollment slow down when the gateways cannot keep up with the handshakes. */
   private void awaitConnections() throws InterruptedException {
-    while (listHosts().stream().filter(host -> !host.getQueries().isConnected()).count()
+    while (listRunningHomes().stream().filter(host -> !host.getQueries().isConnected()).count()
         > MAX_CONNECTING_COUNT) {
       Thread.sleep(CONNECTION_POLL_MILLIS);
     }

@@ -79,14 +79,15 @@ final class FleetApi extends ControlApi {
   private final AtomicInteger pendingRequestCount = new AtomicInteger();
   private volatile CompletableFuture<?> lastRequest = CompletableFuture.completedFuture(true);
 
-  FleetApi(Fleet fleet, DeploymentDirectory deployment) throws IOException {
-    super(deployment);
+  FleetApi(Fleet fleet, String token) {
+    super(token);
     this.fleet = fleet;
   }
 
   @Override
   public void registerRoutes(RoutesConfig routes) {
-    requireOperatorToken(routes, "/v1/runs/*", "/v1/faults/*", "/v1/fleet/*", "/v1/instructions/*");
+    requireOperatorToken(
+        routes, "/v1/runs/*", "/v1/faults/*", "/v1/fleet/*", "/v1/homes", "/v1/instructions/*");
     new HomeRoutes(fleet).registerRoutes(routes);
     routes.get(
         "/v1/runs/{id}/selections",
@@ -101,7 +102,23 @@ final class FleetApi extends ControlApi {
     return List.of(new HomeRoutes(fleet).createInstructionRoute());
   }
 
+  /** Fails until the enqueued requests are done, and every running home has reached the ledger. */
+  @Override
+  public CompletableFuture<?> checkHealth() {
+    Status status = describeStatus();
+    return status.isReady()
+        ? super.checkHealth()
+        : CompletableFuture.failedFuture(
+            new RefusedException(RefusedException.Reason.UNAVAILABLE, status.toString()));
+  }
+
   private void registerSetupRoutes(RoutesConfig routes) {
+    routes.post(
+        "/v1/homes",
+        context -> {
+          Fleet.NewHome home = Requests.readJson(context, Fleet.NewHome.class);
+          Requests.sendJson(context, CompletableFuture.supplyAsync(() -> addHome(home), executor));
+        });
     routes.post(
         "/v1/fleet/homes",
         context -> {
@@ -119,7 +136,7 @@ final class FleetApi extends ControlApi {
         "/v1/fleet/api-tokens",
         context ->
             context.json(
-                fleet.listHosts().stream()
+                fleet.listRunningHomes().stream()
                     .map(HostRuntime::getConfig)
                     .collect(Collectors.toMap(HostConfig::name, HostConfig::apiToken))));
   }
@@ -155,7 +172,7 @@ final class FleetApi extends ControlApi {
         context -> {
           LinkFaultInjector.Request request =
               Requests.readJson(context, LinkFaultInjector.Request.class);
-          fleet.listHosts().forEach(home -> home.getLinkFaults().replaceFaults(request));
+          fleet.listRunningHomes().forEach(home -> home.getLinkFaults().replaceFaults(request));
         });
     routes.put(
         "/v1/faults/outage",
@@ -163,6 +180,12 @@ final class FleetApi extends ControlApi {
           Outage outage = Requests.readJson(context, Outage.class);
           enqueueRequest(() -> fleet.setStoppedHomes(outage.agentIds()));
         });
+  }
+
+  /** Serves scripts that add single homes, without the queue. */
+  private Map<String, String> addHome(Fleet.NewHome home) {
+    runTask(() -> fleet.addHomes(List.of(home), 1));
+    return Map.of("api_token", fleet.getHome(home.agent().id()).getConfig().apiToken());
   }
 
   /** Runs {@code task} after the earlier ones, because it can outlast an HTTP request. */
@@ -188,7 +211,7 @@ final class FleetApi extends ControlApi {
       lastRequest.join();
     }
     int requestCount = pendingRequestCount.get();
-    List<HostRuntime> hosts = fleet.listHosts();
+    List<HostRuntime> hosts = fleet.listRunningHomes();
     return new Status(
         requestCount,
         hosts.size(),
@@ -201,9 +224,9 @@ final class FleetApi extends ControlApi {
 
   private void damageDevice(String agentId, DeviceFault fault) throws IOException {
     if (fault.defect() == DeviceFault.Defect.WRONG_SECRET) {
-      fleet.getHome(agentId).replaceSecret();
+      fleet.getFleetHome(agentId).replaceSecret();
     } else {
-      fleet.getHome(agentId).setOutputFault(fault.createDamage());
+      fleet.getFleetHome(agentId).setOutputFault(fault.createDamage());
     }
   }
 
@@ -211,7 +234,7 @@ final class FleetApi extends ControlApi {
   private CompletableFuture<HostSelections> fetchSelections(Context context) {
     String runId = context.pathParam("id");
     String round = context.queryParam("round");
-    List<HostRuntime> homes = fleet.listHosts();
+    List<HostRuntime> homes = fleet.listRunningHomes();
     if (homes.size() < fleet.listHomes().size()) {
       throw new RefusedException(
           RefusedException.Reason.UNAVAILABLE, "some homes of this fleet are stopped");
@@ -279,7 +302,7 @@ final class FleetApi extends ControlApi {
 
   private void replaceAgentFaults(AgentFaultInjector.Request request) {
     Set<String> offlineIds = Set.copyOf(Objects.requireNonNullElse(request.offline(), List.of()));
-    for (HostRuntime home : fleet.listHosts()) {
+    for (HostRuntime home : fleet.listRunningHomes()) {
       String id = home.getConfig().name();
       home.getAgentFaults()
           .replaceFaults(

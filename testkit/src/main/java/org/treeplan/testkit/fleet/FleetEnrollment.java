@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import org.treeplan.cli.client.ApiClient;
 import org.treeplan.cli.enroll.HomeEnrollment;
 import org.treeplan.node.config.Endpoint;
@@ -52,10 +51,11 @@ final class FleetEnrollment {
         .toList();
   }
 
-  /** Redeems {@code tokenText} and writes {@code configDirectory}, unless that is configured. */
-  static void joinCluster(
-      ApiClient ledger, HostSpec.Agent agent, @Nullable String tokenText, Path configDirectory)
+  /** Redeems the home's token and writes {@code configDirectory}, unless that is configured. */
+  static void joinCluster(ApiClient ledger, Fleet.NewHome home, Path configDirectory)
       throws IOException, InterruptedException {
+    HostSpec.Agent agent = home.agent();
+    String tokenText = home.enrollmentToken();
     if (Files.exists(configDirectory.resolve(HostConfig.FILE_NAME))) {
       return;
     }
@@ -74,7 +74,7 @@ final class FleetEnrollment {
             new int[0],
             Optional.empty());
     Retries.repeatRequest(
-        ledger.withToken(token.secret()),
+        ledger.withToken(token.secret(), home.index()),
         client -> enrollment.joinCluster(client, token.authority(), configDirectory));
   }
 }

@@ -3,6 +3,7 @@ package org.treeplan.testkit.fleet;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import org.treeplan.cli.client.ApiClient;
 import org.treeplan.node.config.Endpoint;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -36,9 +37,10 @@ final class FleetServeCommand implements Callable<Integer> {
     Fleet fleet =
         new Fleet(
             directory,
-            deployment.createReplicaClients(),
+            ApiClient.createForLedger(deployment.getOperatorDirectory()),
             Runtime.getRuntime().availableProcessors());
-    new FleetApi(fleet, deployment).startServer(Endpoint.parse(apiAddress));
+    new FleetApi(fleet, deployment.readOperatorConfig().token())
+        .startServer(deployment, Endpoint.parse(apiAddress));
     Thread.currentThread().join();
     return 0;
   }

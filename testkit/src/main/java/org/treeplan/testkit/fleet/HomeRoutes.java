@@ -35,17 +35,16 @@ record HomeRoutes(Fleet fleet) {
         (token, parameters, executor) ->
             fleet
                 .getHome(Objects.requireNonNull(parameters.get("agent")))
-                .getHost()
                 .getApi()
                 .getInstruction(token, parameters, executor));
   }
 
   private HostApi getApi(Context context) {
-    return fleet.getHome(context.pathParam("agent")).getHost().getApi();
+    return fleet.getHome(context.pathParam("agent")).getApi();
   }
 
   private Instructions listInstructions(LocalDate date) {
-    List<HostRuntime> homes = fleet.listHosts();
+    List<HostRuntime> homes = fleet.listRunningHomes();
     return new Instructions(
         homes.stream().map(home -> home.getConfig().name()).toList(),
         homes.parallelStream().flatMap(home -> findInstruction(home, date).stream()).toList());

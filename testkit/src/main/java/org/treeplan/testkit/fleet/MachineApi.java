@@ -20,7 +20,7 @@ final class MachineApi extends ControlApi {
 
   MachineApi(FleetLauncher launcher, List<ProcessEntry> entries, UsageSampler sampler)
       throws IOException {
-    super(launcher.deployment());
+    super(launcher.deployment().readOperatorConfig().token());
     this.entries = entries;
     this.sampler = sampler;
     processes = launcher.processes();

@@ -105,7 +105,7 @@ public final class MachineOptions {
       }
       cleanup.addResource(
           new MachineApi(launcher, entries, cleanup.addResource(new UsageSampler(entries)))
-              .startServer(getAddress(machineIndex, 0)));
+              .startServer(launcher.deployment(), getAddress(machineIndex, 0)));
       while (true) {
         launcher.processes().requireAllAlive();
         Thread.sleep(1000);

@@ -80,10 +80,7 @@ class ClientIsolationIT {
     for (Fleet.NewHome home :
         FleetEnrollment.inviteAgents(cluster.getLedgerClient(), homes, 0, homes.size())) {
       FleetEnrollment.joinCluster(
-          cluster.getLedgerClient(),
-          home.agent(),
-          home.enrollmentToken(),
-          directory.resolve(home.agent().id()).resolve("config"));
+          cluster.getLedgerClient(), home, directory.resolve(home.agent().id()).resolve("config"));
     }
   }
 
