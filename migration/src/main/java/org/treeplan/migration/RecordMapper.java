@@ -13,6 +13,7 @@ import org.treeplan.core.grid.Grid;
 import org.treeplan.core.grid.SlotLimits;
 import org.treeplan.protocol.grid.GridDefinition;
 import org.treeplan.protocol.registry.AgentTable;
+import org.treeplan.protocol.registry.ApiCredential;
 
 /**
  * Copies between a frozen record and its current counterpart, by the names of their components and
@@ -26,6 +27,8 @@ final class RecordMapper {
           Map.of("slots", SlotLimits.NONE),
           GridDefinition.class,
           Map.of("minNodeMovers", 0),
+          ApiCredential.class,
+          Map.of("nodeIds", List.of()),
           AgentTable.class,
           Map.of("minMoversFloor", AgentTable.UNKNOWN_FLOOR));
 

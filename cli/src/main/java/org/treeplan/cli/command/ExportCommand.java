@@ -17,7 +17,6 @@ import org.treeplan.cli.export.PeriodExport;
 import org.treeplan.cli.export.TotalExport;
 import org.treeplan.cli.export.UftpPrognosis;
 import org.treeplan.node.http.Json;
-import org.treeplan.node.ledgerapi.NodeView;
 import org.treeplan.node.ledgerapi.RoundView;
 import org.treeplan.node.ledgerapi.RunView;
 import org.treeplan.node.series.InputErrors;
@@ -126,12 +125,20 @@ public final class ExportCommand implements Callable<Integer> {
               + " enforces no nodes; pass --congestion-point with the address of its total");
     }
     Map<String, String> files = new LinkedHashMap<>();
-    for (NodeView node : run.nodes()) {
+    for (RoundView.NodeTotal node : round.nodes()) {
       files.put(
           run.id() + "_" + ApiClient.encodeSegment(node.nodeId()) + ".xml",
           formatTotal(TotalExport.create(run, round, node.nodeId())));
     }
     output.writeFiles(files);
+    if (round.nodes().size() < run.nodes().size()) {
+      spec.commandLine()
+          .getErr()
+          .printf(
+              "Warning: %s nodes have no file, because only an operator credential reads their totals.%n",
+              run.nodes().size() - round.nodes().size())
+          .flush();
+    }
     if (!run.omittedNodeIds().isEmpty()) {
       spec.commandLine()
           .getErr()

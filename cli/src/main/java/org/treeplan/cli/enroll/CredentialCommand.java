@@ -3,6 +3,9 @@ package org.treeplan.cli.enroll;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.treeplan.cli.client.ApiClient;
 import org.treeplan.cli.client.ClientOptions;
 import org.treeplan.node.config.ClientConfig;
@@ -11,6 +14,7 @@ import org.treeplan.node.config.Secrets;
 import org.treeplan.node.enrollment.EnrollmentBodies.CredentialList;
 import org.treeplan.node.enrollment.EnrollmentBodies.CredentialRequest;
 import org.treeplan.node.enrollment.EnrollmentBodies.CredentialView;
+import org.treeplan.node.series.InputErrors;
 import org.treeplan.node.storage.DurableFiles;
 import org.treeplan.node.tls.Credentials;
 import org.treeplan.node.tls.Pem;
@@ -22,7 +26,9 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
-@Command(name = "credential", description = "Manage operator and read-only API credentials.")
+@Command(
+    name = "credential",
+    description = "Manage the API credentials of operators, readers and grid operators.")
 final class CredentialCommand {
   @Spec private CommandSpec spec = CommandSpec.create();
 
@@ -32,6 +38,12 @@ final class CredentialCommand {
       @Option(names = "--operator", description = "Permit changes. The default is read-only.")
           boolean isOperator,
       @Option(
+              names = "--node",
+              paramLabel = "ID",
+              description =
+                  "Read only runs and the totals of this node and those below it, and no home's id. Repeatable.")
+          @Nullable List<String> nodeIds,
+      @Option(
               names = "--output",
               required = true,
               paramLabel = "DIR",
@@ -39,6 +51,9 @@ final class CredentialCommand {
           Path outputDirectory,
       @Mixin ClientOptions options)
       throws IOException, InterruptedException {
+    if (isOperator && nodeIds != null) {
+      throw new IllegalArgumentException("--operator and --node exclude each other");
+    }
     if (Files.exists(outputDirectory.resolve(Credentials.AUTHORITY_FILE))) {
       throw new IllegalArgumentException(
           outputDirectory + " already holds credentials; use a new directory");
@@ -47,7 +62,12 @@ final class CredentialCommand {
     DurableFiles.createDirectories(outputDirectory);
     String token = Secrets.generateToken();
     client.sendRequest(
-        "PUT", getPath(name), new CredentialRequest(!isOperator, Fingerprints.hashToken(token)));
+        "PUT",
+        getPath(name),
+        new CredentialRequest(
+            !isOperator,
+            Fingerprints.hashToken(token),
+            Objects.requireNonNullElse(nodeIds, List.of())));
     new ClientConfig(
             ConfigFiles.VERSION, ClientConfig.read(options.getDirectory()).replicas(), token)
         .write(
@@ -73,8 +93,20 @@ final class CredentialCommand {
       spec.commandLine()
           .getOut()
           .printf(
-              "%-10s %s%n", credential.readOnly() ? "read-only" : "operator", credential.name());
+              "%-10s %s%s%n",
+              describeRole(credential),
+              credential.name(),
+              credential.nodeIds().isEmpty()
+                  ? ""
+                  : " at " + InputErrors.quoteItems(credential.nodeIds()));
     }
+  }
+
+  private static String describeRole(CredentialView credential) {
+    if (!credential.nodeIds().isEmpty()) {
+      return "grid";
+    }
+    return credential.readOnly() ? "read-only" : "operator";
   }
 
   private static String getPath(String name) {

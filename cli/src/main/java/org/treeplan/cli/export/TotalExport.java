@@ -47,7 +47,8 @@ public record TotalExport(
    */
   public static TotalExport create(RunView run, RoundView round, @Nullable String nodeId) {
     int node = nodeId == null ? -1 : getNodeIndex(run, nodeId);
-    long[] watts = node < 0 ? round.totalWatts() : round.nodes().get(node).totalWatts();
+    long[] watts =
+        node < 0 ? round.totalWatts() : getNodeWatts(round, run.nodes().get(node).nodeId());
     IntFunction<OffsetDateTime> getSlotStart =
         slot ->
             run.dayStart()
@@ -81,6 +82,18 @@ public record TotalExport(
         node < 0 ? round.standardProfileCount() : null,
         Arrays.stream(watts).max().orElseThrow(),
         slots);
+  }
+
+  private static long[] getNodeWatts(RoundView round, String nodeId) {
+    return round.nodes().stream()
+        .filter(node -> node.nodeId().equals(nodeId))
+        .findAny()
+        .orElseThrow(
+            () ->
+                new IllegalArgumentException(
+                    "only an operator credential reads the total of node '%s' in run %s, because it would reveal a small group of homes"
+                        .formatted(nodeId, round.run())))
+        .totalWatts();
   }
 
   private static int getNodeIndex(RunView run, String nodeId) {

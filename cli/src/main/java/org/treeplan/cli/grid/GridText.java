@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.stream.Collectors;
 import org.treeplan.node.http.CsvText;
 import org.treeplan.node.ledgerapi.GridView;
+import org.treeplan.node.ledgerapi.NodeView;
 import org.treeplan.node.ledgerapi.RoundView;
 import org.treeplan.node.ledgerapi.RunView;
 import org.treeplan.node.series.InputErrors;
@@ -26,7 +27,12 @@ public final class GridText {
             .formatted(grid.listNodeIds(GridView.Status.ENFORCED).size(), grid.nodes().size())
         + describeNodes(grid, GridView.Status.TOO_SMALL, "Not enforced, with fewer than")
         + describeNodes(
-            grid, GridView.Status.OMITTED, "Not enforced, so that no totals differ by fewer than")
+            grid,
+            GridView.Status.OMITTED,
+            grid.minNodeMovers() == null
+                ? "Not enforced, so that no totals differ by fewer than"
+                : "Not enforced, because small zones are permitted by fewer than")
+        + describeCoverage(grid.estimatedCount(), grid.foreignCount())
         + (grid.unassignedCount() == 0
             ? ""
             : "Homes that are connected to no node: " + grid.unassignedCount() + ".\n");
@@ -65,8 +71,7 @@ public final class GridText {
     List<String> parts = new ArrayList<>();
     int nodeCount = run.nodes().size();
     if (nodeCount > 0) {
-      long violatedCount =
-          run.nodes().stream().filter(node -> !node.violations().isEmpty()).count();
+      long violatedCount = run.nodes().stream().filter(NodeView::exceeded).count();
       parts.add(
           (violatedCount == 0 ? "met at " + nodeCount : "NOT MET at " + violatedCount)
               + " of "
@@ -82,10 +87,17 @@ public final class GridText {
   /** Returns the summary and one line per unmet limit, or nothing without a grid. */
   public static String describeLimits(RunView run) {
     return summarizeLimits(run).map(summary -> "Node limits: " + summary + "\n").orElse("")
+        + describeCoverage(run.estimatedCount(), run.foreignCount())
         + run.nodes().stream()
             .flatMap(node -> node.describeViolations((start, end) -> "").stream())
             .map(sentence -> sentence + "\n")
             .collect(Collectors.joining());
+  }
+
+  private static String describeCoverage(int estimatedCount, int foreignCount) {
+    return NodeView.describeCoverage(estimatedCount, foreignCount)
+        .map(text -> text + "\n")
+        .orElse("");
   }
 
   private static String describeNodes(GridView grid, GridView.Status status, String cause) {

@@ -1,5 +1,8 @@
 package org.treeplan.node.enrollment;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
@@ -82,17 +85,29 @@ public final class EnrollmentBodies {
   public record AgentPage(List<AgentView> agents) {}
 
   /** The client generates the token, so a retry is idempotent and the ledger never stores it. */
-  public record CredentialRequest(Boolean readOnly, String tokenSha256) {
+  public record CredentialRequest(
+      Boolean readOnly,
+      String tokenSha256,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(contentNulls = Nulls.FAIL)
+          List<String> nodeIds) {
     public CredentialRequest {
+      nodeIds = Objects.requireNonNullElse(nodeIds, List.of());
       Arguments.requirePresent("read_only", readOnly);
       Arguments.requirePresent("token_sha256", tokenSha256);
       if (!tokenSha256.matches("[0-9a-f]{64}")) {
         throw new IllegalArgumentException("token_sha256 is not 64 lowercase hexadecimal digits");
       }
+      if (!readOnly && !nodeIds.isEmpty()) {
+        throw new IllegalArgumentException("node_ids requires that read_only is true");
+      }
     }
   }
 
-  public record CredentialView(String name, boolean readOnly) {}
+  public record CredentialView(
+      String name,
+      boolean readOnly,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+          List<String> nodeIds) {}
 
   public record CredentialList(List<CredentialView> credentials) {}
 

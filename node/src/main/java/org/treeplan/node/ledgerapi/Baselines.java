@@ -3,17 +3,20 @@ package org.treeplan.node.ledgerapi;
 import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.treeplan.core.grid.Grid;
+import org.treeplan.core.grid.SlotLimits;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.protocol.ledger.LedgerState;
 import org.treeplan.protocol.run.Conversion;
+import org.treeplan.protocol.run.RunGrid;
 import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunStatus;
@@ -25,57 +28,47 @@ import org.treeplan.protocol.run.RunStatus;
  * <p>The ledger gets no sum of an update, so it cannot tell plans that changed after round 0 from
  * moves. Both count as the difference between a run's result and its round 0.
  */
-record Baselines(LedgerState state) {
-  /** The node {@code id} of {@code tree}, the grid of the run that the baseline is for. */
-  private record TreeNode(Grid tree, Map<String, Integer> indexes, String id) {
-    /** A zone of an {@code earlier} grid stays with its lowest node that {@code tree} has. */
-    boolean suppliesZone(Grid earlier, int zone) {
-      int lowest =
-          Arrays.stream(earlier.findPath(zone))
-              .map(node -> indexes.getOrDefault(earlier.nodes().get(node).id(), Grid.NO_NODE))
-              .filter(node -> node != Grid.NO_NODE)
-              .findFirst()
-              .orElse(Grid.NO_NODE);
-      return IntStream.iterate(
-              lowest, node -> node != Grid.NO_NODE, node -> tree.nodes().get(node).parentIndex())
-          .anyMatch(node -> tree.nodes().get(node).id().equals(id));
-    }
-  }
+record Baselines(LedgerState state, NodeAccess access) {
+  /** Stands for all homes among the ids of nodes, none of which is empty. */
+  private static final String ALL_HOMES = "";
 
   /** Requires that {@code run} has a round. */
   BaselineView createBaseline(RunStatus run) {
+    return createBaseline(run, run.runGrid());
+  }
+
+  /** Like {@link #createBaseline(RunStatus)}, without nodes. */
+  BaselineView createTotalBaseline(RunStatus run) {
+    return createBaseline(run, RunGrid.NONE);
+  }
+
+  private BaselineView createBaseline(RunStatus run, RunGrid tree) {
     RunStatus first = findFirstRun(run);
     Optional<RunStatus> previous = findPreviousResult(first);
-    List<RunStatus> previousRuns = previous.map(this::listAmendedRuns).orElse(List.of());
-    Function<Optional<TreeNode>, long[]> computeWatts =
-        node -> {
-          long[] watts = findWatts(first, listRoundZeroTotals(first), node).orElseThrow();
-          long[] carried =
-              previousRuns.isEmpty() ? new long[0] : computeCarriedWatts(previousRuns, node);
-          for (int slot = 0; slot < Math.min(carried.length, watts.length); slot++) {
-            watts[slot] -= carried[slot];
-          }
-          return watts;
-        };
-    Grid tree = run.runGrid().grid();
-    Map<String, Integer> indexes = new HashMap<>();
-    tree.nodes().forEach(node -> indexes.put(node.id(), indexes.size()));
+    Map<String, long[]> wattsById = sumByNode(first, listRoundZeroTotals(first), tree);
+    previous
+        .map(result -> computeCarriedWatts(listAmendedRuns(result), tree))
+        .orElse(Map.of())
+        .forEach(
+            (id, carried) -> {
+              long[] watts = wattsById.getOrDefault(id, new long[0]);
+              for (int slot = 0; slot < Math.min(carried.length, watts.length); slot++) {
+                watts[slot] -= carried[slot];
+              }
+            });
     RunRequest request = first.request();
-    long[] total = computeWatts.apply(Optional.empty());
+    long[] total = Objects.requireNonNull(wattsById.remove(ALL_HOMES));
     return new BaselineView(
         first.id(),
         previous.map(RunStatus::id).orElse(null),
         Arrays.copyOf(total, request.getDaySlotCount()),
         Arrays.copyOfRange(total, request.getDaySlotCount(), request.getSlotCount()),
         request.computeDayPeakWatts(total),
-        listNodeIds(tree).stream()
-            .filter(listNodeIds(first.runGrid().grid())::contains)
+        wattsById.entrySet().stream()
             .map(
-                id ->
+                node ->
                     RoundView.NodeTotal.create(
-                        id,
-                        computeWatts.apply(Optional.of(new TreeNode(tree, indexes, id))),
-                        request))
+                        node.getKey(), node.getValue(), SlotLimits.NONE, request))
             .toList());
   }
 
@@ -117,7 +110,7 @@ record Baselines(LedgerState state) {
   }
 
   /** {@code runs} are those of {@link #listAmendedRuns}. */
-  private long[] computeCarriedWatts(List<RunStatus> runs, Optional<TreeNode> node) {
+  private Map<String, long[]> computeCarriedWatts(List<RunStatus> runs, RunGrid tree) {
     RunStatus result = runs.get(0);
     RunRequest request = result.request();
     Optional<Conversion> conversion = state.findConversion(result.id());
@@ -128,53 +121,75 @@ record Baselines(LedgerState state) {
             .map(Conversion::repeatsMorning)
             .orElse(!runs.get(runs.size() - 1).health().hasOnlyLongPlans() && !hasOnlyPrices);
     long[] total = result.latestRound().orElseThrow().total();
-    return CarriedLoad.computeWatts(
-        conversion
-            .map(Conversion::movedTotals)
-            .filter(moved -> moved.words().length > 0)
-            .flatMap(moved -> findWatts(result, moved.splitTotal(total), node))
-            .orElseGet(() -> sumMovedWatts(runs, node)),
-        request.getHorizon().mapToDaySlots(),
-        request.getDaySlotCount(),
-        repeatsMorning);
+    Map<String, long[]> wattsById = sumMovedWatts(runs, tree);
+    conversion
+        .map(Conversion::movedTotals)
+        .filter(moved -> moved.words().length > 0)
+        .ifPresent(moved -> wattsById.putAll(sumByNode(result, moved.splitTotal(total), tree)));
+    int[] daySlots = request.getHorizon().mapToDaySlots();
+    wattsById.replaceAll(
+        (id, moved) ->
+            CarriedLoad.computeWatts(moved, daySlots, request.getDaySlotCount(), repeatsMorning));
+    return wattsById;
   }
 
   /** Sums each run's result minus its round 0, which already has the profiles of new homes. */
-  private long[] sumMovedWatts(List<RunStatus> runs, Optional<TreeNode> node) {
-    long[] sum = new long[runs.get(0).request().getSlotCount()];
+  private Map<String, long[]> sumMovedWatts(List<RunStatus> runs, RunGrid tree) {
+    Map<String, long[]> sums = new HashMap<>();
     for (RunStatus run : runs) {
-      Optional<long[]> before = findWatts(run, listRoundZeroTotals(run), node);
-      Optional<long[]> after =
-          findWatts(run, run.latestRound().orElseThrow().listZoneTotals(), node);
-      if (before.isPresent() && after.isPresent()) {
-        Arrays.setAll(sum, slot -> sum[slot] + after.get()[slot] - before.get()[slot]);
-      }
+      Map<String, long[]> before = sumByNode(run, listRoundZeroTotals(run), tree);
+      sumByNode(run, run.latestRound().orElseThrow().listZoneTotals(), tree)
+          .forEach(
+              (id, after) -> {
+                long[] start = Objects.requireNonNull(before.get(id));
+                long[] sum = sums.computeIfAbsent(id, unused -> new long[after.length]);
+                Arrays.setAll(sum, slot -> sum[slot] + after[slot] - start[slot]);
+              });
     }
-    return sum;
+    return sums;
   }
 
   private List<long[]> listRoundZeroTotals(RunStatus run) {
     return state.getRounds(run.id()).get(0).listZoneTotals();
   }
 
-  /** Returns a copy of the total of {@code node}, or of all homes if that is empty. */
-  private static Optional<long[]> findWatts(
-      RunStatus run, List<long[]> zoneTotals, Optional<TreeNode> node) {
-    if (node.isEmpty()) {
-      return Optional.of(Aggregate.getWatts(Aggregate.sum(zoneTotals)));
+  /**
+   * Returns the watts of {@link #ALL_HOMES}, and of each node of {@code tree} whose total the
+   * caller reads both there and in {@code run}. A zone of {@code run} stays with its lowest node
+   * that {@code tree} has and that is not withheld, so no difference isolates one that is.
+   */
+  private Map<String, long[]> sumByNode(RunStatus run, List<long[]> zoneTotals, RunGrid tree) {
+    Map<String, long[]> wattsById = new LinkedHashMap<>();
+    wattsById.put(ALL_HOMES, Aggregate.getWatts(Aggregate.sum(zoneTotals)));
+    List<Grid.Node> nodes = tree.grid().nodes();
+    if (nodes.isEmpty()) {
+      return wattsById;
     }
+    Map<String, Integer> indexes = new HashMap<>();
+    nodes.forEach(node -> indexes.put(node.id(), indexes.size()));
     Grid grid = run.runGrid().grid();
-    if (!listNodeIds(grid).contains(node.get().id())) {
-      return Optional.empty();
-    }
-    long[] total = new long[zoneTotals.get(0).length];
-    IntStream.range(0, grid.getZoneCount())
-        .filter(zone -> node.get().suppliesZone(grid, zone))
-        .forEach(zone -> Aggregate.add(total, zoneTotals.get(zone)));
-    return Optional.of(Arrays.copyOf(total, run.request().getSlotCount()));
-  }
-
-  private static List<String> listNodeIds(Grid grid) {
-    return grid.nodes().stream().map(Grid.Node::id).toList();
+    int[] treeNodes = new int[grid.nodes().size()];
+    Arrays.setAll(
+        treeNodes,
+        node ->
+            access.isWithheld(run.runGrid(), node)
+                ? Grid.NO_NODE
+                : indexes.getOrDefault(grid.nodes().get(node).id(), Grid.NO_NODE));
+    List<Integer> zoneNodes =
+        IntStream.range(0, grid.getZoneCount())
+            .mapToObj(
+                zone ->
+                    Arrays.stream(grid.findPath(zone))
+                        .map(node -> treeNodes[node])
+                        .filter(node -> node != Grid.NO_NODE)
+                        .findFirst()
+                        .orElse(Grid.NO_NODE))
+            .toList();
+    List<long[]> totals = new Grid(nodes, zoneNodes).computeNodeTotals(zoneTotals);
+    Arrays.stream(treeNodes)
+        .filter(node -> node != Grid.NO_NODE && access.canReadTotal(tree, node))
+        .sorted()
+        .forEach(node -> wattsById.put(nodes.get(node).id(), Aggregate.getWatts(totals.get(node))));
+    return wattsById;
   }
 }

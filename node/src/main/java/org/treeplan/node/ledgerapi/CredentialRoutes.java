@@ -9,6 +9,7 @@ import org.treeplan.node.enrollment.EnrollmentBodies.CredentialList;
 import org.treeplan.node.enrollment.EnrollmentBodies.CredentialRequest;
 import org.treeplan.node.enrollment.EnrollmentBodies.CredentialView;
 import org.treeplan.node.http.Requests;
+import org.treeplan.protocol.ledger.LedgerState;
 import org.treeplan.protocol.registry.ApiCredential;
 import org.treeplan.protocol.registry.ApiCredential.Role;
 import org.treeplan.protocol.registry.Registry;
@@ -18,8 +19,10 @@ import org.treeplan.protocol.runtime.RefusedException;
 /** The routes that list, create and revoke API credentials. */
 final class CredentialRoutes {
   private final RegistryAccess access;
+  private final LedgerState state;
 
-  CredentialRoutes(RegistryAccess access) {
+  CredentialRoutes(RegistryAccess access, LedgerState state) {
+    this.state = state;
     this.access = access;
   }
 
@@ -36,18 +39,24 @@ final class CredentialRoutes {
             .sorted(Comparator.comparing(ApiCredential::name))
             .map(
                 credential ->
-                    new CredentialView(credential.name(), credential.role() == Role.READ_ONLY))
+                    new CredentialView(
+                        credential.name(),
+                        credential.role() != Role.OPERATOR,
+                        credential.nodeIds()))
             .toList());
   }
 
   private CompletableFuture<?> addCredential(Context context) {
     CredentialRequest request = Requests.readJson(context, CredentialRequest.class);
-    Role role = request.readOnly() ? Role.READ_ONLY : Role.OPERATOR;
+    Role readerRole = request.nodeIds().isEmpty() ? Role.READ_ONLY : Role.GRID;
+    Role role = request.readOnly() ? readerRole : Role.OPERATOR;
+    GridRoutes.requireNodes(state.getGrid(), request.nodeIds());
     return access.commitRequest(
         context,
         registry ->
             new RegistryCommand.AddCredential(
-                new ApiCredential(context.pathParam("name"), role, request.tokenSha256())));
+                new ApiCredential(
+                    context.pathParam("name"), role, request.tokenSha256(), request.nodeIds())));
   }
 
   private CompletableFuture<Map<String, String>> revokeCredential(Context context) {

@@ -15,7 +15,7 @@ final class CurrentRuns {
    * Returns the unfinished runs, the result of each day that has not ended at {@code now}, and the
    * newest run. They are ordered by date, then by opening.
    */
-  static List<RunView> listRuns(LedgerState state, Instant now) {
+  static List<RunView> listRuns(LedgerState state, Instant now, NodeAccess access) {
     List<RunStatus> runs = state.listRuns();
     return runs.stream()
         .filter(
@@ -25,7 +25,7 @@ final class CurrentRuns {
                     || (now.isBefore(getDayEnd(run.request()))
                         && state.findReplacement(run.id()).isEmpty()))
         .sorted(Comparator.comparing(run -> run.request().date()))
-        .map(run -> RunViews.createRunView(run, state))
+        .map(run -> RunViews.createRunView(run, state, access))
         .toList();
   }
 

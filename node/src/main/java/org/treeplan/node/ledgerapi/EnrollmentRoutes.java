@@ -45,6 +45,7 @@ final class EnrollmentRoutes {
   private static final int MAX_VALID_DAYS = 365;
 
   private final RegistryAccess access;
+  private final CredentialRoutes credentialRoutes;
   private final DeviceRoutes deviceRoutes;
   private final Supplier<List<ReplicaRecord>> recordedReplicas;
   private final Supplier<ClusterConfig> cluster;
@@ -57,6 +58,7 @@ final class EnrollmentRoutes {
       CertificateAuthority authority,
       InstantSource clock) {
     this.access = new RegistryAccess(ledger);
+    credentialRoutes = new CredentialRoutes(access, ledger.getLocalState());
     recordedReplicas =
         () -> ledger.getLocalState().readRegistry(registry -> registry.getReplicaSet().replicas());
     cluster = () -> configured.withReplicas(recordedReplicas.get());
@@ -77,7 +79,7 @@ final class EnrollmentRoutes {
     routes.post("/v1/agents/{agent}/revocation", access.createOperatorHandler(this::revokeAgent));
     routes.delete("/v1/agents/{agent}", access.createOperatorHandler(this::removeAgent));
     deviceRoutes.registerRoutes(routes);
-    new CredentialRoutes(access).registerRoutes(routes);
+    credentialRoutes.registerRoutes(routes);
     new GatewayRoutes(access, cluster, authority).registerRoutes(routes);
   }
 

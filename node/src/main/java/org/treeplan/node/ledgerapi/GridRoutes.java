@@ -5,10 +5,14 @@ import io.javalin.http.Context;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.treeplan.core.grid.Grid;
 import org.treeplan.node.http.Json;
 import org.treeplan.node.http.Requests;
+import org.treeplan.node.series.InputErrors;
 import org.treeplan.protocol.grid.GridDefinition;
 import org.treeplan.protocol.ledger.Ledger;
 import org.treeplan.protocol.ledger.LedgerState;
@@ -33,7 +37,10 @@ record GridRoutes(Ledger ledger, InstantSource clock) {
           Requests.sendJson(
               context,
               access.readState(
-                  context, Role.READ_ONLY, state -> GridView.create(state, minMovers)));
+                  context,
+                  Role.GRID,
+                  state ->
+                      GridView.create(state, minMovers, NodeAccess.forCaller(context, state))));
         });
     routes.put(
         PATH,
@@ -46,6 +53,18 @@ record GridRoutes(Ledger ledger, InstantSource clock) {
                 context,
                 access.runAsOperator(
                     context, () -> commitGrid(context, registry -> GridDefinition.NONE))));
+  }
+
+  /** Throws an {@code INVALID} refusal unless {@code grid} has each of {@code nodeIds}. */
+  static void requireNodes(GridDefinition grid, List<String> nodeIds) {
+    Set<String> knownIds = grid.listNodes().stream().map(Grid.Node::id).collect(Collectors.toSet());
+    List<String> unknownIds = nodeIds.stream().filter(id -> !knownIds.contains(id)).toList();
+    if (!unknownIds.isEmpty()) {
+      throw InputErrors.createError(
+          "the grid has no node "
+              + InputErrors.quoteItems(unknownIds)
+              + "; see 'treeplan grid show'");
+    }
   }
 
   private CompletableFuture<GridView> setGrid(Context context) {
@@ -68,7 +87,11 @@ record GridRoutes(Ledger ledger, InstantSource clock) {
     return new WriteRequest(ledger, context)
         .commitSettings(state -> createUpdate(state, state.readRegistry(createGrid)))
         .thenCompose(
-            done -> ledger.read(state -> GridView.create(state, TreeSettings.DEFAULT_MIN_MOVERS)));
+            done ->
+                ledger.read(
+                    state ->
+                        GridView.create(
+                            state, TreeSettings.DEFAULT_MIN_MOVERS, NodeAccess.OPERATOR)));
   }
 
   private Command.Reconfigure createUpdate(LedgerState state, GridDefinition grid) {

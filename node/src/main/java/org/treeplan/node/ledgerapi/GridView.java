@@ -16,14 +16,26 @@ import org.treeplan.protocol.run.RunGrid;
  * The stored grid as a run would enforce it now, as JSON.
  *
  * @param unassignedCount enrolled homes that are connected to no node
+ * @param minNodeMovers null without small zones
+ * @param estimatedCount see {@link RunView#estimatedCount}
+ * @param foreignCount see {@link RunView#foreignCount}
  */
-public record GridView(int minHomeCount, int unassignedCount, List<Node> nodes) {
+public record GridView(
+    int minHomeCount,
+    @Nullable Integer minNodeMovers,
+    int unassignedCount,
+    int estimatedCount,
+    int foreignCount,
+    List<Node> nodes) {
   /** Whether a node's limits are enforced and its total is published. */
   public enum Status {
     ENFORCED,
     /** It has fewer than {@code minHomeCount} homes. */
     TOO_SMALL,
-    /** Together with the other totals, its total would reveal that of a smaller group. */
+    /**
+     * Together with the other totals, its total would reveal that of a smaller group; or too few of
+     * its homes accept a small zone.
+     */
     OMITTED;
 
     @JsonValue
@@ -41,7 +53,7 @@ public record GridView(int minHomeCount, int unassignedCount, List<Node> nodes) 
       int homeCount,
       Status status) {}
 
-  static GridView create(LedgerState state, int minMovers) {
+  static GridView create(LedgerState state, int minMovers, NodeAccess access) {
     RunOptions options = new RunOptions();
     options.minMovers = minMovers;
     GridPlanner planner = state.createGridPlanner(options.createTreeSettings(0));
@@ -62,7 +74,14 @@ public record GridView(int minHomeCount, int unassignedCount, List<Node> nodes) 
               planner.countHomes(nodes.size()),
               enforcedIds.contains(node.id()) ? Status.ENFORCED : cause));
     }
-    return new GridView(planner.getMinHomeCount(), planner.countUnassignedAgents(), nodes);
+    int minNodeMovers = state.getGrid().minNodeMovers();
+    return new GridView(
+        planner.getMinHomeCount(),
+        minNodeMovers == 0 ? null : minNodeMovers,
+        planner.countUnassignedAgents(),
+        planned.coverage().estimatedHomeCount(),
+        planned.coverage().foreignHomeCount(),
+        nodes.stream().filter(node -> access.canList(node.nodeId())).toList());
   }
 
   public List<String> listNodeIds(Status status) {

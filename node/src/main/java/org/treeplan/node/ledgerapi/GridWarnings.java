@@ -6,7 +6,7 @@ import org.treeplan.node.series.InputErrors;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunStatus;
 
-/** Finds the node limits that a run does not meet . */
+/** Finds the node limits that a run does not meet. */
 final class GridWarnings {
   static final String NOT_MET = "node_limit_not_met";
 
@@ -15,7 +15,7 @@ final class GridWarnings {
   static List<Warning> listWarnings(RunStatus run, List<NodeView> nodes) {
     List<Warning> warnings = new ArrayList<>();
     RunRequest request = run.request();
-    List<NodeView> violated = nodes.stream().filter(node -> !node.violations().isEmpty()).toList();
+    List<NodeView> violated = nodes.stream().filter(NodeView::exceeded).toList();
     if (!violated.isEmpty() && RunWarnings.isSearching(run)) {
       String ids = InputErrors.quoteItems(violated.stream().map(NodeView::nodeId).toList());
       warnings.add(

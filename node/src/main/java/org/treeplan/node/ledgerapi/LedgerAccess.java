@@ -41,10 +41,15 @@ public final class LedgerAccess {
         .<CompletableFuture<T>>read(
             state -> {
               ApiCredential credential = Requests.requirePrincipal(findCredential(state, token));
-              if (role == Role.OPERATOR && credential.role() != Role.OPERATOR) {
+              if (!credential.role().includes(role)) {
                 throw new RefusedException(
                     RefusedException.Reason.FORBIDDEN,
-                    "credential '" + credential.name() + "' is read-only");
+                    "credential '%s' %s"
+                        .formatted(
+                            credential.name(),
+                            credential.role() == Role.GRID
+                                ? "reads only runs and the totals of its nodes"
+                                : "is read-only"));
               }
               return state.findUnconfirmedRun().isEmpty()
                   ? CompletableFuture.completedFuture(reader.apply(state))
@@ -63,14 +68,16 @@ public final class LedgerAccess {
   }
 
   /**
-   * Like {@link #readState} for any role. If no quorum responds, a replica that has caught up since
-   * its start uses its local state instead, provided that it knows the token and {@code
-   * isSufficient}.
+   * Like {@link #readState}. If no quorum responds, a replica that has caught up since its start
+   * uses its local state instead, provided that it knows the token and {@code isSufficient}.
    */
   <T> CompletableFuture<T> readWithLocalFallback(
-      Context context, Predicate<LedgerState> isSufficient, Function<LedgerState, T> reader) {
+      Context context,
+      Role role,
+      Predicate<LedgerState> isSufficient,
+      Function<LedgerState, T> reader) {
     String token = Requests.getBearerToken(context);
-    return readState(context, Role.READ_ONLY, reader)
+    return readState(context, role, reader)
         .exceptionallyCompose(
             failure -> {
               LedgerState local = ledger.getLocalState();
@@ -92,7 +99,7 @@ public final class LedgerAccess {
         .isPresent();
   }
 
-  private static Optional<ApiCredential> findCredential(LedgerState state, String token) {
+  static Optional<ApiCredential> findCredential(LedgerState state, String token) {
     return state.readRegistry(registry -> registry.getCredentials().findByToken(token));
   }
 }

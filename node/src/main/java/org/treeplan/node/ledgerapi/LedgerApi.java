@@ -106,8 +106,7 @@ public final class LedgerApi implements HttpApi, Closeable {
     routes.get(
         "/v1/schedule",
         context ->
-            Requests.sendJson(
-                context, access.readState(context, Role.READ_ONLY, scheduler::getView)));
+            Requests.sendJson(context, access.readState(context, Role.GRID, scheduler::getView)));
     routes.put("/v1/schedule", this::putSchedule);
     routes.delete(
         "/v1/schedule",

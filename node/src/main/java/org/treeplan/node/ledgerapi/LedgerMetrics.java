@@ -115,10 +115,10 @@ final class LedgerMetrics {
         state.listRuns().stream()
             .filter(run -> !state.isCancelled(run.id()))
             .max(Comparator.comparingInt(RunStatus::number))
-            .map(run -> RunViews.createRunView(run, state));
+            .map(run -> RunViews.createRunView(run, state, NodeAccess.READER));
     // The date of a cancelled run has a result, so it has missed no cutoff.
     List<RunView> runs =
-        CurrentRuns.listRuns(state, clock.instant()).stream()
+        CurrentRuns.listRuns(state, clock.instant(), NodeAccess.READER).stream()
             .filter(run -> !run.isCancelled())
             .toList();
     currentRunGauges.forEach(

@@ -6,8 +6,10 @@ import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.core.cost.Limits;
+import org.treeplan.core.grid.SlotLimits;
 import org.treeplan.protocol.run.RunRequest;
 
 /**
@@ -43,14 +45,30 @@ public record RoundView(
     List<Limits.Violation> limitViolations,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         List<NodeTotal> nodes) {
-  /** The exact total of the homes that one node supplies. */
-  public record NodeTotal(String nodeId, long[] totalWatts, long[] lookaheadWatts) {
+  /**
+   * The exact total of the homes in one node's zones. The last three arrays cover the day and the
+   * lookahead, and are absent unless the run has such a curve.
+   *
+   * @param otherLoadWatts counts against the limits beside the total
+   */
+  public record NodeTotal(
+      String nodeId,
+      long[] totalWatts,
+      long[] lookaheadWatts,
+      @JsonInclude(JsonInclude.Include.NON_NULL) long @Nullable [] otherLoadWatts,
+      @JsonInclude(JsonInclude.Include.NON_NULL) long @Nullable [] importLimitsWatts,
+      @JsonInclude(JsonInclude.Include.NON_NULL) long @Nullable [] exportLimitsWatts) {
     /** Splits {@code watts} into the delivery day and the lookahead of {@code request}. */
-    static NodeTotal create(String nodeId, long[] watts, RunRequest request) {
+    static NodeTotal create(String nodeId, long[] watts, SlotLimits slots, RunRequest request) {
+      Function<long[], long @Nullable []> crop =
+          curve -> curve.length == 0 ? null : Arrays.copyOf(curve, request.getSlotCount());
       return new NodeTotal(
           nodeId,
           Arrays.copyOf(watts, request.getDaySlotCount()),
-          Arrays.copyOfRange(watts, request.getDaySlotCount(), request.getSlotCount()));
+          Arrays.copyOfRange(watts, request.getDaySlotCount(), request.getSlotCount()),
+          crop.apply(slots.otherLoadWatts()),
+          crop.apply(slots.importWatts()),
+          crop.apply(slots.exportWatts()));
     }
   }
 

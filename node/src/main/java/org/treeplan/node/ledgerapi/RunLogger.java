@@ -33,7 +33,7 @@ final class RunLogger {
     for (RunStatus run : state.listRuns()) {
       if (run.phase().isActive()) {
         if (unfinishedPhases.put(run.id(), run.phase()) != run.phase()) {
-          logState(RunViews.createRunView(run, state));
+          logState(RunViews.createRunView(run, state, NodeAccess.READER));
         }
         warnIfStalled(run, now);
 
@@ -42,7 +42,7 @@ final class RunLogger {
         lastFinalizedAtMillis = Math.max(lastFinalizedAtMillis, run.finalizedAtMillis());
         stalledRuns.remove(run.id());
 
-        logState(RunViews.createRunView(run, state));
+        logState(RunViews.createRunView(run, state, NodeAccess.READER));
       }
     }
   }

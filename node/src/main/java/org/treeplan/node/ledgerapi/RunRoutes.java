@@ -45,7 +45,13 @@ final class RunRoutes {
         context ->
             Requests.sendJson(context, access.runAsOperator(context, () -> openRun(context))));
     routes.get("/v1/runs", this::listRuns);
-    routes.get("/v1/runs/{id}", context -> queryRun(context, RunViews::createRunView));
+    routes.get(
+        "/v1/runs/{id}",
+        context ->
+            queryRun(
+                context,
+                (run, state) ->
+                    RunViews.createRunView(run, state, NodeAccess.forCaller(context, state))));
     routes.get("/v1/runs/{id}/rounds", this::listRounds);
     routes.get("/v1/runs/{id}/rounds/latest", this::getLatestRound);
     routes.get("/v1/runs/{id}/rounds/{round}", this::getRound);
@@ -114,17 +120,20 @@ final class RunRoutes {
             .map(text -> Requests.parseDate("date", text).toString());
     Requests.sendJson(
         context,
-        access.readState(context, Role.READ_ONLY, state -> createListing(state, date, limit)));
+        access.readState(
+            context,
+            Role.GRID,
+            state -> createListing(state, date, limit, NodeAccess.forCaller(context, state))));
   }
 
   private static RunView.Listing createListing(
-      LedgerState state, Optional<String> date, int limit) {
+      LedgerState state, Optional<String> date, int limit, NodeAccess nodeAccess) {
     return new RunView.Listing(
         state.listRuns().stream()
             .filter(run -> date.isEmpty() || date.get().equals(run.request().date()))
             .sorted(Comparator.comparingInt(RunStatus::number).reversed())
             .limit(limit)
-            .map(run -> RunViews.createRunView(run, state))
+            .map(run -> RunViews.createRunView(run, state, nodeAccess))
             .toList());
   }
 
@@ -146,7 +155,9 @@ final class RunRoutes {
         (run, state) ->
             selectRounds(run, state, number -> number == requested)
                 .findAny()
-                .map(round -> RunViews.createRoundView(run, round))
+                .map(
+                    round ->
+                        RunViews.createRoundView(run, round, NodeAccess.forCaller(context, state)))
                 .orElseThrow(() -> createRoundNotFound(run, requested)));
   }
 
@@ -155,7 +166,9 @@ final class RunRoutes {
         context,
         (run, state) ->
             RunViews.createRoundView(
-                run, run.latestRound().orElseThrow(() -> createRoundNotFound(run, 0))));
+                run,
+                run.latestRound().orElseThrow(() -> createRoundNotFound(run, 0)),
+                NodeAccess.forCaller(context, state)));
   }
 
   /** A final run never changes, so it stays available without a quorum. */
@@ -165,6 +178,7 @@ final class RunRoutes {
         context,
         access.readWithLocalFallback(
             context,
+            Role.GRID,
             state ->
                 state.findUnconfirmedRun().isEmpty()
                     && state.listRuns().stream()

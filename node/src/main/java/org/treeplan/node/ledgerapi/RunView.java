@@ -38,6 +38,9 @@ import org.treeplan.protocol.run.TreeSettings;
  * @param upperLimitWatts empty without a limit, and null in a slot that has none
  * @param replacedBy the later, final run that stands for this date
  * @param statusCounts the number of homes by {@link AgentView#status}; empty past retention
+ * @param estimatedCount the homes that count against an enforced node's limits at their standard
+ *     profiles, because their plans are in the zone of another
+ * @param foreignCount the homes in the total of a node that they are not connected to
  * @param omittedNodeIds nodes that have enough homes, but are not enforced
  * @param uncheckedNodeIds those, and the nodes that are too small
  */
@@ -86,6 +89,8 @@ public record RunView(
     Map<String, Integer> statusCounts,
     List<Warning> warnings,
     @JsonSetter(nulls = Nulls.AS_EMPTY) List<NodeView> nodes,
+    int estimatedCount,
+    int foreignCount,
     List<String> omittedNodeIds,
     @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> uncheckedNodeIds) {
   /** The response of {@code GET /v1/runs} and {@code GET /v1/current-runs}. */
@@ -147,7 +152,7 @@ public record RunView(
   /** Only the warning covers a node that has gained or lost homes. */
   public boolean meetsLimits() {
     return limitViolations.isEmpty()
-        && nodes.stream().allMatch(node -> node.violations().isEmpty())
+        && nodes.stream().noneMatch(NodeView::exceeded)
         && !hasWarning(GridWarnings.NOT_MET);
   }
 

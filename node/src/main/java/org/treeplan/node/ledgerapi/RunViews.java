@@ -33,17 +33,21 @@ import org.treeplan.protocol.run.TreeHealth;
 final class RunViews {
   private RunViews() {}
 
-  static RoundView createRoundView(RunStatus run, Round round) {
+  static RoundView createRoundView(RunStatus run, Round round, NodeAccess access) {
     Grid grid = run.runGrid().grid();
     List<long[]> totals = grid.computeNodeTotals(round.listZoneTotals());
     return createRoundView(
         run,
         round,
         run.runGrid().findExactNodes().stream()
+            .filter(node -> access.canReadTotal(run.runGrid(), node))
             .mapToObj(
                 node ->
                     RoundView.NodeTotal.create(
-                        grid.nodes().get(node).id(), totals.get(node), run.request()))
+                        grid.nodes().get(node).id(),
+                        totals.get(node),
+                        grid.nodes().get(node).slots(),
+                        run.request()))
             .toList());
   }
 
@@ -83,7 +87,7 @@ final class RunViews {
         nodes);
   }
 
-  static RunView createRunView(RunStatus run, LedgerState state) {
+  static RunView createRunView(RunStatus run, LedgerState state, NodeAccess access) {
     RunRequest request = run.request();
     ZoneId zone = ZoneId.of(request.timeZone());
     Optional<Round> latest = run.latestRound();
@@ -102,10 +106,11 @@ final class RunViews {
             ? attendance.countWaitingAgents(run.runGrid())
             : new int[run.runGrid().grid().getZoneCount()];
     int offsetCount = Arrays.stream(zoneWaitingCounts).sum();
-    List<NodeView> nodes = NodeView.listNodes(run, zoneWaitingCounts);
+    List<NodeView> nodes = NodeView.listNodes(run, zoneWaitingCounts, access);
     Optional<RunStatus> amended =
         request.findBase().map(base -> state.getRun(state.getRunId(base)));
-    Optional<BaselineView> defaults = latest.map(round -> new Baselines(state).createBaseline(run));
+    Optional<BaselineView> defaults =
+        latest.map(round -> new Baselines(state, access).createTotalBaseline(run));
     return new RunView(
         run.id(),
         state.computeRunRevision(run.id()),
@@ -157,9 +162,9 @@ final class RunViews {
         run.findStopReport()
             .map(report -> report.reason().name().toLowerCase(Locale.ROOT))
             .orElse(null),
-        listInfeasibleLimits(run),
+        listInfeasibleLimits(run, access),
         request.tree(),
-        state.readRegistry(registry -> createTreeView(run, attendance, registry)),
+        state.readRegistry(registry -> createTreeView(run, attendance, registry, access)),
         listLimits(limits.lowerWatts()),
         listLimits(limits.upperWatts()),
         replacement.orElse(null),
@@ -172,12 +177,15 @@ final class RunViews {
                 replacement,
                 violations,
                 listPeakWarnings(run, defaults, baseline),
-                nodes,
+                nodes.stream().filter(node -> access.canList(node.nodeId())).toList(),
                 offsetCount,
-                state.getOmittedHomeCount(run.id())),
-        NodeView.filterExactNodes(run.runGrid(), nodes),
-        run.runGrid().omittedNodeIds(),
-        run.runGrid().listUncheckedNodeIds());
+                state.getOmittedHomeCount(run.id()),
+                access),
+        NodeView.filterExactNodes(run.runGrid(), nodes, access),
+        run.runGrid().coverage().estimatedHomeCount(),
+        run.runGrid().coverage().foreignHomeCount(),
+        access.filterNodeIds(run.runGrid().omittedNodeIds()),
+        access.filterNodeIds(run.runGrid().listUncheckedNodeIds()));
   }
 
   /** The baseline ends at midnight, so round 0 stands for the default plans in the lookahead. */
@@ -194,10 +202,15 @@ final class RunViews {
         before, Arrays.copyOf(latestTotal, slotCount), run.request().search().objective().limits());
   }
 
-  private static List<RunView.InfeasibleLimit> listInfeasibleLimits(RunStatus run) {
+  private static List<RunView.InfeasibleLimit> listInfeasibleLimits(
+      RunStatus run, NodeAccess access) {
     List<Grid.Node> nodes = run.runGrid().grid().nodes();
     return run.findStopReport().stream()
         .flatMap(report -> report.proofs().stream())
+        .filter(
+            proof ->
+                proof.nodeIndex() == Grid.NO_NODE
+                    || access.canReadTotal(run.runGrid(), proof.nodeIndex()))
         .map(
             proof ->
                 new RunView.InfeasibleLimit(
@@ -257,12 +270,13 @@ final class RunViews {
   }
 
   private static RunView.Tree createTreeView(
-      RunStatus run, RunAttendance attendance, Registry registry) {
+      RunStatus run, RunAttendance attendance, Registry registry, NodeAccess access) {
     TreeHealth health = run.health();
+    boolean hasIds = access.canReadHomeIds();
     return new RunView.Tree(
         run.epoch(),
-        health.rootAgent() < 0 ? null : registry.getAgent(health.rootAgent()).id(),
-        listAgentIds(health.rootChildAgents(), registry),
+        health.rootAgent() < 0 || !hasIds ? null : registry.getAgent(health.rootAgent()).id(),
+        hasIds ? listAgentIds(health.rootChildAgents(), registry) : List.of(),
         health.cohortCount(),
         health.failedCohortCount(),
         health.replyCount(),
@@ -271,7 +285,7 @@ final class RunViews {
         health.latencyMicros(),
         health.iterationCount(),
         health.converged(),
-        listAgentIds(health.faultyAgents(), registry));
+        hasIds ? listAgentIds(health.faultyAgents(), registry) : List.of());
   }
 
   private static List<String> listAgentIds(int[] agentNumbers, Registry registry) {

@@ -4,6 +4,7 @@ import java.time.Instant;
 import java.time.ZoneId;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
@@ -41,7 +42,8 @@ final class RunWarnings {
       List<Warning> peakWarnings,
       List<NodeView> nodes,
       int offsetCount,
-      int omittedHomeCount) {
+      int omittedHomeCount,
+      NodeAccess access) {
     if (replacement.isPresent()) {
       return List.of(
           new Warning(
@@ -60,7 +62,7 @@ final class RunWarnings {
         violations.stream().filter(slot -> slot.totalWatts() < slot.limitWatts()).toList(),
         "below the lower");
     finder.warnings.addAll(peakWarnings);
-    finder.warnings.addAll(UncheckedLimits.listWarnings(run));
+    finder.warnings.addAll(UncheckedLimits.listWarnings(run, access));
     finder.checkRoster(omittedHomeCount);
     finder.checkDevices();
     finder.checkParticipation(offsetCount);
@@ -214,9 +216,13 @@ final class RunWarnings {
         AgentStatus.WAITING,
         waitingCount,
         "waiting with late or revised plans, which the total, the limits and the bound leave out",
-        "These homes follow their own plans. An update needs at least %s in a zone. If that many %s, %s."
+        "These homes follow their own plans. An update needs at least %s in a zone%s. If that many %s, %s."
             .formatted(
                 formatCount(run.request().tree().minMovers(), "waiting home"),
+                Arrays.stream(run.runGrid().zoneMinMovers()).min().stream()
+                    .mapToObj(count -> ", or " + count + " in a small one")
+                    .findAny()
+                    .orElse(""),
                 run.phase().isActive() ? "still wait at the cutoff" : "are waiting",
                 amendment));
   }

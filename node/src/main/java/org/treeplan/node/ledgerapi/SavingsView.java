@@ -57,7 +57,10 @@ public record SavingsView(
                     .mapToObj(offset -> from.plusDays(offset).toString())
                     .toList())
             .stream()
-            .map(run -> createDay(run, new Baselines(state).createBaseline(run)))
+            .map(
+                run ->
+                    createDay(
+                        run, new Baselines(state, NodeAccess.READER).createTotalBaseline(run)))
             .toList();
     return new SavingsView(
         from,

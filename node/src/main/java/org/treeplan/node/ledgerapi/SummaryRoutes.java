@@ -21,10 +21,18 @@ record SummaryRoutes(Ledger ledger, InstantSource clock) {
         context ->
             serveQuery(
                 context,
-                state -> new RunView.Listing(CurrentRuns.listRuns(state, clock.instant()))));
+                state ->
+                    new RunView.Listing(
+                        CurrentRuns.listRuns(
+                            state, clock.instant(), NodeAccess.forCaller(context, state)))));
     routes.get(
         "/v1/runs/{id}/baseline",
-        context -> serveQuery(context, state -> createBaseline(state, context.pathParam("id"))));
+        context ->
+            serveQuery(
+                context,
+                state ->
+                    createBaseline(
+                        state, context.pathParam("id"), NodeAccess.forCaller(context, state))));
     routes.get(
         "/v1/savings",
         context ->
@@ -40,18 +48,19 @@ record SummaryRoutes(Ledger ledger, InstantSource clock) {
                 context, state -> VersionView.createListing(ledger.getSoftware(), clock.millis())));
   }
 
+  /** No response names a home. */
   private void serveQuery(Context context, Function<LedgerState, Object> query) {
     Requests.sendJson(
-        context, new LedgerAccess(ledger).readState(context, ApiCredential.Role.READ_ONLY, query));
+        context, new LedgerAccess(ledger).readState(context, ApiCredential.Role.GRID, query));
   }
 
-  private static BaselineView createBaseline(LedgerState state, String runId) {
+  private static BaselineView createBaseline(LedgerState state, String runId, NodeAccess access) {
     RunStatus run = state.getRun(runId);
     if (run.latestRound().isEmpty()) {
       throw new RefusedException(
           RefusedException.Reason.NOT_FOUND, "round 0 of run " + runId + " is not committed");
     }
-    return new Baselines(state).createBaseline(run);
+    return new Baselines(state, access).createBaseline(run);
   }
 
   private static LocalDate parseDate(Context context, String name) {

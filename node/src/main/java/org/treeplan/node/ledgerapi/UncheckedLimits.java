@@ -6,6 +6,7 @@ import java.util.List;
 import org.treeplan.core.cost.Limits;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.node.series.InputErrors;
+import org.treeplan.protocol.run.NodeCoverage;
 import org.treeplan.protocol.run.RunGrid;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunStatus;
@@ -16,32 +17,48 @@ final class UncheckedLimits {
 
   private UncheckedLimits() {}
 
-  static List<Warning> listWarnings(RunStatus run) {
+  static List<Warning> listWarnings(RunStatus run, NodeAccess access) {
     List<Warning> warnings = new ArrayList<>();
     RunRequest request = run.request();
     RunGrid grid = run.runGrid();
-    if (!grid.omittedNodeIds().isEmpty()) {
+    List<String> omittedIds = access.filterNodeIds(grid.omittedNodeIds());
+    List<String> smallIds = access.filterNodeIds(grid.smallNodeIds());
+    boolean hasSmallZones = grid.zoneMinMovers().length > 0;
+    if (!omittedIds.isEmpty()) {
       warnings.add(
           new Warning(
               NODE_CODE,
-              "Limits are not enforced at %s, because %sthe totals would reveal a small group of homes."
+              "Limits are not enforced at %s, because %s%s."
                   .formatted(
-                      InputErrors.quoteItems(grid.omittedNodeIds()),
+                      InputErrors.quoteItems(omittedIds),
                       request.findBase().isPresent()
                           ? "the amended result lacks the node or counts other homes there, or "
-                          : ""),
+                          : "",
+                      hasSmallZones
+                          ? "too few of its homes have a privacy floor that permits a small zone"
+                          : "the totals would reveal a small group of homes"),
               "For later days, connect every home to a node that is large enough; see 'treeplan grid show'.",
               null));
     }
-    if (!grid.smallNodeIds().isEmpty()) {
+    if (!smallIds.isEmpty()) {
       warnings.add(
           new Warning(
               NODE_CODE,
               "Limits are not checked at %s, with too few homes for a private total. They may be exceeded."
-                  .formatted(InputErrors.quoteItems(grid.smallNodeIds())),
-              "Check these nodes by other means, or limit a larger node above them; see 'treeplan grid show'.",
+                  .formatted(InputErrors.quoteItems(smallIds)),
+              "Check these nodes by other means, or limit a larger node above them; see 'treeplan grid show' and --min-node-movers.",
               null));
     }
+    NodeCoverage coverage = grid.coverage();
+    NodeView.describeCoverage(coverage.estimatedHomeCount(), coverage.foreignHomeCount())
+        .ifPresent(
+            message ->
+                warnings.add(
+                    new Warning(
+                        "node_load_estimated",
+                        message,
+                        "Leave a margin in these nodes' limits, list every home in homes.csv, and ask households to permit small zones on their page.",
+                        null)));
     BitSet slots = run.latestRound().isPresent() ? findExcludedSlots(request) : new BitSet();
     if (!slots.isEmpty()) {
       warnings.add(

@@ -125,7 +125,7 @@ function drawSlotChart(id, key, curves, display, otherSeries) {
 
 /** The bound holds only for totals that meet the limits, so it says nothing about a run that misses one. */
 function hasApplicableBound(run) {
-  return run.cost === "peak" && run.limit_violations.length === 0 && run.nodes.every((node) => node.violations.length === 0);
+  return run.cost === "peak" && run.limit_violations.length === 0 && run.nodes.every((node) => !node.exceeded);
 }
 
 /** Returns the watts of a round, a baseline or a node, on the delivery day and after midnight. */

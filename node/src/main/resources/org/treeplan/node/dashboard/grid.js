@@ -1,53 +1,69 @@
 // The enforced nodes of one run: a table of their loading, and the load curve of the selected one.
 
-/** Returns the highest ratio of load to limit, in either direction. */
-function computeLoading(node, watts) {
-  const divide = (load, limit) => (load > 0 ? load / limit : 0);
-  return Math.max(divide(Math.max(...watts), node.import_limit_watts),
-    divide(-Math.min(...watts), node.export_limit_watts));
+/** Returns the highest ratio of load to limit, in either direction, from `firstSlot` on. */
+function computeLoading({ after, importLimits, exportLimits }, firstSlot) {
+  const divide = (load, limit) => (load > 0 ? load / Math.max(0, limit) : 0);
+  return Math.max(0, ...after.map((watts, slot) => (slot < firstSlot
+    ? 0
+    : Math.max(divide(watts, importLimits[slot]), divide(-watts, exportLimits[slot])))));
 }
 
-/** Returns no values if `totals` are from a run that lacked the node. */
-function getNodeWatts(totals, node) {
-  const total = totals.nodes.find((other) => other.node_id === node.node_id);
-  return total ? listSlotWatts(total) : [];
+/** Returns a node's load, including its other load, and its limits. A missing total has no values. */
+function listNodeCurves(node, baseline, latest) {
+  const listLoads = (total) => (total ? listSlotWatts(total) : [])
+    .map((watts, slot) => watts + (latest?.other_load_watts?.[slot] ?? 0));
+  const after = listLoads(latest);
+  return {
+    before: listLoads(baseline),
+    after,
+    importLimits: latest?.import_limits_watts ?? after.map(() => node.import_limit_watts),
+    exportLimits: latest?.export_limits_watts ?? after.map(() => node.export_limit_watts),
+  };
 }
 
 /** Returns the nodes in depth-first order, with their totals before and after. */
-function listNodeRows(run, baseline, latest, parentId = null, depth = 0) {
-  return run.nodes.flatMap((node) => {
-    if (node.parent_id !== parentId) return [];
-    const after = getNodeWatts(latest, node);
-    const loading = computeLoading(node, after.slice(run.frozen_slot_count));
-    return [
-      { ...node, depth, before: getNodeWatts(baseline, node), after, loading },
-      ...listNodeRows(run, baseline, latest, node.node_id, depth + 1),
-    ];
+function listNodeRows(run, baseline, latest) {
+  const [before, after] =
+    [baseline, latest].map((totals) => new Map(totals.nodes?.map((total) => [total.node_id, total])));
+  const children = new Map([[null, []], ...run.nodes.map((node) => [node.node_id, []])]);
+  run.nodes.forEach((node) => children.get(node.parent_id).push(node));
+  const listRows = (parentId, depth) => children.get(parentId).flatMap((node) => {
+    const curves = listNodeCurves(node, before.get(node.node_id), after.get(node.node_id));
+    const loading = computeLoading(curves, run.frozen_slot_count);
+    return [{ ...node, ...curves, depth, loading }, ...listRows(node.node_id, depth + 1)];
   });
+  return listRows(null, 0);
+}
+
+function describeLoading(node, display) {
+  if (node.after.length === 0) return node.exceeded ? "Over a limit" : "Within limits";
+  const shortfall = Math.max(0, ...node.violations.map((slot) => Math.abs(slot.shortfall_watts)));
+  return node.exceeded ? `${display.formatPower(shortfall)} over` : formatPercent(node.loading);
 }
 
 function createNodeRow(node, isSelected, display) {
   const button = createElement("button",
     { className: "link", value: node.node_id, ariaPressed: String(isSelected) }, node.node_id);
+  button.disabled = node.after.length === 0;
+  if (button.disabled) button.title = "Only the operator reads the load of a small group of homes.";
   button.style.marginLeft = `${12 * node.depth}px`;
-  const shortfall = Math.max(0, ...node.violations.map((slot) => Math.abs(slot.shortfall_watts)));
-  const bar = createElement("span", { className: `loading ${shortfall > 0 ? "exceeded" : ""}` },
-    shortfall > 0 ? `${display.formatPower(shortfall)} over` : formatPercent(node.loading));
+  const bar = createElement("span", { className: `loading ${node.exceeded ? "exceeded" : ""}` },
+    describeLoading(node, display));
   bar.style.backgroundSize = `${100 * Math.min(1, node.loading)}% 100%`;
   const waiting = node.offset_count > 0 ? ` (${formatNumber(node.offset_count)} waiting)` : "";
+  const estimated = node.estimated_count > 0 ? ` + ${formatNumber(node.estimated_count)} estimated` : "";
   const cells =
-    [button, formatNumber(node.home_count) + waiting, display.formatPower(node.import_limit_watts), bar];
+    [button, formatNumber(node.home_count) + estimated + waiting, display.formatPower(node.import_limit_watts), bar];
   return createElement("tr", {}, ...cells.map((cell) => createElement("td", {}, cell)));
 }
 
 function drawNodeChart(run, node, display) {
-  const createLimit = (label, watts) => createLimitSeries(label, node.after.map(() => watts));
   // An export limit far from the curves would only flatten them.
-  const hasExport = Math.min(...node.before, ...node.after) < -node.export_limit_watts / 2;
+  const hasExport = Math.min(...node.before, ...node.after) < -Math.min(...node.exportLimits) / 2;
   const curves = { ...node, frozenSlotCount: run.frozen_slot_count };
   drawSlotChart("node-chart", `${run.id} ${hasExport}`, curves, display, [
-    createLimit("Import limit", node.import_limit_watts),
-    ...(hasExport ? [createLimit("Export limit", -node.export_limit_watts)] : []),
+    createLimitSeries("Import limit", node.importLimits),
+    ...(hasExport ? [createLimitSeries("Export limit", node.exportLimits.map((watts) => -watts))] : []),
   ]);
 }
 
@@ -58,7 +74,8 @@ function renderGrid(run, latest, display) {
   if (section.hidden) return;
   const nodes = listNodeRows(run, display.baseline, latest);
   const selected = nodes.find((node) => node.node_id === section.dataset.nodeId)
-    ?? nodes.reduce((highest, node) => (node.loading > highest.loading ? node : highest));
+    ?? nodes.filter((node) => node.after.length > 0)
+      .reduce((highest, node) => (node.loading > highest.loading ? node : highest));
   updateChildren("nodes", nodes.map((node) => createNodeRow(node, node === selected, display)));
   updateChildren("node-title", [`Load of ${selected.node_id}`]);
   drawNodeChart(run, selected, display);

@@ -64,7 +64,7 @@ function describeAmendedLoad({ amended_load: change, amends }, display) {
 }
 
 function describeNodes({ nodes, unchecked_node_ids: uncheckedIds }) {
-  const violatedCount = nodes.filter((node) => node.violations.length > 0).length;
+  const violatedCount = nodes.filter((node) => node.exceeded).length;
   const unchecked = uncheckedIds.length > 0 ? `; ${formatNumber(uncheckedIds.length)} not checked` : "";
   const topNodes = nodes.filter((node) => node.parent_id === null);
   const waiting = describeWaitingHomes(topNodes.reduce((sum, node) => sum + node.offset_count, 0));

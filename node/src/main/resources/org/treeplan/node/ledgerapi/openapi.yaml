@@ -242,6 +242,7 @@ paths:
               type: object
               required: [nodes]
               properties:
+                min_node_movers: {type: integer, minimum: 5, maximum: 500, description: "The min_movers of a zone below 1,000 homes. Without it, there are no such zones."}
                 nodes:
                   type: array
                   items:
@@ -508,7 +509,7 @@ paths:
                     type: array
                     items:
                       type: object
-                      properties: {name: {type: string}, read_only: {type: boolean}}
+                      properties: {name: {type: string}, read_only: {type: boolean}, node_ids: {type: array, items: {type: string}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/credentials/{name}:
     parameters: [{name: name, in: path, required: true, schema: {type: string}}]
@@ -524,6 +525,7 @@ paths:
               required: [read_only, token_sha256]
               properties:
                 read_only: {type: boolean}
+                node_ids: {type: array, items: {type: string}, description: "Limits a read-only credential to runs and these nodes with their descendants. It reads no home's id."}
                 token_sha256: {type: string, pattern: "^[0-9a-f]{64}$"}
       responses:
         "200": {$ref: "#/components/responses/Committed"}
@@ -609,6 +611,9 @@ components:
             type: object
             properties:
               min_home_count: {type: integer}
+              min_node_movers: {type: [integer, "null"]}
+              estimated_count: {$ref: "#/components/schemas/Run/properties/estimated_count"}
+              foreign_count: {$ref: "#/components/schemas/Run/properties/foreign_count"}
               unassigned_count: {type: integer, description: Homes that are connected to no node.}
               nodes:
                 type: array
@@ -798,13 +803,16 @@ components:
         moved_count: {type: integer, description: Agents at a plan other than their default plan.}
         nodes:
           type: array
-          description: The exact total of each enforced node. Absent in a list of rounds, and without such nodes.
+          description: The exact total of each enforced node that the credential may read. Absent in a list of rounds, and without such nodes.
           items:
             type: object
             properties:
               node_id: {type: string}
               total_watts: {$ref: "#/components/schemas/Watts"}
               lookahead_watts: {$ref: "#/components/schemas/Watts"}
+              other_load_watts: {$ref: "#/components/schemas/Watts", description: "Counts against the limits beside the total, in the day and the lookahead. Absent if there is none."}
+              import_limits_watts: {$ref: "#/components/schemas/Watts", description: Likewise; absent if the limit is constant.}
+              export_limits_watts: {$ref: "#/components/schemas/Watts", description: Likewise.}
         limit_violations:
           type: array
           description: The slots in which the total is outside the run's limits.
@@ -882,14 +890,21 @@ components:
             properties:
               home_count: {type: integer}
               offset_count: {type: integer, description: The part of the run's `offset_count` that this node supplies.}
+              estimated_count: {type: integer, description: "Its homes that its total lacks, and that count against its limits at their standard profiles."}
+              foreign_count: {type: integer, description: The homes in its total that are not connected to it.}
+              restricted: {type: boolean, description: Whether only an operator credential reads its total and violations.}
+              exceeded: {type: boolean, description: Whether the latest round violates a limit outside the frozen slots.}
               violations:
                 type: array
-                description: In the latest round, outside the frozen slots.
+                description: Those slots. Empty if the credential cannot read the node's total.
                 items:
                   type: object
                   properties:
                     slot: {type: integer}
                     shortfall_watts: {type: integer, format: int64, description: "Positive above the import limit, negative beyond the export limit."}
+                    limit_watts: {type: integer, format: int64, description: That limit in this slot.}
+        estimated_count: {type: integer, description: "Homes that count against a node's limits at their standard profiles, because their privacy floor needs a larger zone."}
+        foreign_count: {type: integer, description: "Homes in the total of a node that they are not connected to, because they are too few for a zone."}
         omitted_node_ids: {type: array, items: {type: string}, description: "Nodes that have enough homes, but are not enforced."}
         unchecked_node_ids: {type: array, items: {type: string}, description: "Those, and the nodes that are too small."}
         burden_weight: {type: number}

@@ -10,8 +10,10 @@ import java.net.http.HttpResponse;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -21,7 +23,9 @@ import org.treeplan.protocol.attendance.AgentCondition;
 import org.treeplan.protocol.attendance.AttendanceUpdate;
 import org.treeplan.protocol.crypto.Keys;
 import org.treeplan.protocol.registry.AgentTable;
+import org.treeplan.protocol.registry.Fingerprints;
 import org.treeplan.protocol.registry.RegistryCommand;
+import org.treeplan.protocol.run.TreeHealth;
 
 /** No home joins, so every total consists of equal standard profiles. */
 class GridRoutesTest {
@@ -39,7 +43,8 @@ class GridRoutesTest {
             .mapToObj(agent -> new AgentTable.Row("" + agent, new byte[Keys.KEY_BYTES], 10_000))
             .toList();
     replica.administerRegistry(
-        new RegistryCommand.AddHost("large", Optional.empty(), "large", AgentTable.of(agents)));
+        new RegistryCommand.AddHost(
+            "large", Optional.empty(), "large", AgentTable.of(agents).withFloor(5)));
   }
 
   @Test
@@ -122,14 +127,7 @@ class GridRoutesTest {
     openRun();
     replica.advanceClock(CUTOFF);
     GridBody.Node substation = createNode("substation", null, 1, 1000, 3000);
-    IntStream.range(0, TestReplica.HOST_COUNT * TestReplica.AGENTS_PER_HOST)
-        .mapToObj(
-            agent ->
-                "host-"
-                    + agent / TestReplica.AGENTS_PER_HOST
-                    + "-"
-                    + agent % TestReplica.AGENTS_PER_HOST)
-        .forEach(substation.agentIds()::add);
+    listHostAgentIds().forEach(substation.agentIds()::add);
     readSuccess(putGrid(substation, createNode("feeder", "substation", HIGH_LIMIT_WATTS, 0, 1000)));
     String cutoff = "2027-01-11T16:00:00+01:00";
     openRun(cutoff);
@@ -150,12 +148,7 @@ class GridRoutesTest {
           putGrid(
               createNode("substation", null, 1, 1000, 2000 + 100 * index),
               createNode("feeder", "substation", HIGH_LIMIT_WATTS, 0, 1000)));
-      readSuccess(
-          replica.sendRequest(
-              "POST",
-              "/v1/runs",
-              "{'date': '2027-01-12', 'cutoff': '%s', 'lookahead_hours': 0}"
-                  .formatted(cutoffs.get(index))));
+      openDayRun(cutoffs.get(index));
       replica.advanceClock(cutoffs.get(index));
     }
 
@@ -224,6 +217,117 @@ class GridRoutesTest {
     assertProblem(
         replica.server.sendRequest("DELETE", PATH, TestReplica.READER_TOKEN, ""), 403, "read-only");
     assertThat(replica.getJson(PATH)).isEqualTo(stored);
+  }
+
+  @Test
+  void givesTheTotalOfASmallNodeOnlyToTheOperator() {
+    runWithSmallZones();
+
+    for (String path : List.of("/rounds/latest", "/rounds/0", "/baseline")) {
+      assertThat(
+              readSuccess(replica.sendRequest("GET", RUN_PATH + path, ""))
+                  .findValuesAsText("node_id"))
+          .containsExactly("north", "feeder", "small", "south");
+      // The total of north less that of the feeder would be the small node's.
+      assertThat(replica.getJson(RUN_PATH + path).findValuesAsText("node_id"))
+          .containsExactly("north", "south");
+    }
+    JsonNode run = replica.getJson(RUN_PATH);
+    assertThat(run.at("/nodes/2/exceeded").asBoolean()).isTrue();
+    assertThat(run.findValues("shortfall_watts")).isEmpty();
+    assertThat(run.get("warnings").findValuesAsText("message"))
+        .contains("Node small exceeds a limit. Only the operator reads by how much.");
+    assertThat(Json.MAPPER.convertValue(run, RunView.class).meetsLimits()).isFalse();
+    assertThat(readSuccess(replica.sendRequest("GET", RUN_PATH, "")).at("/nodes/2/violations"))
+        .isNotEmpty();
+  }
+
+  @Test
+  void withholdsTotalsThatDifferFromTheAmendedOnesByASmallNode() {
+    runWithSmallZones();
+    putSmallZones("south");
+    String cutoff = "2027-01-11T16:00:00+01:00";
+    openDayRun(cutoff);
+    replica.advanceClock(cutoff);
+
+    String path = "/v1/runs/2027-01-12-2/rounds/latest";
+    assertThat(readSuccess(replica.sendRequest("GET", path, "")).get("nodes")).hasSize(4);
+    assertThat(replica.getJson(path).findValuesAsText("node_id")).isEmpty();
+  }
+
+  @Test
+  void limitsAGridCredentialToItsNodesAndToNoHomeId() {
+    runWithSmallZones();
+    String body = "{'read_only': true, 'token_sha256': '%s', 'node_ids': ['%s']}";
+    String hash = Fingerprints.hashToken("grid-token");
+    assertProblem(
+        replica.sendRequest("PUT", "/v1/credentials/grid", body.formatted(hash, "west")),
+        400,
+        "no node \"west\"");
+    readSuccess(replica.sendRequest("PUT", "/v1/credentials/grid", body.formatted(hash, "north")));
+    Function<String, HttpResponse<String>> get =
+        path -> replica.server.sendRequest("GET", path, "grid-token", "");
+
+    assertThat(readSuccess(get.apply(RUN_PATH + "/rounds/latest")).findValuesAsText("node_id"))
+        .containsExactly("north");
+    for (String path : List.of(PATH, RUN_PATH, "/v1/runs", "/v1/current-runs")) {
+      assertThat(readSuccess(get.apply(path)).findValuesAsText("node_id"))
+          .containsExactly("north", "feeder", "small");
+      assertThat(get.apply(path).body()).doesNotContain("south", "host-");
+    }
+    assertThat(replica.getJson(RUN_PATH).at("/tree/root_agent_id").asText()).isEqualTo("host-0-0");
+    for (String path : List.of(RUN_PATH + "/agents", "/v1/agents", "/v1/credentials")) {
+      assertProblem(get.apply(path), 403, "reads only runs and the totals of its nodes");
+    }
+  }
+
+  @Test
+  void refusesFewerThanFiveNodeMovers() {
+    assertProblem(
+        replica.sendRequest("PUT", PATH, "{'nodes': [], 'min_node_movers': 4}"),
+        400,
+        "min_node_movers");
+  }
+
+  private void runWithSmallZones() {
+    putSmallZones("north");
+    openDayRun(CUTOFF);
+    replica.recordAttendance(
+        new TreeHealth(0, new int[0], 2, 0, 0, 50, 0, 1, true, new int[0], false, 0, false));
+    replica.advanceClock(CUTOFF);
+  }
+
+  private void openDayRun(String cutoff) {
+    readSuccess(
+        replica.sendRequest(
+            "POST",
+            "/v1/runs",
+            "{'date': '2027-01-12', 'cutoff': '%s', 'lookahead_hours': 0}".formatted(cutoff)));
+  }
+
+  private void putSmallZones(String smallParentId) {
+    GridBody.Node south = createNode("south", null, HIGH_LIMIT_WATTS, 1020, 3000);
+    var body =
+        new GridBody(
+            List.of(
+                createNode("north", null, HIGH_LIMIT_WATTS, 0, 0),
+                createNode("feeder", "north", HIGH_LIMIT_WATTS, 0, 1000),
+                createNode("small", smallParentId, 1, 1000, 1020),
+                south),
+            5);
+
+    listHostAgentIds().forEach(south.agentIds()::add);
+    readSuccess(replica.sendRequest("PUT", PATH, Json.format(body)));
+  }
+
+  private static Stream<String> listHostAgentIds() {
+    return IntStream.range(0, TestReplica.HOST_COUNT * TestReplica.AGENTS_PER_HOST)
+        .mapToObj(
+            agent ->
+                "host-"
+                    + agent / TestReplica.AGENTS_PER_HOST
+                    + "-"
+                    + agent % TestReplica.AGENTS_PER_HOST);
   }
 
   private void openRun() {

@@ -18,6 +18,8 @@ final class Displacement {
   private final List<List<Integer>> estimatedAgents;
 
   private final int[] foreignCounts;
+  private int estimatedHomeCount;
+  private int foreignHomeCount;
 
   /** Both arrays have a node of {@code tree}, or {@link Grid#NO_NODE}, for each roster index. */
   Displacement(NodeTree tree, int[] connectedNodes, int[] zoneNodes) {
@@ -30,6 +32,8 @@ final class Displacement {
         .forEach(
             agent -> {
               agents.set(agent);
+              estimatedHomeCount += tree.isWithin(zoneNodes[agent], connectedNodes[agent]) ? 0 : 1;
+              foreignHomeCount += tree.isWithin(connectedNodes[agent], zoneNodes[agent]) ? 0 : 1;
               tree.visitExclusivePath(
                   connectedNodes[agent],
                   zoneNodes[agent],
@@ -54,11 +58,13 @@ final class Displacement {
 
   NodeCoverage createCoverage(BitSet restrictedNodes) {
     return agents.isEmpty()
-        ? new NodeCoverage(restrictedNodes, agents, new int[0], new int[0])
+        ? new NodeCoverage(restrictedNodes, agents, new int[0], new int[0], 0, 0)
         : new NodeCoverage(
             restrictedNodes,
             agents,
             estimatedAgents.stream().mapToInt(List::size).toArray(),
-            foreignCounts);
+            foreignCounts,
+            estimatedHomeCount,
+            foreignHomeCount);
   }
 }

@@ -288,7 +288,9 @@ public final class GridPlanner {
             Arrays.stream(lowestNodes).map(node -> Arrays.binarySearch(zoneNodes, node)).toArray(),
             listOtherIds(selectedIds, hasEnoughHomes),
             listOtherIds(selectedIds, hasEnoughHomes.negate()))
-        .withPolicy(zoning.minMovers(), displacement.createCoverage(restricted));
+        .withPolicy(
+            selected.isEmpty() ? new int[0] : zoning.minMovers(),
+            displacement.createCoverage(restricted));
   }
 
   private int getMinHomeCount(int smallMinMovers) {

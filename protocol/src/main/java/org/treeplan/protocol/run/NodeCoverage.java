@@ -12,11 +12,18 @@ import java.util.BitSet;
  * @param estimatedCounts per node, its homes that are in none of its zones, and count against its
  *     limits at their standard profiles; empty without displaced agents
  * @param foreignCounts per node, the homes in its zones that are not connected to it; likewise
+ * @param estimatedHomeCount the homes that any of {@code estimatedCounts} includes
+ * @param foreignHomeCount the homes that any of {@code foreignCounts} includes
  */
 public record NodeCoverage(
-    BitSet restrictedNodes, BitSet displacedAgents, int[] estimatedCounts, int[] foreignCounts) {
+    BitSet restrictedNodes,
+    BitSet displacedAgents,
+    int[] estimatedCounts,
+    int[] foreignCounts,
+    int estimatedHomeCount,
+    int foreignHomeCount) {
   public static final NodeCoverage NONE =
-      new NodeCoverage(new BitSet(), new BitSet(), new int[0], new int[0]);
+      new NodeCoverage(new BitSet(), new BitSet(), new int[0], new int[0], 0, 0);
 
   public int getEstimatedCount(int node) {
     return estimatedCounts.length == 0 ? 0 : estimatedCounts[node];
@@ -27,6 +34,12 @@ public record NodeCoverage(
   }
 
   NodeCoverage withoutAgents() {
-    return new NodeCoverage(restrictedNodes, new BitSet(), estimatedCounts, foreignCounts);
+    return new NodeCoverage(
+        restrictedNodes,
+        new BitSet(),
+        estimatedCounts,
+        foreignCounts,
+        estimatedHomeCount,
+        foreignHomeCount);
   }
 }
