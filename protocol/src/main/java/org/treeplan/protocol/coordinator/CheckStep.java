@@ -229,7 +229,7 @@ final class CheckStep {
     }
     return (int)
         IntStream.range(0, sum.agents().length)
-            .filter(row -> mode == LookaheadMode.FREE || context.getReplyAge(sum, row) > 0)
+            .filter(row -> mode.permitsLookaheadMoves() || context.getReplyAge(sum, row) > 0)
             .filter(row -> context.run().lookaheadPolicy.hasLongPlans(sum.agents()[row]))
             .count();
   }

@@ -11,7 +11,6 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.protocol.message.IterationKind;
-import org.treeplan.protocol.message.LookaheadMode;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.RoleTask;
 import org.treeplan.protocol.topology.CohortTree;
@@ -198,7 +197,7 @@ final class Iteration {
                     cohorts,
                     CheckedSum::size,
                     context.getZoneSignal(cohorts.get(0).sum().cohort()).poolMoverCount()),
-            context.lookaheadModes().get(zone) != LookaheadMode.FREE);
+            context.lookaheadModes().get(zone));
   }
 
   private int[] assignNodes(List<List<CheckedSum>> pools) {
@@ -231,8 +230,7 @@ final class Iteration {
         run.lookaheadGates
             .get(zone)
             .recordPools(
-                poolsByZone.getOrDefault(zone, List.of()),
-                context.lookaheadModes().get(zone) != LookaheadMode.FREE);
+                poolsByZone.getOrDefault(zone, List.of()), context.lookaheadModes().get(zone));
       }
     }
     finishWave(height);

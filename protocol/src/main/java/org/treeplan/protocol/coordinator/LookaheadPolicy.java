@@ -90,8 +90,8 @@ final class LookaheadPolicy {
               if (!lookaheadZones.get(zone)) {
                 return LookaheadMode.DAY_ONLY;
               }
-              return isMove && run.lookaheadGates.get(zone).forbidsMoves(longCounts[zone])
-                  ? LookaheadMode.FIXED
+              return isMove
+                  ? run.lookaheadGates.get(zone).selectMode(longCounts[zone])
                   : LookaheadMode.FREE;
             })
         .toList();

@@ -10,7 +10,6 @@ import org.treeplan.core.optimize.PlanChooser;
 import org.treeplan.protocol.agent.AgentContext;
 import org.treeplan.protocol.authority.DropReason;
 import org.treeplan.protocol.message.IterationKind;
-import org.treeplan.protocol.message.LookaheadMode;
 import org.treeplan.protocol.message.MaskedReply;
 import org.treeplan.protocol.message.MemberStatus;
 import org.treeplan.protocol.message.Message;
@@ -203,9 +202,7 @@ public final class Member {
     }
     PlanParts parts = PlanParts.createForMoves(poll.slots());
     int changedParts = MOVE_PARTS & parts.findChangedParts(counted.getWatts(), next.getWatts());
-    boolean isForbidden =
-        (changedParts & Change.getBit(Part.LOOKAHEAD)) != 0
-            && poll.source().lookaheadMode() == LookaheadMode.FIXED;
+    boolean isForbidden = (changedParts & poll.source().lookaheadMode().getFixedParts()) != 0;
     // No count hides a change of the local cost alone.
     if (isForbidden || (changedParts == 0 && requiresPrivacy()) || !plans.pinCandidates()) {
       return maskDelta(poll, base, counted, statistics, Change.NONE);

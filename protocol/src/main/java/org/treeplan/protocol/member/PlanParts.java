@@ -14,12 +14,10 @@ import org.treeplan.protocol.privacy.Part;
  * Splits counted plans into the {@link Part}s of the disclosure rule, for one kind of delta.
  * Results are bit masks as in {@link Change}.
  *
- * @param loadEndSlot the load ends here. That of an update ends at midnight, so that revisions of
- *     the night alone do not count as hiding a change of the day
  * @param lookaheadEndSlot the lookahead is frozen from this slot on
  * @param repeatsMorning whether the delta of a short plan has its morning again in the lookahead
  */
-record PlanParts(RunSlots slots, int loadEndSlot, int lookaheadEndSlot, boolean repeatsMorning) {
+record PlanParts(RunSlots slots, int lookaheadEndSlot, boolean repeatsMorning) {
   /** The smallest residual that is novel, as a Euclidean norm. Rounding causes about 3 W. */
   static final double MIN_RESIDUAL_WATTS = 50;
 
@@ -27,16 +25,11 @@ record PlanParts(RunSlots slots, int loadEndSlot, int lookaheadEndSlot, boolean 
   private static final double MIN_BASIS_NORM = 1e-3;
 
   static PlanParts createForUpdate(RunSlots slots, boolean hasRounds) {
-    return new PlanParts(
-        slots, slots.getDaySlotCount(), slots.getDeltaFreeze(hasRounds).endSlot(), true);
+    return new PlanParts(slots, slots.getDeltaFreeze(hasRounds).endSlot(), true);
   }
 
   static PlanParts createForMoves(RunSlots slots) {
-    return new PlanParts(
-        slots,
-        slots.getFreeze().endSlot(),
-        slots.getFreeze().endSlot(),
-        slots.repeatsMorningInMoves());
+    return new PlanParts(slots, slots.getFreeze().endSlot(), slots.repeatsMorningInMoves());
   }
 
   int findChangedParts(int[] counted, int[] next) {
@@ -44,9 +37,9 @@ record PlanParts(RunSlots slots, int loadEndSlot, int lookaheadEndSlot, boolean 
     long energyChange = 0;
     Freeze freeze = slots.getFreeze();
     int daySlotCount = slots.getDaySlotCount();
-    for (int slot = freeze.firstSlot(); slot < loadEndSlot; slot++) {
+    for (int slot = freeze.firstSlot(); slot < daySlotCount; slot++) {
       parts |= counted[slot] == next[slot] ? 0 : Change.getBit(Part.LOAD);
-      energyChange += slot < daySlotCount ? (long) next[slot] - counted[slot] : 0;
+      energyChange += (long) next[slot] - counted[slot];
     }
     for (int slot = daySlotCount; slot < lookaheadEndSlot; slot++) {
       boolean isSame = getLookaheadWatts(counted, slot) == getLookaheadWatts(next, slot);
@@ -83,7 +76,7 @@ record PlanParts(RunSlots slots, int loadEndSlot, int lookaheadEndSlot, boolean 
   }
 
   private double[] selectLoad(int[] watts) {
-    return Arrays.stream(watts, slots.getFreeze().firstSlot(), loadEndSlot)
+    return Arrays.stream(watts, slots.getFreeze().firstSlot(), slots.getDaySlotCount())
         .asDoubleStream()
         .toArray();
   }

@@ -88,7 +88,8 @@ final class ReplyMasker {
 
   /** Adds every holder's mask to {@code words}. No token iteration may be used twice. */
   MaskedReply maskReply(long basis, long[] words, Token token, Change change) {
-    long boundBasis = ReplyLayout.isUpdate(words) ? MaskedReply.bindChange(basis, change) : basis;
+    boolean isUpdate = ReplyLayout.isUpdate(words);
+    long boundBasis = isUpdate ? MaskedReply.bindChange(basis, change) : basis;
     long nonce = token.getIteration(context.getSpec().key());
     int sideCount = holderKeyIds.length;
     long[] residuals = new long[sideCount];
@@ -98,7 +99,8 @@ final class ReplyMasker {
       keys.addMask(words, side, nonce);
       long countMask = ReplyLayout.takeSpareWord(words);
       long residual = ReplyLayout.computeResidual(words);
-      hiddenCounts[side] = countMask + ReplyLayout.encodeHiddenCounts(change, getMinMovers());
+      hiddenCounts[side] =
+          countMask + ReplyLayout.encodeHiddenCounts(change, getMinMovers(), isUpdate);
       residuals[side] =
           residual
               - previousResidual

@@ -24,9 +24,10 @@ import org.treeplan.protocol.token.Token;
  * </pre>
  *
  * <p>A word holds three counts of a {@link SumSize}, in 21 bits each. The operator opens those of
- * movers, anonymous members and move replies per cohort. The hidden ones are those of energy
- * movers, members that are anonymous in the lookahead, and lookahead movers. Anonymity is summed in
- * fractions of a member, and rounded down when it is opened.
+ * movers, anonymous members and move replies per cohort. The hidden ones are {@link
+ * SumSize#energyOrNightMoverCount}, and those of members that are anonymous in the lookahead, and
+ * lookahead movers. Anonymity is summed in fractions of a member, and rounded down when it is
+ * opened.
  */
 public final class ReplyLayout {
   public static final int STATISTICS_WIDTH = PlanChooser.STATISTIC_COUNT + 2;
@@ -68,11 +69,12 @@ public final class ReplyLayout {
     int start = getStatisticsStart(words);
     int countIndex = words.length - 2;
     Change hiding = change.isExposed() ? Change.NONE : change;
+    boolean isNightMove = isMove && changesOnlyLookahead(hiding);
     words[start - 1] = blindingChange;
     words[countIndex - 2] =
         packCounts(
-            hiding.changes(Part.LOAD),
-            weighAnonymity(hiding, Part.LOAD, minMovers),
+            hiding.changes(Part.LOAD) || isNightMove,
+            isNightMove ? ANONYMITY_UNITS : weighAnonymity(hiding, Part.LOAD, minMovers),
             isMove ? 1 : 0);
     words[countIndex - 1] = -LinearChecksum.compute(words, start, countIndex - 1);
     words[countIndex] = COUNT_FACTOR * words[countIndex - 2];
@@ -84,13 +86,17 @@ public final class ReplyLayout {
   }
 
   /** Returns the counts of one member that only its holders open. */
-  public static long encodeHiddenCounts(Change change, int minMovers) {
+  public static long encodeHiddenCounts(Change change, int minMovers, boolean isUpdate) {
     return change.isExposed()
         ? 0
         : packCounts(
-            change.changes(Part.ENERGY),
+            isUpdate ? change.changes(Part.ENERGY) : changesOnlyLookahead(change),
             weighAnonymity(change, Part.LOOKAHEAD, minMovers),
             change.changes(Part.LOOKAHEAD) ? 1 : 0);
+  }
+
+  private static boolean changesOnlyLookahead(Change change) {
+    return change.changedParts() == Change.getBit(Part.LOOKAHEAD);
   }
 
   /**

@@ -33,11 +33,15 @@ public record OpeningPolicy(int minMovers) {
    */
   public boolean canOpenDelta(SumSize size) {
     if (size.isUpdate()) {
-      return IntStream.of(size.moverCount(), size.energyMoverCount(), size.lookaheadMoverCount())
+      return IntStream.of(
+              size.moverCount(), size.energyOrNightMoverCount(), size.lookaheadMoverCount())
           .allMatch(count -> count == 0 || count >= minMovers);
     }
+    int nightCount = size.energyOrNightMoverCount();
     return canOpenStatistics(size)
         && hidesMovers(size.moverCount(), size.anonymousCount())
+        && (size.moverCount() == nightCount
+            || hidesMovers(size.moverCount() - nightCount, size.anonymousCount() - nightCount))
         && (size.lookaheadMoverCount() == 0
             || hidesMovers(size.lookaheadMoverCount(), size.lookaheadAnonymousCount()));
   }

@@ -2,7 +2,7 @@ package org.treeplan.protocol.privacy;
 
 /** The parts of a plan that the disclosure rule protects separately. */
 public enum Part {
-  /** The power in all slots that are not frozen; for an update, in those of the delivery day. */
+  /** The power in the slots of the delivery day that are not frozen. */
   LOAD,
 
   /** The energy in the slots of the delivery day that are not frozen. Moves are exempt. */

@@ -10,6 +10,9 @@ import java.util.Arrays;
  * @param moveReplyCount the replies, of any member, that are not updates
  * @param moverCount the members that change their {@link Part#LOAD}
  * @param anonymousCount the members that are {@link Change#isAnonymous} in their load
+ * @param energyOrNightMoverCount in an update, the members that change their {@link Part#ENERGY}.
+ *     In a sum of moves, those that change only their {@link Part#LOOKAHEAD}; each of them is also
+ *     in {@code moverCount} and {@code anonymousCount}
  */
 public record SumSize(
     int memberCount,
@@ -17,7 +20,7 @@ public record SumSize(
     int moveReplyCount,
     int moverCount,
     int anonymousCount,
-    int energyMoverCount,
+    int energyOrNightMoverCount,
     int lookaheadMoverCount,
     int lookaheadAnonymousCount) {
   public static final SumSize EMPTY = ofMembers(0, 0);
@@ -43,7 +46,7 @@ public record SumSize(
       moveReplyCount,
       moverCount,
       anonymousCount,
-      energyMoverCount,
+      energyOrNightMoverCount,
       lookaheadMoverCount,
       lookaheadAnonymousCount
     };

@@ -83,7 +83,8 @@ public final class TestHome implements PlanSource {
       ReplyLayout.complete(expected, 0, new long[0], change, TreeSettings.DEFAULT_MIN_MOVERS);
       return ReplyLayout.getCountWord(words) == ReplyLayout.getCountWord(expected)
           && hiddenCounts
-              == ReplyLayout.encodeHiddenCounts(change, TreeSettings.DEFAULT_MIN_MOVERS);
+              == ReplyLayout.encodeHiddenCounts(
+                  change, TreeSettings.DEFAULT_MIN_MOVERS, /* isUpdate= */ false);
     }
   }
 

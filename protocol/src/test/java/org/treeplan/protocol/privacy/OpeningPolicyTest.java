@@ -65,6 +65,22 @@ class OpeningPolicyTest {
         .isEqualTo(expected);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "0, 0, true",
+    "0, 5, true",
+    "1, 1, false",
+    "31, 99, false",
+    "99, 31, false",
+    "32, 32, true"
+  })
+  void movesAfterMidnightHideNoMoveOfTheDay(int dayMovers, int dayAnonymous, boolean expected) {
+    assertThat(
+            policy.canOpenDelta(
+                new SumSize(1000, 0, 1000, 50 + dayMovers, 50 + dayAnonymous, 50, 50, 50)))
+        .isEqualTo(expected);
+  }
+
   @Test
   void aClassicMoveNeedsNoAnonymity() {
     assertThat(new OpeningPolicy(1).canOpenDelta(createMoves(1, 0, 1, 0))).isTrue();
@@ -81,9 +97,8 @@ class OpeningPolicyTest {
     return policy.formPools(moverCounts, count -> createMoves(count, count, 0, 0), poolMoverCount);
   }
 
-  /** One of the moves changes its energy, which is exempt. */
   private static SumSize createMoves(
       int movers, int anonymous, int lookaheadMovers, int lookaheadAnonymous) {
-    return new SumSize(1000, 0, 1000, movers, anonymous, 1, lookaheadMovers, lookaheadAnonymous);
+    return new SumSize(1000, 0, 1000, movers, anonymous, 0, lookaheadMovers, lookaheadAnonymous);
   }
 }

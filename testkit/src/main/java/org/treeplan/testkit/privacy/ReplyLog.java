@@ -88,9 +88,6 @@ final class ReplyLog {
     PlanParts parts = new PlanParts(run.getRequest());
     Set<Part> changed = EnumSet.allOf(Part.class);
     changed.removeIf(part -> !parts.differIn(part, reply.previous(), reply.next()));
-    if (reply.isUpdate() && !parts.differOnDeliveryDay(reply.previous(), reply.next())) {
-      changed.remove(Part.LOAD);
-    }
     return changed;
   }
 

@@ -151,8 +151,8 @@ class HolderTest {
       long[] moveWords = new long[joinWords.length];
       ReplyLayout.complete(moveWords, 0, new long[0], changes.apply(row), MIN_MOVERS);
       long hiddenChange =
-          ReplyLayout.encodeHiddenCounts(changes.apply(row), MIN_MOVERS)
-              - ReplyLayout.encodeHiddenCounts(join, MIN_MOVERS);
+          ReplyLayout.encodeHiddenCounts(changes.apply(row), MIN_MOVERS, /* isUpdate= */ false)
+              - ReplyLayout.encodeHiddenCounts(join, MIN_MOVERS, /* isUpdate= */ true);
       Arrays.setAll(reply.words(), word -> reply.words()[word] + moveWords[word] - joinWords[word]);
       Arrays.setAll(reply.hiddenCounts(), side -> reply.hiddenCounts()[side] + hiddenChange);
     }

@@ -28,15 +28,16 @@ class PricedLookaheadTest {
   @ParameterizedTest
   @ValueSource(ints = {10, 40})
   void aFewMovesPastMidnightKeepNoOtherHomeFromMoving(int carCount) {
-    int[] zero = new int[SLOT_COUNT + LOOKAHEAD_COUNT];
+    // A day without any load would not be novel, and hide no other home.
+    int[] baseWatts = addLoad(new int[SLOT_COUNT + LOOKAHEAD_COUNT], 50, 20, 200);
     SimulatedDate date =
         new SimulatedDate(
             IntStream.range(0, AGENT_COUNT)
                 .mapToObj(
                     agent ->
                         createPlans(
-                            addLoad(zero, 72, 4, 1000),
-                            addLoad(zero, agent < carCount ? 100 : 8, 4, 1000)))
+                            addLoad(baseWatts, 72, 4, 1000),
+                            addLoad(baseWatts, agent < carCount ? 100 : 8, 4, 1000)))
                 .toList(),
             0);
 

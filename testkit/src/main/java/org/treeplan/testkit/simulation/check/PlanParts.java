@@ -24,10 +24,14 @@ public final class PlanParts {
     int[] watts = plan.isJoined() ? plan.getWatts() : new int[0];
     return switch (part) {
       case LOAD ->
-          streamUnfrozenSlots(0).mapToLong(slot -> slot < watts.length ? watts[slot] : 0).toArray();
+          IntStream.range(freeze.firstSlot(), daySlotCount)
+              .mapToLong(slot -> slot < watts.length ? watts[slot] : 0)
+              .toArray();
       case ENERGY -> new long[] {computeEnergy(watts)};
       case LOOKAHEAD ->
-          streamUnfrozenSlots(daySlotCount).mapToLong(plan::getLookaheadWatts).toArray();
+          IntStream.range(Math.max(daySlotCount, freeze.firstSlot()), freeze.endSlot())
+              .mapToLong(plan::getLookaheadWatts)
+              .toArray();
     };
   }
 
@@ -42,15 +46,5 @@ public final class PlanParts {
   public boolean differIn(Part part, CountedPlan first, CountedPlan second) {
     return !first.equals(second)
         && !Arrays.equals(computeValues(part, first), computeValues(part, second));
-  }
-
-  public boolean differOnDeliveryDay(CountedPlan first, CountedPlan second) {
-    int count = daySlotCount - freeze.firstSlot();
-    return !Arrays.equals(
-        computeValues(Part.LOAD, first), 0, count, computeValues(Part.LOAD, second), 0, count);
-  }
-
-  private IntStream streamUnfrozenSlots(int firstSlot) {
-    return IntStream.range(Math.max(firstSlot, freeze.firstSlot()), freeze.endSlot());
   }
 }
