@@ -44,6 +44,7 @@ public final class CheckedCluster {
   private final LivenessChecker liveness;
   private final WaitingChecker waiting;
   private final ContainmentChecker containment;
+ private final ConditionChecker conditions;
   private final CRC32C messageChecksum = new CRC32C();
   private Optional<GridDefinition> grid = Optional.empty();
   private int requestCount;
@@ -64,7 +65,8 @@ public final class CheckedCluster {
     liveness = new LivenessChecker(simulation, rounds);
     waiting = new WaitingChecker(simulation, rounds);
     containment = new ContainmentChecker(simulation);
-    List.of(rounds, ledger, queries, liveness, waiting, containment)
+ conditions = new ConditionChecker(simulation, rounds);
+    List.of(rounds, ledger, queries, liveness, waiting, containment, conditions)
         .forEach(simulation::addObserver);
     simulation.addObserver(
         new Observer() {
@@ -253,7 +255,13 @@ public final class CheckedCluster {
                 + openedCount.getAsInt()
                 + " runs; the last refusal is: "
                 + lastRefusal);
-    rounds.getAbandonedRuns().stream().skip(abandonedCount).forEach(liveness::checkAbandoned);
+    for (RunTruth run : rounds.getAbandonedRuns().stream().skip(abandonedCount).toList()) {
+      if (run.getRequest().terms().isConditional()) {
+        conditions.checkCancelled(run);
+      } else {
+        liveness.checkAbandoned(run);
+      }
+    }
     for (RunTruth run : runs.subList(finalCount, runs.size())) {
       liveness.checkFinal(run);
       // A run that ends at convergence does not wait for agents that a fault has disconnected.
@@ -274,11 +282,12 @@ public final class CheckedCluster {
    * up.
    */
   public void checkFinalState() {
+    if (!rounds.getRuns().isEmpty()) {
     RunTruth run = getLatestRun();
     queries.fetchSelections(run, queries.listRunningHosts(run));
     if (!rounds.hasUnfinishedRuns()) {
       waiting.checkInstructions(run, agent -> liveness.isAvailable(run, agent));
-    }
+    }}
     ledger.checkReplicas();
     containment.checkNamed();
   }

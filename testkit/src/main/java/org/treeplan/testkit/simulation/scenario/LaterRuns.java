@@ -1,5 +1,8 @@
 package org.treeplan.testkit.simulation.scenario;
 
+import org.treeplan.protocol.run.RunTerms;
+import java.util.Optional;
+import java.util.SplittableRandom;
 import static org.treeplan.testkit.simulation.EventQueue.SECOND;
 
 import java.util.List;
@@ -101,6 +104,22 @@ final class LaterRuns {
     events.runFor(Math.max(5 * SECOND, healNanos - events.getNanos()));
   }
 
+  /** A run that adds homes or follows a restore is unconditional, as the checkers need a result. */
+  private RunRequest drawTerms(RunRequest request) {
+    boolean hasCurrentResult =
+        simulation.getLog().getCommittedState().listResults(List.of(request.date())).stream()
+            .anyMatch(result -> result.agentCount() == enrolledAgentCount);
+    int draw = hasCurrentResult ? new SplittableRandom(request.nonce()).nextInt(8) : -1;
+    RunTerms.Condition condition =
+        switch (draw) {
+          case 0 -> RunTerms.Condition.NEVER;
+          case 1, 2 -> RunTerms.Condition.LIMITS_MET;
+          default -> RunTerms.Condition.ALWAYS;
+        };
+    boolean isRolling = draw == 3 && request.amendment().isPresent();
+    return request.withTerms(new RunTerms(condition, "", isRolling, Optional.empty()));
+  }
+
   private long openRun() {
     int daySlotCount = simulation.getShape().slotCount();
     frozenSlotCount =
@@ -135,7 +154,7 @@ final class LaterRuns {
         || random.nextInt(5) > 0) {
       request = request.withAmendment(Amendment.REQUESTED);
     }
-    request = request.withFrozenSlotCount(frozenSlotCount);
+    request = drawTerms(request.withFrozenSlotCount(frozenSlotCount));
     long endNanos = simulation.getEvents().getNanos() + RandomScenario.FAULT_NANOS;
     RandomFaults faults = new RandomFaults(simulation, random, request.date(), endNanos);
     cluster.openRun(request, 0);

@@ -1,0 +1,69 @@
+package org.treeplan.testkit.simulation.check;
+
+import static org.treeplan.testkit.simulation.Violation.require;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.treeplan.protocol.message.Call;
+import org.treeplan.protocol.message.Command;
+import org.treeplan.protocol.message.Message;
+import org.treeplan.protocol.message.Reply;
+import org.treeplan.protocol.message.RoleResult;
+import org.treeplan.protocol.message.RoundNotice;
+import org.treeplan.testkit.simulation.Observer;
+import org.treeplan.testkit.simulation.Simulation;
+import org.treeplan.testkit.simulation.Violation.Invariant;
+
+/**
+ * Checks that a conditional run shows the operator only totals that satisfy its condition, and that
+ * no host keeps a round of one that is cancelled.
+ */
+record ConditionChecker(Simulation simulation, RoundChecker rounds) implements Observer {
+  @Override
+  public void onSend(int from, int to, Message message, byte[] bytes) {
+    if (message instanceof Message.Forwarded forwarded
+        && forwarded.call() instanceof Call.RoleResponse response) {
+      boolean revealsFigure =
+          response.result() instanceof RoleResult.RevealedRound
+              || (response.result() instanceof RoleResult.Decision decision
+                  && decision.round().flatMap(RoundNotice::certificate).isPresent());
+      RunTruth run = rounds.getRun(response.run());
+      require(
+          !(revealsFigure && run.getRequest().terms().isDryRun()),
+          Invariant.PRIVATE,
+          () -> "the root of dry run " + run.getId() + " reveals a total or a bound");
+    }
+  }
+
+  /** Requires that {@link RoundChecker} has seen {@code command}. */
+  @Override
+  public void onCommit(Command command, Reply reply, byte[] entry) {
+    if (!(command instanceof Command.RecordTokens record && reply instanceof Reply.Done)) {
+      return;
+    }
+    RunTruth run = rounds.getRun(record.run());
+    if (run.getRequest().terms().isConditional()) {
+      List<TotalTruth> totals = rounds.getRecordedTotals();
+      TotalTruth total =
+          totals.stream().filter(other -> other.run().equals(run)).reduce((a, b) -> b).orElseThrow();
+      require(
+          !run.getRequest().terms().isDryRun()
+              && run.getSpec().listShortfalls(total.computeZoneTotals()).isEmpty(),
+          Invariant.REPORTED,
+          () -> total.describe() + " is seen, but does not satisfy the run's condition");
+    }
+  }
+
+  void checkCancelled(RunTruth run) {
+    String date = run.getRequest().date();
+    require(
+        run.getRounds().isEmpty()
+            && IntStream.range(0, run.getAgentCount())
+                .mapToObj(agent -> simulation.getHost(agent).getDisk().getRounds(date))
+                .flatMap(known -> known.rounds().stream())
+                .noneMatch(
+                    round -> run.findSpec().filter(spec -> spec.key() == round.run()).isPresent()),
+        Invariant.REPORTED,
+        () -> "the ledger or a host has a round of the cancelled run " + run.getId());
+  }
+}

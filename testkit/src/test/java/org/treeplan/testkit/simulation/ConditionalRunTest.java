@@ -1,0 +1,190 @@
+package org.treeplan.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.treeplan.protocol.run.Assessment.STEP_WATTS;
+import static org.treeplan.testkit.simulation.EventQueue.SECOND;
+import static org.treeplan.testkit.simulation.SimulatedDate.PEAK;
+import static org.treeplan.testkit.simulation.SimulatedDate.SLOT_COUNT;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.treeplan.core.cost.Limits;
+import org.treeplan.core.cost.Objective;
+import org.treeplan.core.grid.Grid;
+import org.treeplan.protocol.ledger.LedgerState;
+import org.treeplan.protocol.message.Call;
+import org.treeplan.protocol.message.Message;
+import org.treeplan.protocol.message.RoleResult;
+import org.treeplan.protocol.message.RoundNotice;
+import org.treeplan.protocol.run.Assessment;
+import org.treeplan.protocol.run.RunRequest;
+import org.treeplan.protocol.run.RunTerms;
+import org.treeplan.protocol.run.RunTerms.Condition;
+import org.treeplan.protocol.run.Shortfall;
+import org.treeplan.testkit.privacy.PrivacyAudit;
+import org.treeplan.testkit.simulation.check.RunTruth;
+
+/** The cluster's checkers verify that each seen total satisfies the condition of its run. */
+@Execution(ExecutionMode.CONCURRENT)
+class ConditionalRunTest {
+  private static final int HOME_COUNT = 200;
+  private static final int LATE_COUNT = 10;
+  private static final int FIRST_SLOT = 76;
+  private static final int END_SLOT = 84;
+  private static final long FEASIBLE_WATTS = 10_000;
+  private static final long INFEASIBLE_WATTS = 300_000;
+
+  private final SimulatedDate date =
+      SimulatedDate.createEnrolled(WorkloadRun.generateHomes(HOME_COUNT), LATE_COUNT);
+  private final LedgerState state = date.simulation.getLog().getCommittedState();
+
+  @Test
+  void aDryRunPredictsAReductionAndChangesNothing() {
+    PrivacyAudit audit = PrivacyAudit.observeCluster(date.cluster);
+    date.executeRun(PEAK);
+    long[] before = date.getLatestRound().total();
+    List<int[]> instructions = listInstructions();
+    int seenCount = date.cluster.getRounds().getRecordedTotals().size();
+
+    date.executeRun(createReduction(Condition.NEVER, FEASIBLE_WATTS));
+
+    Assessment assessment = getCancelledAssessment();
+    assertThat(assessment.shortfalls()).isEmpty();
+    assertThat(assessment.minReductionWatts()).isGreaterThanOrEqualTo(FEASIBLE_WATTS);
+    assertThat(assessment.reboundWatts()).isPositive();
+    assertThat(assessment.movedCount()).isBetween(32, HOME_COUNT);
+    assertThat(
+            List.of(
+                assessment.peakBeforeWatts(),
+                assessment.peakWatts(),
+                assessment.minReductionWatts(),
+                assessment.meanReductionWatts(),
+                assessment.reboundWatts()))
+        .allMatch(watts -> watts % STEP_WATTS == 0);
+    assertThat(listInstructions()).containsExactlyElementsOf(instructions);
+    assertThat(date.cluster.getRounds().getRecordedTotals()).hasSize(seenCount);
+
+    date.executeRun(createReduction(Condition.LIMITS_MET, FEASIBLE_WATTS));
+
+    long[] after = date.getLatestRound().total();
+    assertThat(IntStream.range(FIRST_SLOT, END_SLOT))
+        .allMatch(slot -> after[slot] <= before[slot] - FEASIBLE_WATTS);
+    audit.verifyOpenableSums();
+    date.cluster.checkFinalState();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"nothing", "root", "leader"})
+  void anInfeasibleCapChangesNothingAfterACrashOf(String victim) {
+    date.executeRun(PEAK);
+    RunTruth result = date.cluster.getLatestRun();
+    date.raisePlans(IntStream.range(100, 200), 200);
+    List<int[]> instructions = listInstructions();
+    int seenCount = date.cluster.getRounds().getRecordedTotals().size();
+    crashAtWithheldRound(victim);
+
+    date.executeRun(createReduction(Condition.LIMITS_MET, INFEASIBLE_WATTS));
+
+    Assessment assessment = getCancelledAssessment();
+    assertThat(assessment.shortfalls()).extracting(Shortfall::nodeIndex).contains(Grid.NO_NODE);
+    assertThat(assessment.infeasibleNodes()).containsExactly(Grid.NO_NODE);
+    assertThat(state.listResults(List.of(result.getRequest().date())).get(0).id())
+        .isEqualTo(result.getId());
+    assertThat(listInstructions()).containsExactlyElementsOf(instructions);
+    assertThat(date.cluster.getRounds().getRecordedTotals()).hasSize(seenCount);
+  }
+
+  @Test
+  void aDryFirstRunLeavesEveryDefaultPlanNovel() {
+    date.executeRun(createRequest(PEAK, Condition.NEVER));
+    date.executeRun(createRequest(SimulatedDate.createPeakWithLimit(1_000), Condition.LIMITS_MET));
+    assertThat(date.cluster.getRounds().getRecordedTotals()).isEmpty();
+    Assessment assessment =
+        state.findAssessment(date.cluster.getRounds().getAbandonedRuns().get(0).getId()).get();
+
+    date.executeRun(PEAK);
+
+    assertThat(date.getLatestRound().standardProfileCount()).isEqualTo(LATE_COUNT);
+    assertThat(assessment.peakWatts())
+        .isLessThan(assessment.peakBeforeWatts())
+        .isBetween(date.getPeakWatts() * 19 / 20, date.getPeakWatts() * 21 / 20);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"nothing", "root", "leader"})
+  void aFirstRunBeginsWithARoundThatMeetsItsLimitAfterACrashOf(String victim) {
+    PrivacyAudit audit = PrivacyAudit.observeCluster(date.cluster);
+    date.executeRun(createRequest(PEAK, Condition.NEVER));
+    Assessment forecast = getCancelledAssessment();
+    long limitWatts = (forecast.peakBeforeWatts() + forecast.peakWatts()) / 2;
+    crashAtWithheldRound(victim);
+
+    date.executeRun(
+        createRequest(SimulatedDate.createPeakWithLimit(limitWatts), Condition.LIMITS_MET));
+
+    RunTruth run = date.cluster.getLatestRun();
+    assertThat(Arrays.copyOf(run.getRounds().get(0).round().total(), SLOT_COUNT))
+        .satisfies(watts -> assertThat(Arrays.stream(watts)).allMatch(slot -> slot <= limitWatts));
+    assertThat(Arrays.stream(state.findAssessment(run.getId()).orElseThrow().defaultWatts()))
+        .anyMatch(watts -> watts > limitWatts)
+        .allMatch(watts -> watts % STEP_WATTS == 0);
+    assertThat(date.getLatestRound().standardProfileCount()).isEqualTo(LATE_COUNT);
+    audit.verifyOpenableSums();
+    date.cluster.checkFinalState();
+  }
+
+  private void crashAtWithheldRound(String victim) {
+    date.simulation.addObserver(
+        new Observer() {
+          private boolean hasCrashed = victim.equals("nothing");
+
+          @Override
+          public void onSend(int from, int to, Message message, byte[] bytes) {
+            if (!hasCrashed
+                && message instanceof Message.Forwarded forwarded
+                && forwarded.call() instanceof Call.RoleResponse response
+                && response.result() instanceof RoleResult.Decision decision
+                && decision.round().filter(RoundNotice::isWithheld).isPresent()) {
+              hasCrashed = true;
+              Machine machine =
+                  victim.equals("root")
+                      ? date.simulation.getHosts().get(from)
+                      : date.simulation.getLog().findLeader().orElseThrow();
+              date.simulation.getEvents().schedule(SECOND / 100, () -> machine.killFor(SECOND));
+            }
+          }
+        });
+  }
+
+  private RunRequest createRequest(Objective objective, Condition condition) {
+    return date.createRequest(objective, 300, true).withTerms(RunTerms.create(condition, "test"));
+  }
+
+  private RunRequest createReduction(Condition condition, long watts) {
+    long[] total = date.getLatestRound().total();
+    var reduction = new RunTerms.Reduction(Optional.empty(), FIRST_SLOT, END_SLOT, watts);
+    long[] upperWatts = new long[SLOT_COUNT];
+    Arrays.setAll(
+        upperWatts,
+        slot -> reduction.containsSlot(slot) ? total[slot] - watts : Objective.MAX_CURVE_VALUE);
+    return date.createRequest(PEAK.withLimits(new Limits(new long[0], upperWatts)), 300, true)
+        .withTerms(new RunTerms(condition, "test", false, Optional.of(reduction)));
+  }
+
+  private Assessment getCancelledAssessment() {
+    List<RunTruth> cancelled = date.cluster.getRounds().getAbandonedRuns();
+    return state.findAssessment(cancelled.get(cancelled.size() - 1).getId()).orElseThrow();
+  }
+
+  private List<int[]> listInstructions() {
+    date.simulation.getEvents().runFor(10 * SECOND);
+    return IntStream.range(LATE_COUNT, HOME_COUNT).mapToObj(date::getInstructedWatts).toList();
+  }
+}
