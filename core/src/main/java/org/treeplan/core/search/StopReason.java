@@ -6,6 +6,8 @@ public enum StopReason {
   OPTIMAL,
   /** The limits are met, and further polls have stopped lowering the cost. */
   STALLED,
+  /** A rolling amendment has met the limits, and does not search for a lower cost. */
+  LIMITS_MET,
   /** A violated limit has a {@link LimitProof}. If another has none, time or budget has run out. */
   LIMIT_INFEASIBLE,
   /** The search has had {@code max_iterations}, or the polls of a day. */

@@ -14,7 +14,7 @@ public record StopReport(StopReason reason, List<LimitProof> proofs) {
         switch (reason) {
           case OPTIMAL -> StopReason.STALLED;
           case LIMIT_INFEASIBLE -> StopReason.DEADLINE;
-          case STALLED, BUDGET, DEADLINE -> reason;
+          case STALLED, LIMITS_MET, BUDGET, DEADLINE -> reason;
         },
         List.of());
   }

@@ -867,7 +867,7 @@ components:
         limit_violations: {$ref: "#/components/schemas/Round/properties/limit_violations"}
         stop_reason:
           type: [string, "null"]
-          enum: [optimal, stalled, limit_infeasible, budget, deadline, null]
+          enum: [optimal, stalled, limits_met, limit_infeasible, budget, deadline, null]
           description: Why the search has ended. Null unless the run is final, and for a search of ledger format 4 or older.
         infeasible_limits:
           type: array

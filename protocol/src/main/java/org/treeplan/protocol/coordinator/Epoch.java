@@ -132,6 +132,11 @@ final class Epoch {
     iteration = null;
     run.timeline.recordWait("ledger");
     run.waitingMembers.recordReset(head.tokens());
+    if (head.baseline().state() == RunState.INHERITING
+        || (!hasRounds && run.spec.request().terms().isConditional())) {
+      // Without a round, no member has said whether it waits for other than its working token.
+      run.attendance.unsettleAll();
+    }
 
     Runnable sendBaseline =
         () -> {

@@ -44,8 +44,18 @@ public record RunStatus(
         latestRound
             .flatMap(Round::stopReport)
             .map(report -> health.hasUncoveredChanges() ? report.withoutClaims() : report);
-    return stored.isPresent() || isConverted
-        ? stored
-        : Optional.of(new StopReport(StopReason.DEADLINE, List.of()));
+    if (stored.isPresent() || isConverted) {
+      return stored;
+    }
+    boolean hasRestoredLimits = request.terms().isRolling() && listShortfalls().isEmpty();
+    return Optional.of(
+        new StopReport(hasRestoredLimits ? StopReason.LIMITS_MET : StopReason.DEADLINE, List.of()));
+  }
+
+  /** Returns those of the latest round; none without one. */
+  public List<Shortfall> listShortfalls() {
+    return latestRound
+        .map(round -> Shortfall.listShortfalls(request, runGrid.grid(), round.listZoneTotals()))
+        .orElse(List.of());
   }
 }

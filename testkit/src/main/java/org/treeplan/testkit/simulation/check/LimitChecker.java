@@ -44,7 +44,7 @@ public final class LimitChecker {
             .sum();
     boolean isCorrect =
         switch (reason) {
-          case OPTIMAL, STALLED -> shortfallWatts == 0;
+          case OPTIMAL, STALLED, LIMITS_MET -> shortfallWatts == 0;
           case LIMIT_INFEASIBLE -> !space.canMeet(limits);
           case BUDGET, DEADLINE ->
               shortfallWatts == 0

@@ -121,7 +121,7 @@ public final class LivenessChecker implements Observer {
    */
   public void checkParticipation(RunTruth run, StopReason reason, IntPredicate isAvailable) {
     if (run.findBase().isPresent()
-        && (reason == StopReason.OPTIMAL || reason == StopReason.STALLED)) {
+        && Set.of(StopReason.OPTIMAL, StopReason.STALLED, StopReason.LIMITS_MET).contains(reason)) {
       // An amendment that meets its limits moves no more agents than it needs.
       return;
     }
