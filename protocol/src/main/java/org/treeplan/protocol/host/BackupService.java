@@ -167,12 +167,12 @@ final class BackupService {
     int byteCount = 0;
     while (byteCount < BACKUP_BYTES_PER_COMMAND && agents.hasNext()) {
       int agent = agents.nextInt();
-      Optional<byte[]> ciphertext =
-          readAgent(agent, identity -> encryptBackup(round, reader, identity))
+      Optional<Command.Backup> backup =
+          readAgent(agent, identity -> createBackup(round, reader, identity))
               .flatMap(found -> found);
-      if (ciphertext.isPresent()) {
-        backups.add(new Command.Backup(agent, ciphertext.get()));
-        byteCount += ciphertext.get().length;
+      if (backup.isPresent()) {
+        backups.add(backup.get());
+        byteCount += backup.get().ciphertext().length;
       }
     }
     return backups.isEmpty()
@@ -182,7 +182,8 @@ final class BackupService {
             .thenCompose(done -> storeRemaining(round, agents));
   }
 
-  private Optional<byte[]> encryptBackup(
+  /** Only a home with a state of its own can revise its plans after a run. */
+ private Optional<Command.Backup> createBackup(
       KnownRound round, RoundReader reader, AgentIdentity identity) {
     var content =
         new BackupContent(
@@ -190,7 +191,8 @@ final class BackupService {
             store.exportHomeState(identity.getNumber(), round));
     return content.plan().isEmpty() && content.homeState().length == 0
         ? Optional.empty()
-        : Optional.of(new BackupCipher(identity, round.request()).encryptContent(content));
+        : Optional.of(new Command.Backup(identity.getNumber(), new BackupCipher(identity, round.request()).encryptContent(content),
+  content.homeState().length > 0 && reader.findInstruction(identity).filter(Instruction::isWaiting).isPresent()));
   }
 
   /** On a shared host, one agent's unreadable file must not affect the others. */

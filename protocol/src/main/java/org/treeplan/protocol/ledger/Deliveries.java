@@ -59,7 +59,7 @@ record Deliveries(RunCatalog runs) {
         "the selections of run %s are past retention, so no more readings can be counted for %s",
         result.getSpec().id(),
         date);
-    int number = runs.getAll().size() + 1;
+    int number = runs.getOpenedCount() + 1;
     var spec =
         new RunSpec(
             runs.createKey(date, number, nowMillis),

@@ -312,7 +312,7 @@ final class HostRequests {
     return new Reply.Runs(
         runs.streamByDate(date)
             .filter(run -> run.getPhase() != RunPhase.ABANDONED)
-            .mapToLong(run -> run.getSpec().key())
+            .flatMapToLong(RunRecord::streamKeys)
             .toArray(),
         runs.findResult(date).map(run -> run.getSpec().key()),
         state.getDateOrder().isLookaheadFrozen(date));

@@ -137,7 +137,6 @@ public final class LedgerImport {
         Optional.empty(),
         false,
         run.isCancelled(),
-        run.conversion(),
-        Optional.empty());
+        run.conversion(), Optional.empty(), new BitSet(), new long[0]);
   }
 }

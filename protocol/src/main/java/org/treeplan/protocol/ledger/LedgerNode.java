@@ -169,7 +169,7 @@ public final class LedgerNode {
                         || runs.acceptsBackups(run, nowMillis))
             .map(run -> summarizeRun(run, nowMillis))
             .toList(),
-        runs.getAll().size(),
+        runs.getOpenedCount(),
         nowMillis,
         state.getRevocationHash(),
         state.readRegistry(Reply.Gateways::read).computeHash(),

@@ -201,6 +201,11 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
     return runs.getById(id).getConfirmedAtMillis();
   }
 
+  /** Returns the result that {@code run} amends, unless retention has deleted it. */
+  public synchronized Optional<RunStatus> findBase(RunStatus run) {
+    return run.request().findBase().flatMap(runs::findByKey).map(this::getStatus);
+  }
+
   public synchronized String getRunId(long run) {
     return runs.getByKey(run).getSpec().id();
   }
@@ -320,6 +325,11 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
    */
   public synchronized RunHead getProfileHead(long run, TokenTable joined) {
     return runs.getByKey(run).getProfileHead(getSeenHistory(run), joined);
+  }
+
+  /** Returns {@link RunRecord#countRevisedAgents} of run {@code id}. */
+  public synchronized int[] countRevisedAgents(String id) {
+    return runs.getById(id).countRevisedAgents();
   }
 
   public synchronized Optional<Assessment> findAssessment(String id) {
@@ -476,7 +486,7 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
     } else if (command instanceof Command.StoreBackups store) {
       RunRecord run = runs.getByKey(store.run());
       if (runs.acceptsBackups(run, nowMillis)) {
-        run.getBackupTable().addBackups(store.backups());
+        run.storeBackups(store.backups());
       }
     }
     return new Reply.Done();

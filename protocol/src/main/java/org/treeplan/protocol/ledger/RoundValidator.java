@@ -47,15 +47,14 @@ final class RoundValidator {
 
   static void requireShape(RunSpec spec, Assessment assessment) {
     int nodeCount = spec.getGrid().nodes().size();
-    int curveLength = assessment.defaultWatts().length;
+    
     Reason.INVALID.require(
-        (curveLength == 0 || curveLength == spec.request().getSlotCount())
-            && Math.max(assessment.shortfalls().size(), assessment.infeasibleNodes().length)
+        Math.max(assessment.shortfalls().size(), assessment.infeasibleNodes().length)
                 <= nodeCount + 1
             && assessment.shortfalls().stream()
                 .allMatch(
                     unmet -> unmet.nodeIndex() >= Grid.NO_NODE && unmet.nodeIndex() < nodeCount),
-        "the assessment does not match the run's slots and nodes");
+        "the assessment does not match the run's nodes");
   }
 
   /** Requires that a conditional run may commit {@code totals} as its first round. */

@@ -25,6 +25,9 @@ record RunAdmission(
     int firstEnrolledHost,
     GridDefinition grid,
     long nowMillis) {
+  /** Each conditional run tells whether an unseen total meets limits of the operator's choice. */
+  static final int MAX_CANCELLED_RUN_COUNT = 100;
+
   RunAdmission withGrid(GridDefinition other) {
     return new RunAdmission(runs, registry, firstEnrolledHost, other, nowMillis);
   }
@@ -62,6 +65,13 @@ record RunAdmission(
       findEnrolledResult(request.date()).ifPresent(result -> validateReplacement(result, request));
     }
     requireNoOtherRun(request);
+    CONFLICT.require(
+        !request.terms().isConditional()
+            || runs.streamByDate(request.date()).filter(RunRecord::isCancelled).count()
+                < MAX_CANCELLED_RUN_COUNT,
+        "%s has had %d dry or rejected runs, which is the limit",
+        request.date(),
+        MAX_CANCELLED_RUN_COUNT);
     createPolicy(createRoster(request), request.tree()).validate();
     INVALID.require(
         !request.search().isClassic() || grid.nodes().isEmpty(),

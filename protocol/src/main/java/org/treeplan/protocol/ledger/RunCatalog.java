@@ -1,5 +1,8 @@
 package org.treeplan.protocol.ledger;
 
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Objects;
 import static org.treeplan.protocol.runtime.RefusedException.Reason.NOT_FOUND;
 
 import java.time.Duration;
@@ -47,6 +50,10 @@ final class RunCatalog {
   private static final long BUDGET_BYTES_PER_AGENT = 1280;
 
   private final Map<Long, RunRecord> runsByKey = new LinkedHashMap<>();
+  private final Map<String, List<RunRecord>> runsByDate = new HashMap<>();
+
+  /** The number of the newest run, which is never deleted. */
+  private int openedCount;
 
   /** A run without an entry has an incomplete history. */
   private final Map<Long, SeenHistory> historiesByKey = new TreeMap<>();
@@ -111,11 +118,17 @@ final class RunCatalog {
   }
 
   Stream<RunRecord> streamAnyKindByDate(String date) {
-    return getAll().stream().filter(run -> run.getRequest().date().equals(date));
+    return runsByDate.getOrDefault(date, List.of()).stream();
   }
 
   void add(RunRecord run) {
     runsByKey.put(run.getSpec().key(), run);
+    runsByDate.computeIfAbsent(run.getRequest().date(), unused -> new ArrayList<>()).add(run);
+    openedCount = Math.max(openedCount, run.getSpec().number());
+  }
+
+  int getOpenedCount() {
+    return openedCount;
   }
 
   RunRecord createRun(
@@ -156,7 +169,12 @@ final class RunCatalog {
 
   /** Returns the id of the next run for {@code date}. */
   String createId(String date) {
-    return date + "-" + (streamByDate(date).map(run -> run.getSpec().id()).distinct().count() + 1);
+    return date + "-" + (streamByDate(date).mapToInt(RunCatalog::parseIdNumber).max().orElse(0) + 1);
+  }
+
+  private static int parseIdNumber(RunRecord run) {
+    String id = run.getSpec().id();
+    return Integer.parseInt(id.substring(id.lastIndexOf('-') + 1));
   }
 
   /**
@@ -164,21 +182,23 @@ final class RunCatalog {
    * the id, unless a run of the date has opened again after a later one.
    */
   int computeRevision(RunRecord run) {
-    List<String> ids =
-        streamByDate(run.getRequest().date())
-            .map(RunRecord::getSpec)
-            .filter(spec -> spec.number() <= run.getSpec().number())
-            .map(RunSpec::id)
-            .toList();
-    return 1
-        + (int)
-            IntStream.range(1, ids.size())
-                .filter(index -> !ids.get(index).equals(ids.get(index - 1)))
-                .count();
+    int revision = 0;
+    int previousNumber = 0;
+    int maxNumber = 0;
+    for (RunRecord other : streamByDate(run.getRequest().date()).toList()) {
+      int number = parseIdNumber(other);
+      if (other.getSpec().number() <= run.getSpec().number() && number != previousNumber) {
+        // A gap in the ids stands for deleted runs.
+        revision += Math.max(1, number - maxNumber);
+        previousNumber = number;
+        maxNumber = Math.max(maxNumber, number);
+      }
+    }
+    return revision;
   }
 
   Stream<RunRecord> streamByDate(String date) {
-    return streamPlanningRuns().filter(run -> run.getRequest().date().equals(date));
+    return streamAnyKindByDate(date).filter(run -> !run.getRequest().isDelivery());
   }
 
   /**
@@ -191,8 +211,7 @@ final class RunCatalog {
             run ->
                 !(run.getRequest().isDelivery() ? run : getById(run.getSpec().id()))
                     .isLostOrReopened())
-        .mapToLong(run -> run.getSpec().key())
-        .toArray();
+        .flatMapToLong(RunRecord::streamKeys).toArray();
   }
 
   List<RunRecord> listUnfinished() {
@@ -203,8 +222,12 @@ final class RunCatalog {
     return getAll().stream().filter(run -> run.getPhase().isActive()).toList();
   }
 
+  Optional<RunRecord> findByKey(long key) {
+    return Optional.ofNullable(runsByKey.get(key));
+  }
+
   RunRecord getByKey(long key) {
-    return Optional.ofNullable(runsByKey.get(key))
+    return findByKey(key)
         .orElseThrow(() -> new RefusedException(NOT_FOUND, "no run has key " + key));
   }
 
@@ -249,7 +272,7 @@ final class RunCatalog {
     return findNewest(run -> run.getRequest().nonce() == nonce && !run.isLostOrReopened());
   }
 
-  /** Discards old details of final runs. Every final round is kept. */
+  /** Discards old details of final runs, and whole rolling amendments that have been replaced. */
   void applyRetention(long nowMillis, int agentCount) {
     long budgetBytes = Math.max(MIN_BUDGET_BYTES, BUDGET_BYTES_PER_AGENT * agentCount);
     Set<RunRecord> results = new HashSet<>(getResultsByDate().values());
@@ -261,6 +284,9 @@ final class RunCatalog {
       run.getRequest().findBase().ifPresent(amendedKeys::add);
       retainedHistoryKeys.add(run.getHistoryKey());
     }
+    // A host reads the backups of a result's base.
+    Set<Long> baseKeys = new HashSet<>(amendedKeys);
+    results.forEach(run -> run.getRequest().findBase().ifPresent(baseKeys::add));
     // Results come first, so that the many amendments of one date displace no other date.
     Comparator<RunRecord> priority =
         Comparator.<RunRecord, Boolean>comparing(results::contains)
@@ -290,8 +316,26 @@ final class RunCatalog {
       if (needsHistory && retainedHistoryKeys.add(run.getHistoryKey())) {
         retainedBytes += getHistory(run).estimateBytes();
       }
+      if (run.getRequest().terms().isRolling()
+          && run.getPhase() == RunPhase.FINAL
+          && (isOverBudget || ageMillis > ROUND_RETENTION_MILLIS)
+          && !baseKeys.contains(run.getSpec().key())) {
+        findResult(run.getRequest().date())
+            .filter(result -> result.getSpec().number() > run.getSpec().number())
+            .ifPresent(result -> deleteRun(run.getSpec().id(), result));
+      }
     }
     historiesByKey.keySet().retainAll(retainedHistoryKeys);
+  }
+
+  /** Deletes the run {@code id} that {@code result} has replaced, and its earlier openings. */
+  private void deleteRun(String id, RunRecord result) {
+    String date = result.getRequest().date();
+    for (RunRecord run : streamByDate(date).filter(run -> run.getSpec().id().equals(id)).toList()) {
+      result.adoptKeys(run);
+      runsByKey.remove(run.getSpec().key());
+      Objects.requireNonNull(runsByDate.get(date)).remove(run);
+    }
   }
 
   /** Returns the numbers of the agents in any retained roster. */
@@ -311,13 +355,12 @@ final class RunCatalog {
 
   /** An abandoned run hides earlier results, because it may have replaced them after the backup. */
   Optional<RunRecord> findResult(String date) {
-    return findNewest(run -> run.getRequest().date().equals(date) && decidesResult(run))
+    return streamByDate(date).filter(this::decidesResult).reduce((older, newer) -> newer)
         .filter(run -> run.getPhase() == RunPhase.FINAL);
   }
 
   Optional<RunRecord> findNewest(String date, Predicate<RunPhase> phaseFilter) {
-    return findNewest(
-        run -> run.getRequest().date().equals(date) && phaseFilter.test(run.getPhase()));
+    return streamByDate(date).filter(run -> phaseFilter.test(run.getPhase())).reduce((older, newer) -> newer);
   }
 
   Optional<RunRecord> findNewest(Predicate<RunRecord> filter) {

@@ -122,7 +122,7 @@ final class RunLifecycle {
     RunGrid grid = planGrid(resolved, roster, base);
     Optional<Inheritance> inheritance =
         base.map(result -> Inheritance.create(result, roster, grid));
-    int number = runs.getAll().size() + 1;
+    int number = runs.getOpenedCount() + 1;
     RunSpec dayOnlySpec =
         new RunSpec(
             runs.createKey(request.date(), number, nowMillis),
@@ -222,6 +222,6 @@ final class RunLifecycle {
     }
     GridPlanner planner = admission.createGridPlanner(roster, request.tree(), Optional.of(request));
     return base.map(result -> planner.planContinuation(result.getSpec(), registry::isRemoved))
-        .orElseGet(planner::planRun);
+        .orElseGet(planner::planRun).addCaps(request.terms().nodeCaps());
   }
 }

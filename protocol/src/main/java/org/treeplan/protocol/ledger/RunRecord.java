@@ -1,5 +1,6 @@
 package org.treeplan.protocol.ledger;
 
+import java.util.stream.LongStream;
 import static org.treeplan.protocol.runtime.RefusedException.Reason.CONFLICT;
 import static org.treeplan.protocol.runtime.RefusedException.Reason.INVALID;
 import static org.treeplan.protocol.runtime.RefusedException.Reason.NOT_FOUND;
@@ -67,7 +68,7 @@ final class RunRecord {
       boolean hasFrozenPreviousDate,
       boolean isCancelled,
       Optional<Conversion> conversion,
-      Optional<Assessment> assessment) {}
+      Optional<Assessment> assessment, BitSet revisedAgents, long[] deletedKeys) {}
 
   private final BackupTable backups;
   private final StandardProfiles profiles;
@@ -105,6 +106,12 @@ final class RunRecord {
 
   private Optional<Conversion> conversion = Optional.empty();
   private Optional<Assessment> assessment = Optional.empty();
+
+  /** The roster indexes whose latest backups say that they wait. */
+  private BitSet revisedAgents = new BitSet();
+
+  /** Of earlier runs of the date that are deleted. Hosts must not take those as lost. */
+  private long[] deletedKeys = {};
 
   /** The sum of the joined agents' power limits. */
   private long limitWatts;
@@ -150,6 +157,8 @@ final class RunRecord {
     isCancelled = snapshot.isCancelled();
     conversion = snapshot.conversion();
     assessment = snapshot.assessment();
+ revisedAgents = snapshot.revisedAgents();
+ deletedKeys = snapshot.deletedKeys();
   }
 
   Snapshot createSnapshot() {
@@ -172,8 +181,7 @@ final class RunRecord {
         recorded,
         hasFrozenPreviousDate,
         isCancelled,
-        conversion,
-        assessment);
+        conversion, assessment, (BitSet) revisedAgents.clone(), deletedKeys);
   }
 
   /** Makes this newly opened run start from a result. */
@@ -203,6 +211,15 @@ final class RunRecord {
 
   StandardProfiles getProfiles() {
     return profiles;
+  }
+
+  /** Returns this run's key, and those of the deleted runs that it stands for. */
+  LongStream streamKeys() {
+    return LongStream.concat(Arrays.stream(deletedKeys), LongStream.of(spec.key()));
+  }
+
+  void adoptKeys(RunRecord deleted) {
+    deletedKeys = LongStream.concat(Arrays.stream(deletedKeys), deleted.streamKeys()).toArray();
   }
 
   long getHistoryKey() {
@@ -553,6 +570,26 @@ final class RunRecord {
         unused -> new RunAttendance(spec.roster(), attendance, tokens, finalizedAtMillis));
   }
 
+  void storeBackups(List<Command.Backup> added) {
+    backups.addBackups(added);
+    for (Command.Backup backup : added) {
+      int index = backup.isWaiting() || !revisedAgents.isEmpty() ? getRosterIndex().findIndex(backup.agent()) : -1;
+      if (index >= 0) {
+        revisedAgents.set(index, backup.isWaiting());
+      }
+    }
+  }
+
+  /** Counts, by zone, the agents that have begun to wait since the run recorded their status. */
+  int[] countRevisedAgents() {
+    int[] counts = new int[spec.getGrid().getZoneCount()];
+    RunAttendance recorded = getAttendance();
+    revisedAgents.stream()
+        .filter(index -> recorded.getStatus(index) != AgentStatus.WAITING)
+        .forEach(index -> counts[spec.getZone(index)]++);
+    return counts;
+  }
+
   BackupTable getBackupTable() {
     return backups;
   }
@@ -731,6 +768,7 @@ final class RunRecord {
   }
 
   void discardSelections() {
+    revisedAgents = new BitSet();
     tokens = TokenTable.create(0);
     claim = new Claim(claim.epoch(), -1, 0);
     homeSeedShare = 0;

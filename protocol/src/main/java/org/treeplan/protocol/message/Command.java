@@ -94,8 +94,15 @@ public sealed interface Command extends Request {
 
   record StoreBackups(long run, List<Backup> backups) implements Command {}
 
-  /** An agent's final plan and state, encrypted to itself. It replaces the agent's earlier one. */
-  record Backup(int agent, byte[] ciphertext) {}
+  /** An agent's final plan and state, encrypted to itself. It replaces the agent's earlier one.
+  *
+  * @param isWaiting whether the agent's latest plans lack the plan that the run counts. The ledger does not return it
+  */
+  record Backup(int agent, byte[] ciphertext, boolean isWaiting) {
+    public Backup(int agent, byte[] ciphertext) {
+      this(agent, ciphertext, false);
+    }
+  }
 
   /** A command that is refused unless {@code epoch} is the current epoch of an unfinished run. */
   sealed interface Fenced extends Command {

@@ -1,5 +1,8 @@
 package org.treeplan.protocol.root;
 
+import java.util.ArrayList;
+import java.util.function.IntToLongFunction;
+import org.treeplan.core.cost.Limits;
 import static org.treeplan.protocol.run.Assessment.HOME_COUNT_STEP;
 import static org.treeplan.protocol.run.Assessment.STEP_WATTS;
 
@@ -19,8 +22,9 @@ import org.treeplan.protocol.run.RunTerms;
 import org.treeplan.protocol.run.Shortfall;
 
 /**
- * Condenses a withheld total into a few rounded figures. Each is rounded against the operator's
- * interest, so a reduction is at least as reported, and a shortfall or a rebound at most.
+ * Condenses a withheld total into a few rounded figures: a reduction is at least as reported, and a
+ * peak or a rebound at most. No limit shifts the steps to which a total is rounded, so repeated runs
+ * with other limits do not refine a figure.
  *
  * @param before the amended result, or the total of the default plans
  */
@@ -28,10 +32,9 @@ record Assessor(RunSpec spec, RoundProposal before) {
   /**
    * @param moveCount the moves from {@code before} to {@code after}, of which a home may have
    *     several
-   * @param isRevealed whether {@code after} becomes a round
    */
   Assessment assessRound(
-      RoundProposal after, long moveCount, int waitingCount, boolean isRevealed) {
+      RoundProposal after, long moveCount, int waitingCount) {
     long[] beforeWatts = selectWatts(before);
     long[] afterWatts = selectWatts(after);
     IntPredicate isReduced =
@@ -46,9 +49,7 @@ record Assessor(RunSpec spec, RoundProposal before) {
             .filter(isReduced.negate())
             .mapToLong(slot -> afterWatts[slot] - beforeWatts[slot])
             .reduce(0, Math::max);
-    boolean isFirstRun = spec.request().findBase().isEmpty();
-    long movedCount =
-        isFirstRun
+    long movedCount = isFirstRun()
             ? Aggregate.getMovedCount(after.total())
             : Math.min(moveCount, spec.roster().getAgentCount());
     return new Assessment(
@@ -59,18 +60,54 @@ record Assessor(RunSpec spec, RoundProposal before) {
         roundUp(reboundWatts, STEP_WATTS),
         (int) roundUp(movedCount, HOME_COUNT_STEP),
         waitingCount,
-        spec.listShortfalls(after.listZoneTotals()).stream()
-            .map(unmet -> new Shortfall(unmet.nodeIndex(), roundUp(unmet.watts(), STEP_WATTS)))
-            .toList(),
+        spec.listShortfalls(after.listZoneTotals()).isEmpty(), listRoundedShortfalls(after),
         after.stopReport().stream()
             .flatMap(report -> report.proofs().stream())
             .mapToInt(LimitProof::nodeIndex)
-            .toArray(),
-        isFirstRun && isRevealed
-            ? Arrays.stream(Aggregate.getWatts(before.total()))
-                .map(watts -> roundDown(watts + STEP_WATTS / 2, STEP_WATTS))
-                .toArray()
-            : new long[0]);
+            .toArray());
+  }
+
+  private List<Shortfall> listRoundedShortfalls(RoundProposal after) {
+    Limits limits = spec.request().search().objective().limits();
+    List<Shortfall> shortfalls = new ArrayList<>();
+    shortfalls.add(
+        new Shortfall(
+            Grid.NO_NODE,
+            computeShortfallWatts(
+                before.total(), after.total(), limits::getLowerWatts, limits::getUpperWatts)));
+    Grid grid = spec.getGrid();
+    List<long[]> beforeTotals = grid.computeNodeTotals(before.listZoneTotals());
+    List<long[]> afterTotals = grid.computeNodeTotals(after.listZoneTotals());
+    for (int index = 0; index < grid.nodes().size(); index++) {
+      Grid.Node node = grid.nodes().get(index);
+      shortfalls.add(
+          new Shortfall(
+              index,
+              computeShortfallWatts(
+                  beforeTotals.get(index),
+                  afterTotals.get(index),
+                  node::getLowerWatts,
+                  node::getUpperWatts)));
+    }
+    return shortfalls.stream().filter(shortfall -> shortfall.watts() > 0).toList();
+  }
+
+  /** Takes each slot at the step nearest to its limit. The steps start from a known total. */
+  private long computeShortfallWatts(
+      long[] beforeWatts, long[] afterWatts, IntToLongFunction lower, IntToLongFunction upper) {
+    long maxWatts = 0;
+    for (int slot : streamUnfrozenSlots().toArray()) {
+      long knownWatts = isFirstRun() ? 0 : beforeWatts[slot];
+      long lowWatts = knownWatts + roundDown(afterWatts[slot] - knownWatts, STEP_WATTS);
+      long highWatts = knownWatts + roundUp(afterWatts[slot] - knownWatts, STEP_WATTS);
+      maxWatts = Math.max(maxWatts, lowWatts - Math.min(lowWatts, upper.applyAsLong(slot)));
+      maxWatts = Math.max(maxWatts, Math.max(highWatts, lower.applyAsLong(slot)) - highWatts);
+    }
+    return roundUp(maxWatts, STEP_WATTS);
+  }
+
+  private boolean isFirstRun() {
+    return spec.request().findBase().isEmpty();
   }
 
   private Optional<RunTerms.Reduction> findReduction() {

@@ -98,6 +98,6 @@ final class RoundCondition {
       return Optional.empty();
     }
     isAssessed = true;
-    return Optional.of(assessor.assessRound(last, lastMoveCount, waitingCount, !isWithholding));
+    return Optional.of(assessor.assessRound(last, lastMoveCount, waitingCount));
   }
 }

@@ -12,9 +12,8 @@ import java.util.List;
  * @param reboundWatts the largest rise in any other slot
  * @param movedCount at least the number of homes that move; a multiple of {@link #HOME_COUNT_STEP}
  * @param waitingCount the homes whose latest plans the total lacks
- * @param infeasibleNodes those of {@code shortfalls} that no selection can avoid
- * @param defaultWatts the total of the default plans, if the run then reveals a total in place of
- *     that; otherwise empty
+ * @param shortfalls omits those that the rounding of the total hides
+ * @param infeasibleNodes the indexes, as in {@link Shortfall}, of the limits that no selection meets
  */
 public record Assessment(
     long peakBeforeWatts,
@@ -24,9 +23,7 @@ public record Assessment(
     long reboundWatts,
     int movedCount,
     int waitingCount,
-    List<Shortfall> shortfalls,
-    int[] infeasibleNodes,
-    long[] defaultWatts) {
+    boolean meetsLimits, List<Shortfall> shortfalls, int[] infeasibleNodes) {
   public static final long STEP_WATTS = 5_000;
   public static final int HOME_COUNT_STEP = 10;
 }

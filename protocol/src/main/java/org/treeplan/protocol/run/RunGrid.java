@@ -1,5 +1,6 @@
 package org.treeplan.protocol.run;
 
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -64,6 +65,14 @@ public record RunGrid(
         minMovers,
         ownZones,
         otherCoverage);
+  }
+
+  public RunGrid addCaps(List<NodeCap> caps) {
+    List<Grid.Node> nodes = new ArrayList<>(grid.nodes());
+    caps.forEach(cap -> nodes.replaceAll(cap::applyTo));
+    return new RunGrid(
+        new Grid(nodes, grid.zoneNodes()),
+        zoneSizes, zoneBits, omittedNodeIds, smallNodeIds, zoneMinMovers, ownZones, coverage);
   }
 
   public int getZone(int rosterIndex) {

@@ -1,5 +1,6 @@
 package org.treeplan.protocol.run;
 
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -9,9 +10,10 @@ import java.util.Optional;
  * @param isRolling whether the run is an amendment that only counts the waiting homes and restores
  *     the limits, whatever the cost
  * @param reduction the request from which some of the run's limits were computed
+ * @param nodeCaps of this run's reduction, and those that it keeps from the amended result
  */
 public record RunTerms(
-    Condition condition, String openedBy, boolean isRolling, Optional<Reduction> reduction) {
+    Condition condition, String openedBy, boolean isRolling, Optional<Reduction> reduction, List<NodeCap> nodeCaps) {
   public static final RunTerms DEFAULT = create(Condition.ALWAYS, "");
 
   /** No credential can have this name. */
@@ -37,7 +39,15 @@ public record RunTerms(
   }
 
   public static RunTerms create(Condition condition, String openedBy) {
-    return new RunTerms(condition, openedBy, false, Optional.empty());
+    return new RunTerms(condition, openedBy, false, Optional.empty(), List.of());
+  }
+
+  public static RunTerms createRolling() {
+    return new RunTerms(Condition.ALWAYS, SCHEDULE, true, Optional.empty(), List.of());
+  }
+
+  public RunTerms withCaps(Optional<Reduction> other, List<NodeCap> caps) {
+    return new RunTerms(condition, openedBy, isRolling, other, caps);
   }
 
   public boolean isConditional() {

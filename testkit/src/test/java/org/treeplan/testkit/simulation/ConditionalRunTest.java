@@ -58,7 +58,7 @@ class ConditionalRunTest {
     date.executeRun(createReduction(Condition.NEVER, FEASIBLE_WATTS));
 
     Assessment assessment = getCancelledAssessment();
-    assertThat(assessment.shortfalls()).isEmpty();
+    assertThat(assessment.meetsLimits()).isTrue();
     assertThat(assessment.minReductionWatts()).isGreaterThanOrEqualTo(FEASIBLE_WATTS);
     assertThat(assessment.reboundWatts()).isPositive();
     assertThat(assessment.movedCount()).isBetween(32, HOME_COUNT);
@@ -131,10 +131,9 @@ class ConditionalRunTest {
     RunTruth run = date.cluster.getLatestRun();
     assertThat(Arrays.copyOf(run.getRounds().get(0).round().total(), SLOT_COUNT))
         .satisfies(watts -> assertThat(Arrays.stream(watts)).allMatch(slot -> slot <= limitWatts));
-    assertThat(Arrays.stream(state.findAssessment(run.getId()).orElseThrow().defaultWatts()))
-        .anyMatch(watts -> watts > limitWatts)
-        .allMatch(watts -> watts % STEP_WATTS == 0);
+    assertThat(state.findAssessment(run.getId()).orElseThrow().peakBeforeWatts()).isGreaterThan(limitWatts);
     assertThat(date.getLatestRound().standardProfileCount()).isBetween(LATE_COUNT, LATE_COUNT + 1);
+ date.simulation.getEvents().runFor(10 * SECOND);
     date.cluster.checkFinalState();
   }
 
@@ -188,7 +187,7 @@ class ConditionalRunTest {
         upperWatts,
         slot -> reduction.containsSlot(slot) ? total[slot] - watts : Objective.MAX_CURVE_VALUE);
     return date.createRequest(PEAK.withLimits(new Limits(new long[0], upperWatts)), 300, true)
-        .withTerms(new RunTerms(condition, "test", false, Optional.of(reduction)));
+        .withTerms(RunTerms.create(condition, "test").withCaps(Optional.of(reduction), List.of()));
   }
 
   private Assessment getCancelledAssessment() {

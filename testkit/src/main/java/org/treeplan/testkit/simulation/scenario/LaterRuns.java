@@ -117,7 +117,7 @@ final class LaterRuns {
           default -> RunTerms.Condition.ALWAYS;
         };
     boolean isRolling = draw == 3 && request.amendment().isPresent();
-    return request.withTerms(new RunTerms(condition, "", isRolling, Optional.empty()));
+    return request.withTerms(isRolling ? RunTerms.createRolling() : RunTerms.create(condition, ""));
   }
 
   private long openRun() {
