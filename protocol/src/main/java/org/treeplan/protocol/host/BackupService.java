@@ -183,7 +183,7 @@ final class BackupService {
   }
 
   /** Only a home with a state of its own can revise its plans after a run. */
- private Optional<Command.Backup> createBackup(
+  private Optional<Command.Backup> createBackup(
       KnownRound round, RoundReader reader, AgentIdentity identity) {
     var content =
         new BackupContent(
@@ -191,8 +191,15 @@ final class BackupService {
             store.exportHomeState(identity.getNumber(), round));
     return content.plan().isEmpty() && content.homeState().length == 0
         ? Optional.empty()
-        : Optional.of(new Command.Backup(identity.getNumber(), new BackupCipher(identity, round.request()).encryptContent(content),
-  content.homeState().length > 0 && reader.findInstruction(identity).filter(Instruction::isWaiting).isPresent()));
+        : Optional.of(
+            new Command.Backup(
+                identity.getNumber(),
+                new BackupCipher(identity, round.request()).encryptContent(content),
+                content.homeState().length > 0
+                    && reader
+                        .findInstruction(identity)
+                        .filter(Instruction::isWaiting)
+                        .isPresent()));
   }
 
   /** On a shared host, one agent's unreadable file must not affect the others. */

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.treeplan.core.optimize.SearchSettings;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.protocol.run.Amendment;
@@ -91,6 +92,18 @@ record Inheritance(RunRecord base, Roster roster, RunGrid grid, int[] baseIndexe
     mapZones()
         .forEach((baseZone, zone) -> Aggregate.add(profileTotals.get(zone), plans.get(baseZone)));
     return profileTotals;
+  }
+
+  /** Returns the base's totals by the zones of the amendment, without the agents that it adds. */
+  List<long[]> mapTotals() {
+    List<long[]> baseTotals = base.getLatestTotals();
+    List<long[]> totals =
+        Stream.generate(() -> new long[baseTotals.get(0).length])
+            .limit(grid.grid().getZoneCount())
+            .toList();
+    mapZones()
+        .forEach((baseZone, zone) -> Aggregate.add(totals.get(zone), baseTotals.get(baseZone)));
+    return totals;
   }
 
   /** Gives the final {@code amendment} the backups of the agents whose tokens it has left alone. */

@@ -137,6 +137,9 @@ public final class LedgerImport {
         Optional.empty(),
         false,
         run.isCancelled(),
-        run.conversion(), Optional.empty(), new BitSet(), new long[0]);
+        run.conversion(),
+        Optional.empty(),
+        new BitSet(),
+        new long[0]);
   }
 }

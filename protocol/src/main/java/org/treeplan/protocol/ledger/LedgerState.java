@@ -261,6 +261,14 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
     createAdmission(nowMillis).validateRequest(request);
   }
 
+  /**
+   * Returns by how much the result that {@code request} amends exceeds the request's limits, by
+   * node id; the total has an empty id.
+   */
+  public synchronized Map<String, Long> computeInheritedShortfalls(RunRequest request) {
+    return new RunLifecycle(createAdmission(0)).computeInheritedShortfalls(request);
+  }
+
   /** Returns whether a run that opens now for {@code request} continues a result. */
   public synchronized boolean isAmendment(RunRequest request) {
     return createAdmission(0).findBase(request).isPresent();
@@ -386,7 +394,9 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
 
   /** Returns a positive number that rises whenever a run opens or changes its phase. */
   public synchronized long getRunRevision() {
+    long deletedCount = runs.getOpenedCount() - runs.getAll().size();
     return 1
+        + 3 * deletedCount
         + runs.streamPlanningRuns()
             .mapToLong(
                 run ->

@@ -47,7 +47,7 @@ final class RoundValidator {
 
   static void requireShape(RunSpec spec, Assessment assessment) {
     int nodeCount = spec.getGrid().nodes().size();
-    
+
     Reason.INVALID.require(
         Math.max(assessment.shortfalls().size(), assessment.infeasibleNodes().length)
                 <= nodeCount + 1

@@ -1,25 +1,24 @@
 package org.treeplan.protocol.ledger;
 
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.Objects;
 import static org.treeplan.protocol.runtime.RefusedException.Reason.NOT_FOUND;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.treeplan.protocol.attendance.AttendanceTable;
 import org.treeplan.protocol.message.Poll;
@@ -169,7 +168,9 @@ final class RunCatalog {
 
   /** Returns the id of the next run for {@code date}. */
   String createId(String date) {
-    return date + "-" + (streamByDate(date).mapToInt(RunCatalog::parseIdNumber).max().orElse(0) + 1);
+    return date
+        + "-"
+        + (streamByDate(date).mapToInt(RunCatalog::parseIdNumber).max().orElse(0) + 1);
   }
 
   private static int parseIdNumber(RunRecord run) {
@@ -211,7 +212,8 @@ final class RunCatalog {
             run ->
                 !(run.getRequest().isDelivery() ? run : getById(run.getSpec().id()))
                     .isLostOrReopened())
-        .flatMapToLong(RunRecord::streamKeys).toArray();
+        .flatMapToLong(RunRecord::streamKeys)
+        .toArray();
   }
 
   List<RunRecord> listUnfinished() {
@@ -355,12 +357,16 @@ final class RunCatalog {
 
   /** An abandoned run hides earlier results, because it may have replaced them after the backup. */
   Optional<RunRecord> findResult(String date) {
-    return streamByDate(date).filter(this::decidesResult).reduce((older, newer) -> newer)
+    return streamByDate(date)
+        .filter(this::decidesResult)
+        .reduce((older, newer) -> newer)
         .filter(run -> run.getPhase() == RunPhase.FINAL);
   }
 
   Optional<RunRecord> findNewest(String date, Predicate<RunPhase> phaseFilter) {
-    return streamByDate(date).filter(run -> phaseFilter.test(run.getPhase())).reduce((older, newer) -> newer);
+    return streamByDate(date)
+        .filter(run -> phaseFilter.test(run.getPhase()))
+        .reduce((older, newer) -> newer);
   }
 
   Optional<RunRecord> findNewest(Predicate<RunRecord> filter) {

@@ -3,6 +3,7 @@ package org.treeplan.protocol.ledger;
 import java.time.Instant;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.treeplan.protocol.attendance.AttendanceTable;
 import org.treeplan.protocol.grid.GridPlanner;
@@ -15,6 +16,7 @@ import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.run.RunState;
+import org.treeplan.protocol.run.Shortfall;
 import org.treeplan.protocol.topology.Roster;
 
 /** Opens, freezes and finalizes runs at the time of one log entry. */
@@ -65,6 +67,21 @@ final class RunLifecycle {
         run.closeRun(nowMillis);
       }
     }
+  }
+
+  /** See {@link LedgerState#computeInheritedShortfalls}. */
+  Map<String, Long> computeInheritedShortfalls(RunRequest request) {
+    RunRecord base = admission.findBase(request).orElseThrow();
+    RunRequest floored = admission.inheritFloors(request);
+    Roster roster = admission.createRoster(floored);
+    RunGrid grid = planGrid(floored, roster, Optional.of(base));
+    return Shortfall.indexByNodeId(
+        grid.grid(),
+        Shortfall.listShortfalls(
+            Inheritance.createRequest(base, floored)
+                .withFrozenLookahead(freezesLookahead(floored, roster)),
+            grid.grid(),
+            Inheritance.create(base, roster, grid).mapTotals()));
   }
 
   void commitRound(RunRecord run, Command.CommitRound command) {
@@ -222,6 +239,7 @@ final class RunLifecycle {
     }
     GridPlanner planner = admission.createGridPlanner(roster, request.tree(), Optional.of(request));
     return base.map(result -> planner.planContinuation(result.getSpec(), registry::isRemoved))
-        .orElseGet(planner::planRun).addCaps(request.terms().nodeCaps());
+        .orElseGet(planner::planRun)
+        .addCaps(request.terms().nodeCaps());
   }
 }

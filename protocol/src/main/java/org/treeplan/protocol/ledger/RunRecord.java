@@ -1,6 +1,5 @@
 package org.treeplan.protocol.ledger;
 
-import java.util.stream.LongStream;
 import static org.treeplan.protocol.runtime.RefusedException.Reason.CONFLICT;
 import static org.treeplan.protocol.runtime.RefusedException.Reason.INVALID;
 import static org.treeplan.protocol.runtime.RefusedException.Reason.NOT_FOUND;
@@ -14,6 +13,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.protocol.attendance.AgentStatus;
@@ -68,7 +68,9 @@ final class RunRecord {
       boolean hasFrozenPreviousDate,
       boolean isCancelled,
       Optional<Conversion> conversion,
-      Optional<Assessment> assessment, BitSet revisedAgents, long[] deletedKeys) {}
+      Optional<Assessment> assessment,
+      BitSet revisedAgents,
+      long[] deletedKeys) {}
 
   private final BackupTable backups;
   private final StandardProfiles profiles;
@@ -157,8 +159,8 @@ final class RunRecord {
     isCancelled = snapshot.isCancelled();
     conversion = snapshot.conversion();
     assessment = snapshot.assessment();
- revisedAgents = snapshot.revisedAgents();
- deletedKeys = snapshot.deletedKeys();
+    revisedAgents = snapshot.revisedAgents();
+    deletedKeys = snapshot.deletedKeys();
   }
 
   Snapshot createSnapshot() {
@@ -181,7 +183,10 @@ final class RunRecord {
         recorded,
         hasFrozenPreviousDate,
         isCancelled,
-        conversion, assessment, (BitSet) revisedAgents.clone(), deletedKeys);
+        conversion,
+        assessment,
+        (BitSet) revisedAgents.clone(),
+        deletedKeys);
   }
 
   /** Makes this newly opened run start from a result. */
@@ -573,7 +578,10 @@ final class RunRecord {
   void storeBackups(List<Command.Backup> added) {
     backups.addBackups(added);
     for (Command.Backup backup : added) {
-      int index = backup.isWaiting() || !revisedAgents.isEmpty() ? getRosterIndex().findIndex(backup.agent()) : -1;
+      int index =
+          backup.isWaiting() || !revisedAgents.isEmpty()
+              ? getRosterIndex().findIndex(backup.agent())
+              : -1;
       if (index >= 0) {
         revisedAgents.set(index, backup.isWaiting());
       }

@@ -94,10 +94,12 @@ public sealed interface Command extends Request {
 
   record StoreBackups(long run, List<Backup> backups) implements Command {}
 
-  /** An agent's final plan and state, encrypted to itself. It replaces the agent's earlier one.
-  *
-  * @param isWaiting whether the agent's latest plans lack the plan that the run counts. The ledger does not return it
-  */
+  /**
+   * An agent's final plan and state, encrypted to itself. It replaces the agent's earlier one.
+   *
+   * @param isWaiting whether the agent's latest plans lack the plan that the run counts. The ledger
+   *     does not return it
+   */
   record Backup(int agent, byte[] ciphertext, boolean isWaiting) {
     public Backup(int agent, byte[] ciphertext) {
       this(agent, ciphertext, false);

@@ -1,17 +1,16 @@
 package org.treeplan.protocol.root;
 
-import java.util.ArrayList;
-import java.util.function.IntToLongFunction;
-import org.treeplan.core.cost.Limits;
 import static org.treeplan.protocol.run.Assessment.HOME_COUNT_STEP;
 import static org.treeplan.protocol.run.Assessment.STEP_WATTS;
 
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Optional;
 import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
+import org.treeplan.core.cost.Limits;
 import org.treeplan.core.grid.Grid;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.core.search.LimitProof;
@@ -23,8 +22,8 @@ import org.treeplan.protocol.run.Shortfall;
 
 /**
  * Condenses a withheld total into a few rounded figures: a reduction is at least as reported, and a
- * peak or a rebound at most. No limit shifts the steps to which a total is rounded, so repeated runs
- * with other limits do not refine a figure.
+ * peak or a rebound at most. No limit shifts the steps to which a total is rounded, so repeated
+ * runs with other limits do not refine a figure.
  *
  * @param before the amended result, or the total of the default plans
  */
@@ -33,8 +32,7 @@ record Assessor(RunSpec spec, RoundProposal before) {
    * @param moveCount the moves from {@code before} to {@code after}, of which a home may have
    *     several
    */
-  Assessment assessRound(
-      RoundProposal after, long moveCount, int waitingCount) {
+  Assessment assessRound(RoundProposal after, long moveCount, int waitingCount) {
     long[] beforeWatts = selectWatts(before);
     long[] afterWatts = selectWatts(after);
     IntPredicate isReduced =
@@ -49,7 +47,8 @@ record Assessor(RunSpec spec, RoundProposal before) {
             .filter(isReduced.negate())
             .mapToLong(slot -> afterWatts[slot] - beforeWatts[slot])
             .reduce(0, Math::max);
-    long movedCount = isFirstRun()
+    long movedCount =
+        isFirstRun()
             ? Aggregate.getMovedCount(after.total())
             : Math.min(moveCount, spec.roster().getAgentCount());
     return new Assessment(
@@ -60,7 +59,8 @@ record Assessor(RunSpec spec, RoundProposal before) {
         roundUp(reboundWatts, STEP_WATTS),
         (int) roundUp(movedCount, HOME_COUNT_STEP),
         waitingCount,
-        spec.listShortfalls(after.listZoneTotals()).isEmpty(), listRoundedShortfalls(after),
+        spec.listShortfalls(after.listZoneTotals()).isEmpty(),
+        listRoundedShortfalls(after),
         after.stopReport().stream()
             .flatMap(report -> report.proofs().stream())
             .mapToInt(LimitProof::nodeIndex)

@@ -13,7 +13,8 @@ import java.util.List;
  * @param movedCount at least the number of homes that move; a multiple of {@link #HOME_COUNT_STEP}
  * @param waitingCount the homes whose latest plans the total lacks
  * @param shortfalls omits those that the rounding of the total hides
- * @param infeasibleNodes the indexes, as in {@link Shortfall}, of the limits that no selection meets
+ * @param infeasibleNodes the indexes, as in {@link Shortfall}, of the limits that no selection
+ *     meets
  */
 public record Assessment(
     long peakBeforeWatts,
@@ -23,7 +24,9 @@ public record Assessment(
     long reboundWatts,
     int movedCount,
     int waitingCount,
-    boolean meetsLimits, List<Shortfall> shortfalls, int[] infeasibleNodes) {
+    boolean meetsLimits,
+    List<Shortfall> shortfalls,
+    int[] infeasibleNodes) {
   public static final long STEP_WATTS = 5_000;
   public static final int HOME_COUNT_STEP = 10;
 }

@@ -72,7 +72,13 @@ public record RunGrid(
     caps.forEach(cap -> nodes.replaceAll(cap::applyTo));
     return new RunGrid(
         new Grid(nodes, grid.zoneNodes()),
-        zoneSizes, zoneBits, omittedNodeIds, smallNodeIds, zoneMinMovers, ownZones, coverage);
+        zoneSizes,
+        zoneBits,
+        omittedNodeIds,
+        smallNodeIds,
+        zoneMinMovers,
+        ownZones,
+        coverage);
   }
 
   public int getZone(int rosterIndex) {

@@ -13,7 +13,11 @@ import java.util.Optional;
  * @param nodeCaps of this run's reduction, and those that it keeps from the amended result
  */
 public record RunTerms(
-    Condition condition, String openedBy, boolean isRolling, Optional<Reduction> reduction, List<NodeCap> nodeCaps) {
+    Condition condition,
+    String openedBy,
+    boolean isRolling,
+    Optional<Reduction> reduction,
+    List<NodeCap> nodeCaps) {
   public static final RunTerms DEFAULT = create(Condition.ALWAYS, "");
 
   /** No credential can have this name. */

@@ -2,6 +2,8 @@ package org.treeplan.protocol.run;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.treeplan.core.cost.Limits;
 import org.treeplan.core.grid.Grid;
 import org.treeplan.core.plan.Aggregate;
@@ -14,6 +16,16 @@ import org.treeplan.core.plan.Freeze;
  * @param watts the distance from the limit in the worst slot
  */
 public record Shortfall(int nodeIndex, long watts) {
+  /** Returns the id of a node of {@code grid}, or an empty string for {@link Grid#NO_NODE}. */
+  public static String getNodeId(Grid grid, int nodeIndex) {
+    return nodeIndex == Grid.NO_NODE ? "" : grid.nodes().get(nodeIndex).id();
+  }
+
+  public static Map<String, Long> indexByNodeId(Grid grid, List<Shortfall> shortfalls) {
+    return shortfalls.stream()
+        .collect(Collectors.toMap(unmet -> getNodeId(grid, unmet.nodeIndex()), Shortfall::watts));
+  }
+
   /** Returns the shortfalls of {@code zoneTotals}: that of the total first, then the nodes'. */
   public static List<Shortfall> listShortfalls(
       RunRequest request, Grid grid, List<long[]> zoneTotals) {

@@ -1,6 +1,5 @@
 package org.treeplan.testkit.simulation;
 
-import org.treeplan.core.optimize.SearchSettings;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.treeplan.protocol.run.Assessment.STEP_WATTS;
 import static org.treeplan.testkit.simulation.EventQueue.SECOND;
@@ -19,6 +18,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.treeplan.core.cost.Limits;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.grid.Grid;
+import org.treeplan.core.optimize.SearchSettings;
 import org.treeplan.protocol.ledger.LedgerState;
 import org.treeplan.protocol.message.Call;
 import org.treeplan.protocol.message.Message;
@@ -37,7 +37,7 @@ import org.treeplan.testkit.simulation.check.RunTruth;
 class ConditionalRunTest {
   private static final int HOME_COUNT = 200;
   private static final int MAX_ITERATIONS = 20;
- private static final int LATE_COUNT = 10;
+  private static final int LATE_COUNT = 10;
   private static final int FIRST_SLOT = 76;
   private static final int END_SLOT = 84;
   private static final long FEASIBLE_WATTS = 10_000;
@@ -131,9 +131,10 @@ class ConditionalRunTest {
     RunTruth run = date.cluster.getLatestRun();
     assertThat(Arrays.copyOf(run.getRounds().get(0).round().total(), SLOT_COUNT))
         .satisfies(watts -> assertThat(Arrays.stream(watts)).allMatch(slot -> slot <= limitWatts));
-    assertThat(state.findAssessment(run.getId()).orElseThrow().peakBeforeWatts()).isGreaterThan(limitWatts);
+    assertThat(state.findAssessment(run.getId()).orElseThrow().peakBeforeWatts())
+        .isGreaterThan(limitWatts);
     assertThat(date.getLatestRound().standardProfileCount()).isBetween(LATE_COUNT, LATE_COUNT + 1);
- date.simulation.getEvents().runFor(10 * SECOND);
+    date.simulation.getEvents().runFor(10 * SECOND);
     date.cluster.checkFinalState();
   }
 

@@ -44,7 +44,7 @@ public final class CheckedCluster {
   private final LivenessChecker liveness;
   private final WaitingChecker waiting;
   private final ContainmentChecker containment;
- private final ConditionChecker conditions;
+  private final ConditionChecker conditions;
   private final CRC32C messageChecksum = new CRC32C();
   private Optional<GridDefinition> grid = Optional.empty();
   private int requestCount;
@@ -65,7 +65,7 @@ public final class CheckedCluster {
     liveness = new LivenessChecker(simulation, rounds);
     waiting = new WaitingChecker(simulation, rounds);
     containment = new ContainmentChecker(simulation);
- conditions = new ConditionChecker(simulation, rounds);
+    conditions = new ConditionChecker(simulation, rounds);
     List.of(rounds, ledger, queries, liveness, waiting, containment, conditions)
         .forEach(simulation::addObserver);
     simulation.addObserver(
@@ -283,11 +283,12 @@ public final class CheckedCluster {
    */
   public void checkFinalState() {
     if (!rounds.getRuns().isEmpty()) {
-    RunTruth run = getLatestRun();
-    queries.fetchSelections(run, queries.listRunningHosts(run));
-    if (!rounds.hasUnfinishedRuns()) {
-      waiting.checkInstructions(run, agent -> liveness.isAvailable(run, agent));
-    }}
+      RunTruth run = getLatestRun();
+      queries.fetchSelections(run, queries.listRunningHosts(run));
+      if (!rounds.hasUnfinishedRuns()) {
+        waiting.checkInstructions(run, agent -> liveness.isAvailable(run, agent));
+      }
+    }
     ledger.checkReplicas();
     containment.checkNamed();
   }

@@ -45,7 +45,10 @@ record ConditionChecker(Simulation simulation, RoundChecker rounds) implements O
     if (run.getRequest().terms().isConditional()) {
       List<TotalTruth> totals = rounds.getRecordedTotals();
       TotalTruth total =
-          totals.stream().filter(other -> other.run().equals(run)).reduce((a, b) -> b).orElseThrow();
+          totals.stream()
+              .filter(other -> other.run().equals(run))
+              .reduce((a, b) -> b)
+              .orElseThrow();
       require(
           !run.getRequest().terms().isDryRun()
               && run.getSpec().listShortfalls(total.computeZoneTotals()).isEmpty(),

@@ -1,11 +1,9 @@
 package org.treeplan.testkit.simulation.scenario;
 
-import org.treeplan.protocol.run.RunTerms;
-import java.util.Optional;
-import java.util.SplittableRandom;
 import static org.treeplan.testkit.simulation.EventQueue.SECOND;
 
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.optimize.SearchSettings;
@@ -13,6 +11,7 @@ import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.registry.RegistryCommand;
 import org.treeplan.protocol.run.Amendment;
 import org.treeplan.protocol.run.RunRequest;
+import org.treeplan.protocol.run.RunTerms;
 import org.treeplan.testkit.simulation.AgentFaultTable;
 import org.treeplan.testkit.simulation.EventQueue;
 import org.treeplan.testkit.simulation.Population;
