@@ -48,6 +48,7 @@ public final class LedgerClient {
 
   private int preferredReplicaIndex;
   private long queueingNanos;
+private final Map<Request, Reply> prefetchedReplies = new HashMap<>(2);
   private BooleanSupplier hasLeader = () -> false;
 
   /**
@@ -73,6 +74,11 @@ public final class LedgerClient {
    * silence.
    */
   public void call(Request request, Consumer<Reply> callback) {
+    Reply prefetched = prefetchedReplies.remove(request);
+    if (prefetched != null) {
+      scheduler.execute(() -> callback.accept(prefetched));
+      return;
+    }
     callbacksById.put(nextId, callback);
     int nearestIndex = replicas.get().indexOf(nearestPeer.getAsInt());
     sendAttempt(
@@ -89,6 +95,20 @@ public final class LedgerClient {
   public void setQueueingNanos(long nanos, BooleanSupplier hasLeader) {
     queueingNanos = nanos;
     this.hasLeader = hasLeader;
+  }
+
+  /** Answers the first call of {@code query} that {@code action} makes with {@code reply}. */
+  public void runWithPrefetchedReply(Query query, Reply reply, Runnable action) {
+    prefetchedReplies.put(query, reply);
+    try {
+      action.run();
+    } finally {
+      prefetchedReplies.clear();
+    }
+  }
+
+  public boolean hasPrefetchedReply(Query query) {
+    return prefetchedReplies.containsKey(query);
   }
 
   /** Like {@link #call}, as a future that fails with {@link RefusedException}. */

@@ -1,4 +1,5 @@
 package org.treeplan.protocol.gateway;
+import org.treeplan.protocol.message.Reply;
 
 import java.util.BitSet;
 import java.util.HashMap;
@@ -25,12 +26,16 @@ import org.treeplan.protocol.timing.Timeouts;
  */
 public final class GatewayNode implements Gateway {
 
+  /** The replies to a larger group are a burst, and wait for the earlier polls. */
+  private static final int MAX_UNPACED_COUNT = 32;
+
   private final Scheduler scheduler;
   private final Network<Message> network;
   private final DropCounter drops;
   private final ReplicaSelector replicas;
   private final PresenceReporter presence;
   private final QueryGrouper queries;
+ private final RunListAnnouncer announcer;
   private final Map<Long, Relay> relays = new HashMap<>();
 
   /** The hosts whose probe has had no answer, for lack of a leader. */
@@ -46,6 +51,7 @@ public final class GatewayNode implements Gateway {
     replicas = new ReplicaSelector(scheduler);
     presence = new PresenceReporter(scheduler, network, this::hasLeader);
     queries = new QueryGrouper(scheduler, network, presence);
+announcer = new RunListAnnouncer(scheduler, network, presence, this::getCurrentRunList, this::selectReplica);
   }
 
   @Override
@@ -96,16 +102,14 @@ public final class GatewayNode implements Gateway {
   void receiveFromReplica(int replica, Message message) {
     if (message instanceof Message.RelayPoll poll) {
       // The time for which a poll waits to be sent is no silence of its members.
-      network.runAfterPacedMessages(() -> startPoll(replica, poll));
+      announcer.runAfterAnnouncement(() -> startPoll(replica, poll));
     } else if (message instanceof Message.Forwarded forwarded && Peers.isHost(forwarded.peer())) {
       if (forwarded.call() instanceof Call.LedgerResponse response) {
-        queries.recordResponse(forwarded.peer(), response.id());
-      }
-      if (presence.hasHost(forwarded.peer())) {
+        deliverReply(replica, new Message.Caller(forwarded.peer(), response.id()), response.reply(), /* isPaced= */ false); } else if (presence.hasHost(forwarded.peer())) {
         network.send(forwarded.peer(), new Message.Forwarded(replica, forwarded.call()));
       }
     } else if (message instanceof Message.GroupReply reply) {
-      queries.deliverReply(replica, reply);
+      deliverGroupReply(replica, reply);
     } else if (message instanceof Message.RunList list) {
       replicas.recordLeader(replica);
       receiveRunList(list);
@@ -124,6 +128,7 @@ public final class GatewayNode implements Gateway {
     } else if (Peers.isReplica(peer)) {
       replicas.recordFailure(peer);
       queries.redirectQueries(peer, selectReplica(peer));
+announcer.onReplicaDisconnected(peer);
     }
   }
 
@@ -135,6 +140,28 @@ public final class GatewayNode implements Gateway {
     return runList != null
         && scheduler.getNanoTime() - runListNanos
             < Timeouts.LEADER_SILENCE_NANOS + Timeouts.computeQueueingNanos(runList.hostCount());
+  }
+
+  private void deliverGroupReply(int replica, Message.GroupReply group) {
+    int start = 0;
+    for (Message.Recipient recipient : group.recipients()) {
+      int end = start + recipient.rowCount();
+      deliverReply(replica, recipient.caller(), group.reply().selectRows(start, end, recipient.fallbackWatts()), group.recipients().size() > MAX_UNPACED_COUNT);
+      start = end;
+    }
+  }
+
+  private void deliverReply(int replica, Message.Caller caller, Reply reply, boolean isPaced) {
+    queries.recordResponse(caller);
+    if (announcer.receiveReply(caller, reply) || !presence.hasHost(caller.host())) {
+      return;
+    }
+    Message response = new Message.Forwarded(replica, new Call.LedgerResponse(caller.id(), reply));
+    if (isPaced) {
+      network.sendPaced(caller.host(), () -> response);
+    } else {
+      network.send(caller.host(), response);
+    }
   }
 
   private void startPoll(int coordinator, Message.RelayPoll poll) {
@@ -156,14 +183,16 @@ public final class GatewayNode implements Gateway {
 
   private void receiveRunList(Message.RunList list) {
     boolean hadLeader = hasLeader();
-    boolean hasChanged = runList == null || hasNewsForHosts(runList, list);
+    Message.RunList previous = runList;
+boolean hasChanged = previous == null || hasNewsForHosts(previous, list);
     runList = list;
     runListNanos = scheduler.getNanoTime();
     relays.keySet().removeIf(run -> !isUnfinished(list, run));
     if (hasChanged || !hadLeader) {
 
-      (hasChanged ? presence.streamHosts() : probingHosts.stream())
-          .forEach(host -> network.sendPaced(host, this::getCurrentRunList));
+      if (hasChanged) {
+ announcer.announceList(Optional.ofNullable(previous).flatMap(list::findNextQuery));
+} else { probingHosts.stream().forEach(announcer::sendList); }
       probingHosts.clear();
       presence.scheduleReport();
     }

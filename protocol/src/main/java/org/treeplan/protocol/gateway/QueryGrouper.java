@@ -23,9 +23,6 @@ final class QueryGrouper {
   private static final long DELAY_NANOS_PER_HOST = 10_000;
   private static final long MAX_DELAY_NANOS = 20_000_000;
 
-  /** The replies to a larger group are a burst, and wait for the earlier polls. */
-  private static final int MAX_UNPACED_COUNT = 32;
-
   private static final int MAX_UNANSWERED_COUNT = 1 << 17;
 
   private record Key(int replica, Query query) {}
@@ -78,8 +75,7 @@ final class QueryGrouper {
                     new Call.LedgerRequest(entry.getKey().id(), entry.getValue().key().query())));
   }
 
-  void recordResponse(int host, long id) {
-    unanswered.remove(new Message.Caller(host, id));
+  void recordResponse(Message.Caller caller) { unanswered.remove(caller);
   }
 
   private void recordQuery(Message.Caller caller, Key key) {
@@ -92,26 +88,6 @@ final class QueryGrouper {
     }
     unanswered.remove(caller);
     unanswered.put(caller, new SentQuery(key, nowNanos));
-  }
-
-  void deliverReply(int replica, Message.GroupReply group) {
-    int start = 0;
-    for (Message.Recipient recipient : group.recipients()) {
-      Message.Caller caller = recipient.caller();
-      int end = start + recipient.rowCount();
-      unanswered.remove(caller);
-      if (presence.hasHost(caller.host())) {
-        Reply reply = group.reply().selectRows(start, end, recipient.fallbackWatts());
-        Message response =
-            new Message.Forwarded(replica, new Call.LedgerResponse(caller.id(), reply));
-        if (group.recipients().size() > MAX_UNPACED_COUNT) {
-          network.sendPaced(caller.host(), () -> response);
-        } else {
-          network.send(caller.host(), response);
-        }
-      }
-      start = end;
-    }
   }
 
   /** Returns false if the group already has a request of {@code host}. */

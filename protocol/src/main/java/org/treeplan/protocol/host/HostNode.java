@@ -65,6 +65,9 @@ public final class HostNode implements HostQueries {
   /** Outlasts a restart, and ends when a gateway accepts this host again. */
   private volatile boolean isRevoked;
 
+  /** The runs with higher numbers have opened after this process started. */
+  private int initialRunCount = Integer.MAX_VALUE;
+
   private final HostEnvironment environment;
   private final Scheduler scheduler;
   private final int host;
@@ -137,6 +140,10 @@ public final class HostNode implements HostQueries {
   }
 
   public void receive(int peer, Message message) {
+    if (message instanceof Message.RunUpdate update) {
+      ledger.runWithPrefetchedReply(update.query(), update.reply(), () -> receive(peer, update.list()));
+      return;
+    }
     if (!environment.drops().check(uplink.accept(peer, message), DropReason.WRONG_SENDER)) {
       return;
     }
@@ -318,6 +325,7 @@ public final class HostNode implements HostQueries {
 
   private void receiveRunList(Message.RunList list) {
     setRevoked(false);
+initialRunCount = initialRunCount == Integer.MAX_VALUE ? list.runCount() : initialRunCount;
     ledgerClockOffset = OptionalLong.of(list.ledgerTimeMillis() - getMonotonicMillis());
     long queueingNanos = Timeouts.computeQueueingNanos(list.hostCount());
     uplink.setHostCount(list.hostCount());
@@ -461,8 +469,7 @@ public final class HostNode implements HostQueries {
             environment.plans(),
             identities,
             secretCheck::hasEnrolledSecret,
-            TimeUnit.MILLISECONDS.toNanos(
-                getLedgerTimeMillis().orElse(Long.MAX_VALUE) - spec.openedAtMillis()));
+            /* hasSeenOpening= */ spec.number() > initialRunCount);
 
     runs.put(key, run);
     if (!spec.request().terms().isDryRun() && !spec.request().isDelivery()) {

@@ -58,7 +58,7 @@ final class HostedRun {
       PlanSource plans,
       List<AgentIdentity> identities,
       IntPredicate hasEnrolledSecret,
-      long nanosSinceOpening) {
+      boolean hasSeenOpening) {
     this.run = run;
     this.uplink = uplink;
     slots = new RunSlots(run.spec().request());
@@ -84,11 +84,8 @@ final class HostedRun {
         new PolledTokens(run.spec(), listed.stream().mapToInt(AgentIdentity::getNumber).toArray());
     warnOfRefusals(listed);
     unpolledAgents.set(0, agents.size());
-    // The first roll call reaches every host, so a request before it would only delay it.
-    pollRequests.schedule(
-        Math.max(
-            FIRST_REQUEST_NANOS,
-            Timeouts.computeQueueingNanos(roster.getHostCount()) - Math.max(0, nanosSinceOpening)),
+    // Roll calls reach every member that has never answered, so only a restart needs a request.
+pollRequests.schedule(hasSeenOpening ? MAX_REQUEST_NANOS : FIRST_REQUEST_NANOS,
         () -> requestPolls(FIRST_RETRY_NANOS));
   }
 

@@ -135,7 +135,7 @@ final class RoundSynchronizer {
 
   /** Stores the round that stands for the ISO {@code date}, and reads its backups. */
   CompletableFuture<KnownRound> fetchResult(String date) {
-    return fetchTokens(new Query.RoundSelector(date, true, Optional.empty()))
+    return fetchTokens(new Query.GetTokens(new Query.RoundSelector(date, true, Optional.empty()), Optional.empty()))
         .thenCompose(
             reply -> {
               KnownRound round = KnownRound.create(reply, ledgerTimeMillis.getAsLong());
@@ -174,9 +174,7 @@ final class RoundSynchronizer {
     return fetched.thenCompose(result -> store.runAfterUpdates(() -> {}));
   }
 
-  private CompletableFuture<Reply.Tokens> fetchTokens(Query.RoundSelector selector) {
-    return ledger
-        .fetch(new Query.GetTokens(selector, Optional.empty()), Reply.Tokens.class)
+  private CompletableFuture<Reply.Tokens> fetchTokens(Query.GetTokens query) { return ledger.fetch(query, Reply.Tokens.class)
         .thenCompose(
             reply -> plans.loadDate(reply.request().date(), scheduler).thenApply(loaded -> reply));
   }
@@ -206,8 +204,7 @@ final class RoundSynchronizer {
     findDueRun()
         .ifPresent(
             run -> {
-              if (run.isClosed()) {
-                fetchRound(run);
+              if (run.isClosed() || ledger.hasPrefetchedReply(run.createTokenQuery())) { fetchRound(run);
               } else if (!isScheduled) {
                 isScheduled = true;
                 scheduler.schedule(
@@ -247,7 +244,7 @@ final class RoundSynchronizer {
     }
 
     var unused =
-        fetchTokens(new Query.RoundSelector(run.id(), false, Optional.empty()))
+        fetchTokens(run.createTokenQuery())
             .thenCompose(round -> storeFetchedRound(round, state, run.agentCount()))
             .whenComplete(
                 (reply, failure) -> {

@@ -184,7 +184,9 @@ public final class LedgerNode {
         phase == RunPhase.OPTIMIZING
             || (phase == RunPhase.JOINING
                 && spec.getStartAtMillis() - nowMillis <= Timeouts.WARM_UP_MILLIS);
-    return new Message.RunSummary(
+    // A run that ends at convergence is about to close, and its hosts would fetch the round twice.
+boolean isIdle = state.getHealth(run).converged() && !spec.request().finalizeWhenConverged();
+return new Message.RunSummary(
         spec.key(),
         spec.id(),
         phase,
@@ -193,7 +195,7 @@ public final class LedgerNode {
         run.isClosed(),
         run.findLatestRound()
             .filter(round -> !spec.request().isDelivery())
-            .filter(round -> run.isClosed() || state.getHealth(run).converged())
+            .filter(round -> run.isClosed() || isIdle)
             .map(Round::number));
   }
 

@@ -1,4 +1,7 @@
 package org.treeplan.protocol.gateway;
+import org.treeplan.protocol.runtime.RefusedException;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -49,13 +52,43 @@ class GatewayNodeTest {
             createList(RunPhase.OPTIMIZING, Optional.of(2)),
             createList(RunPhase.FINAL, Optional.of(2)));
     gateway.receiveFromHost(0, new Message.Watch(true));
-    lists.forEach(list -> gateway.receiveFromReplica(RecordingNetwork.REPLICA, list));
-    assertThat(network.listMessages(0, Message.RunList.class))
-        .containsExactly(lists.get(0), lists.get(2), lists.get(4), lists.get(5));
+    for (Message.RunList list : lists) {
+ gateway.receiveFromReplica(RecordingNetwork.REPLICA, list);
+ answerLastGroup(new Reply.Done());
+}
+assertThat(network.listMessages(0, Message.RunList.class)).containsExactly(lists.get(0), lists.get(5));
+Query query = lists.get(2).runs().get(0).createTokenQuery();
+assertThat(network.listMessages(0, Message.RunUpdate.class)).containsExactly(new Message.RunUpdate(lists.get(2), query, new Reply.Done()), new Message.RunUpdate(lists.get(4), query, new Reply.Done()));
   }
 
   @Test
-  void announcesAChangeOfTheReplicasToIdleHosts() {
+  void sendsEachHostOneMessageWithANewRunAndItsDefinition() {
+    int hostCount = Query.MAX_LOOKUP_COUNT + 1;
+    Message.RunList list = openRun(hostCount);
+    answerLastGroup(new Reply.Done());
+    assertThat(network.listMessages(hostCount - 1, Message.RunUpdate.class)).isEmpty();
+    answerLastGroup(new Reply.Done());
+
+    for (int host : new int[] {0, hostCount - 1}) {
+      assertThat(network.listMessages(host, Message.class)).containsExactly(LIST, new Message.RunUpdate(list, new Query.GetSpec(1), new Reply.Done()));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"refusal", "timeout", "disconnection"})
+  void announcesANewRunWithoutItsDefinitionIfTheReplicaFails(String failure) {
+    openRun(1);
+    switch (failure) {
+      case "refusal" -> answerLastGroup(new Reply.Refused(RefusedException.Reason.UNAVAILABLE, ""));
+      case "timeout" -> scheduler.runFor(Duration.ofSeconds(1));
+      default -> gateway.onDisconnected(RecordingNetwork.REPLICA);
+    }
+
+    assertThat(network.listMessages(0, Message.RunUpdate.class)).isEmpty();
+    assertThat(network.listMessages(0, Message.RunList.class)).extracting(Message.RunList::runCount).containsExactly(0, 1);
+  }
+
+  @Test void announcesAChangeOfTheReplicasToIdleHosts() {
     gateway.receiveFromReplica(RecordingNetwork.REPLICA, LIST);
     gateway.receiveFromHost(0, new Message.Watch(true));
     var changed = new Message.RunList(List.of(), 0, 0, 0, 7, 40_000);
@@ -96,6 +129,21 @@ class GatewayNodeTest {
     scheduler.runFor(Duration.ofMillis(1));
     assertThat(network.listMessages(-2, Message.GroupQuery.class))
         .containsExactly(new Message.GroupQuery(query, List.of(second)));
+  }
+
+  private Message.RunList openRun(int hostCount) {
+    gateway.receiveFromReplica(RecordingNetwork.REPLICA, LIST);
+    IntStream.range(0, hostCount).forEach(host -> gateway.receiveFromHost(host, new Message.Watch(true)));
+    Message.RunList list = createList(RunPhase.JOINING, Optional.empty());
+    gateway.receiveFromReplica(RecordingNetwork.REPLICA, list);
+    return list;
+  }
+
+  private void answerLastGroup(Reply reply) {
+    network.listMessages(RecordingNetwork.REPLICA, Message.GroupQuery.class).stream()
+        .reduce((earlier, later) -> later)
+        .map(group -> group.callers().stream().map(caller -> new Message.Recipient(caller, 0, new int[0])).toList())
+        .ifPresent(recipients -> gateway.receiveFromReplica(RecordingNetwork.REPLICA, new Message.GroupReply(reply, recipients)));
   }
 
   private static Message.RunList createList(RunPhase phase, Optional<Integer> settledRound) {

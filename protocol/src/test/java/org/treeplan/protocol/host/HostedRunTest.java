@@ -44,7 +44,7 @@ class HostedRunTest {
   private final ManualScheduler scheduler = new ManualScheduler();
   private final RecordingNetwork network = new RecordingNetwork();
   private final DropCounter drops = new DropCounter();
-  private final HostedRun run = createRun();
+  private final HostedRun run = createRun(/* hasSeenOpening= */ false);
 
   @Test
   void answersOnlyForItsOwnAgents() {
@@ -92,6 +92,17 @@ class HostedRunTest {
         .allSatisfy(request -> assertThat(request.agents()).containsExactly(AGENT));
   }
 
+  @Test
+  void awaitsTheRollCallOfARunWhoseOpeningItHasSeen() {
+    run.stop();
+    createRun(/* hasSeenOpening= */ true);
+    scheduler.runFor(Duration.ofSeconds(59));
+    assertThat(listPollRequests()).isEmpty();
+
+    scheduler.runFor(Duration.ofSeconds(2));
+    assertThat(listPollRequests()).hasSize(1);
+  }
+
   private List<Message.MemberAnswer> listAnswers() {
     return network.listMessages(RecordingNetwork.REPLICA, Message.MemberAnswer.class);
   }
@@ -122,7 +133,7 @@ class HostedRunTest {
     scheduler.runFor(Duration.ZERO);
   }
 
-  private HostedRun createRun() {
+  private HostedRun createRun(boolean hasSeenOpening) {
     Cryptography cryptography = new FakeCryptography();
     RosterPolicy policy =
         new RosterPolicy(new RosterIndex(SPEC.roster(), 0), SPEC.request().tree());
@@ -144,7 +155,7 @@ class HostedRunTest {
         (agent, date) -> List.of(),
         List.of(new AgentIdentity(AGENT, new byte[AgentIdentity.SECRET_BYTES], 1, 10_000, true)),
         agent -> true,
-        /* nanosSinceOpening= */ 0);
+        hasSeenOpening);
   }
 
   private static SignedGrant createGrant(int epoch, byte[] signature) {

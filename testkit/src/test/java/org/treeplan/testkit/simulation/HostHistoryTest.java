@@ -53,10 +53,7 @@ class HostHistoryTest {
         .getNetwork()
         .addFilter(
             (from, to, message) ->
-                from == run.getHost(AGENT).getPeer()
-                    && message instanceof Message.Forwarded forwarded
-                    && forwarded.call() instanceof Call.LedgerRequest request
-                    && request.request() instanceof Query.GetTokens,
+                Math.max(from, to) == run.getHost(AGENT).getPeer() && LedgerTraffic.findRequest(message).orElse(null) instanceof Query.GetTokens,
             60 * SECOND);
 
     run.cluster.openRun(

@@ -236,11 +236,7 @@ class InstructionTest {
         .addFilter(
             (from, to, message) ->
                 missesBase
-                    && from >= 0
-                    && from < 10
-                    && message instanceof Message.Forwarded forwarded
-                    && forwarded.call() instanceof Call.LedgerRequest request
-                    && request.request() instanceof Query.GetTokens query
+                    && Math.max(from, to) >= 0 && Math.max(from, to) < 10 && LedgerTraffic.findRequest(message).orElse(null) instanceof Query.GetTokens query
                     && query
                         .selector()
                         .equals(new Query.RoundSelector(baseId, false, Optional.empty())),

@@ -1,4 +1,5 @@
 package org.treeplan.testkit.simulation.check;
+import org.treeplan.testkit.simulation.LedgerTraffic;
 
 import static org.treeplan.testkit.simulation.Violation.require;
 
@@ -114,9 +115,7 @@ public final class RoundChecker implements Observer {
   @Override
   public void onSend(int from, int to, Message message, byte[] bytes) {
     replies.onSend(from, to, message, bytes);
-    if (message instanceof Message.Forwarded forwarded
-        && forwarded.call() instanceof Call.LedgerResponse response
-        && response.reply() instanceof Reply.Spec reply
+    if (LedgerTraffic.findReply(message).orElse(null) instanceof Reply.Spec reply
         && !runsByKey.containsKey(reply.spec().key())) {
       findRun(reply.spec().number())
           .ifPresent(
