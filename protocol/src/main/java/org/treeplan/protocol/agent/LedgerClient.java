@@ -48,7 +48,7 @@ public final class LedgerClient {
 
   private int preferredReplicaIndex;
   private long queueingNanos;
-private final Map<Request, Reply> prefetchedReplies = new HashMap<>(2);
+  private final Map<Request, Reply> prefetchedReplies = new HashMap<>(2);
   private BooleanSupplier hasLeader = () -> false;
 
   /**

@@ -1,5 +1,4 @@
 package org.treeplan.protocol.gateway;
-import org.treeplan.protocol.message.Reply;
 
 import java.util.BitSet;
 import java.util.HashMap;
@@ -14,6 +13,7 @@ import org.treeplan.protocol.authority.DropCounter;
 import org.treeplan.protocol.authority.DropReason;
 import org.treeplan.protocol.message.Call;
 import org.treeplan.protocol.message.Message;
+import org.treeplan.protocol.message.Reply;
 import org.treeplan.protocol.runtime.Network;
 import org.treeplan.protocol.runtime.Peers;
 import org.treeplan.protocol.runtime.Scheduler;
@@ -35,7 +35,7 @@ public final class GatewayNode implements Gateway {
   private final ReplicaSelector replicas;
   private final PresenceReporter presence;
   private final QueryGrouper queries;
- private final RunListAnnouncer announcer;
+  private final RunListAnnouncer announcer;
   private final Map<Long, Relay> relays = new HashMap<>();
 
   /** The hosts whose probe has had no answer, for lack of a leader. */
@@ -51,7 +51,9 @@ public final class GatewayNode implements Gateway {
     replicas = new ReplicaSelector(scheduler);
     presence = new PresenceReporter(scheduler, network, this::hasLeader);
     queries = new QueryGrouper(scheduler, network, presence);
-announcer = new RunListAnnouncer(scheduler, network, presence, this::getCurrentRunList, this::selectReplica);
+    announcer =
+        new RunListAnnouncer(
+            scheduler, network, presence, this::getCurrentRunList, this::selectReplica);
   }
 
   @Override
@@ -105,7 +107,12 @@ announcer = new RunListAnnouncer(scheduler, network, presence, this::getCurrentR
       announcer.runAfterAnnouncement(() -> startPoll(replica, poll));
     } else if (message instanceof Message.Forwarded forwarded && Peers.isHost(forwarded.peer())) {
       if (forwarded.call() instanceof Call.LedgerResponse response) {
-        deliverReply(replica, new Message.Caller(forwarded.peer(), response.id()), response.reply(), /* isPaced= */ false); } else if (presence.hasHost(forwarded.peer())) {
+        deliverReply(
+            replica,
+            new Message.Caller(forwarded.peer(), response.id()),
+            response.reply(),
+            /* isPaced= */ false);
+      } else if (presence.hasHost(forwarded.peer())) {
         network.send(forwarded.peer(), new Message.Forwarded(replica, forwarded.call()));
       }
     } else if (message instanceof Message.GroupReply reply) {
@@ -128,7 +135,7 @@ announcer = new RunListAnnouncer(scheduler, network, presence, this::getCurrentR
     } else if (Peers.isReplica(peer)) {
       replicas.recordFailure(peer);
       queries.redirectQueries(peer, selectReplica(peer));
-announcer.onReplicaDisconnected(peer);
+      announcer.onReplicaDisconnected(peer);
     }
   }
 
@@ -146,7 +153,11 @@ announcer.onReplicaDisconnected(peer);
     int start = 0;
     for (Message.Recipient recipient : group.recipients()) {
       int end = start + recipient.rowCount();
-      deliverReply(replica, recipient.caller(), group.reply().selectRows(start, end, recipient.fallbackWatts()), group.recipients().size() > MAX_UNPACED_COUNT);
+      deliverReply(
+          replica,
+          recipient.caller(),
+          group.reply().selectRows(start, end, recipient.fallbackWatts()),
+          group.recipients().size() > MAX_UNPACED_COUNT);
       start = end;
     }
   }
@@ -184,15 +195,17 @@ announcer.onReplicaDisconnected(peer);
   private void receiveRunList(Message.RunList list) {
     boolean hadLeader = hasLeader();
     Message.RunList previous = runList;
-boolean hasChanged = previous == null || hasNewsForHosts(previous, list);
+    boolean hasChanged = previous == null || hasNewsForHosts(previous, list);
     runList = list;
     runListNanos = scheduler.getNanoTime();
     relays.keySet().removeIf(run -> !isUnfinished(list, run));
     if (hasChanged || !hadLeader) {
 
       if (hasChanged) {
- announcer.announceList(Optional.ofNullable(previous).flatMap(list::findNextQuery));
-} else { probingHosts.stream().forEach(announcer::sendList); }
+        announcer.announceList(Optional.ofNullable(previous).flatMap(list::findNextQuery));
+      } else {
+        probingHosts.stream().forEach(announcer::sendList);
+      }
       probingHosts.clear();
       presence.scheduleReport();
     }

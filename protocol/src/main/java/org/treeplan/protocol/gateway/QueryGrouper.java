@@ -9,7 +9,6 @@ import java.util.TreeMap;
 import org.treeplan.protocol.message.Call;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.Query;
-import org.treeplan.protocol.message.Reply;
 import org.treeplan.protocol.runtime.Network;
 import org.treeplan.protocol.runtime.Scheduler;
 import org.treeplan.protocol.timing.Timeouts;
@@ -75,7 +74,8 @@ final class QueryGrouper {
                     new Call.LedgerRequest(entry.getKey().id(), entry.getValue().key().query())));
   }
 
-  void recordResponse(Message.Caller caller) { unanswered.remove(caller);
+  void recordResponse(Message.Caller caller) {
+    unanswered.remove(caller);
   }
 
   private void recordQuery(Message.Caller caller, Key key) {

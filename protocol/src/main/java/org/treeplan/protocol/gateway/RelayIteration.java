@@ -88,11 +88,12 @@ final class RelayIteration {
     request.cohorts().forEach(cohort -> addRows(request, cohort));
     List<Row> polled = new ArrayList<>();
     int responsiveCount = 0;
+    long dueNanos = computeRepollTimeNanos(rows, startNanos);
     for (Row row : rows) {
       if (!useHeldAnswer(row, false)
           && (rules.waitNanos() > 0
               || row.member.needsPoll(
-                  row.basis, row.viewId, rules.firstValidIteration(), startNanos))) {
+                  row.basis, row.viewId, rules.firstValidIteration(), dueNanos))) {
         row.isAwaited = true;
         responsiveCount +=
             row.member.answeredIteration == row.member.polledIteration
@@ -279,11 +280,7 @@ final class RelayIteration {
     if (awaited.stream()
         .anyMatch(row -> isBusy || getWaitedNanos(row.member, nowNanos) < rules.waitNanos())) {
       if (!isBusy) {
-        // Thousands of silent hosts are overloaded or behind a full queue, and have lost nothing.
-        long dueNanos =
-            nowNanos
-                - REPOLL_NANOS_PER_HOST
-                    * awaited.stream().mapToInt(row -> row.member.host).distinct().count();
+        long dueNanos = computeRepollTimeNanos(awaited, nowNanos);
         sendPolls(
             awaited.stream()
                 .filter(row -> row.member.needsPoll(row.basis, row.viewId, 0, dueNanos))
@@ -294,6 +291,20 @@ final class RelayIteration {
       close();
       sendReplyIfClosed();
     }
+  }
+
+  /**
+   * Returns the time at which to judge whether a poll is lost. Thousands of silent hosts are
+   * overloaded or behind a full queue, and have lost nothing.
+   */
+  private static long computeRepollTimeNanos(List<Row> candidates, long nowNanos) {
+    return nowNanos
+        - REPOLL_NANOS_PER_HOST
+            * candidates.stream()
+                .filter(row -> row.member.isSilent)
+                .mapToInt(row -> row.member.host)
+                .distinct()
+                .count();
   }
 
   private long getWaitedNanos(MemberState member, long nowNanos) {

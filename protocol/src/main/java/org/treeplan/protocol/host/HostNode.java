@@ -141,7 +141,8 @@ public final class HostNode implements HostQueries {
 
   public void receive(int peer, Message message) {
     if (message instanceof Message.RunUpdate update) {
-      ledger.runWithPrefetchedReply(update.query(), update.reply(), () -> receive(peer, update.list()));
+      ledger.runWithPrefetchedReply(
+          update.query(), update.reply(), () -> receive(peer, update.list()));
       return;
     }
     if (!environment.drops().check(uplink.accept(peer, message), DropReason.WRONG_SENDER)) {
@@ -325,7 +326,7 @@ public final class HostNode implements HostQueries {
 
   private void receiveRunList(Message.RunList list) {
     setRevoked(false);
-initialRunCount = initialRunCount == Integer.MAX_VALUE ? list.runCount() : initialRunCount;
+    initialRunCount = initialRunCount == Integer.MAX_VALUE ? list.runCount() : initialRunCount;
     ledgerClockOffset = OptionalLong.of(list.ledgerTimeMillis() - getMonotonicMillis());
     long queueingNanos = Timeouts.computeQueueingNanos(list.hostCount());
     uplink.setHostCount(list.hostCount());

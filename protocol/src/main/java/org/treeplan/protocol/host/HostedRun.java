@@ -85,7 +85,8 @@ final class HostedRun {
     warnOfRefusals(listed);
     unpolledAgents.set(0, agents.size());
     // Roll calls reach every member that has never answered, so only a restart needs a request.
-pollRequests.schedule(hasSeenOpening ? MAX_REQUEST_NANOS : FIRST_REQUEST_NANOS,
+    pollRequests.schedule(
+        hasSeenOpening ? MAX_REQUEST_NANOS : FIRST_REQUEST_NANOS,
         () -> requestPolls(FIRST_RETRY_NANOS));
   }
 

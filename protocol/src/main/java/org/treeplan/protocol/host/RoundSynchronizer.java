@@ -135,7 +135,9 @@ final class RoundSynchronizer {
 
   /** Stores the round that stands for the ISO {@code date}, and reads its backups. */
   CompletableFuture<KnownRound> fetchResult(String date) {
-    return fetchTokens(new Query.GetTokens(new Query.RoundSelector(date, true, Optional.empty()), Optional.empty()))
+    return fetchTokens(
+            new Query.GetTokens(
+                new Query.RoundSelector(date, true, Optional.empty()), Optional.empty()))
         .thenCompose(
             reply -> {
               KnownRound round = KnownRound.create(reply, ledgerTimeMillis.getAsLong());
@@ -174,7 +176,9 @@ final class RoundSynchronizer {
     return fetched.thenCompose(result -> store.runAfterUpdates(() -> {}));
   }
 
-  private CompletableFuture<Reply.Tokens> fetchTokens(Query.GetTokens query) { return ledger.fetch(query, Reply.Tokens.class)
+  private CompletableFuture<Reply.Tokens> fetchTokens(Query.GetTokens query) {
+    return ledger
+        .fetch(query, Reply.Tokens.class)
         .thenCompose(
             reply -> plans.loadDate(reply.request().date(), scheduler).thenApply(loaded -> reply));
   }
@@ -204,7 +208,8 @@ final class RoundSynchronizer {
     findDueRun()
         .ifPresent(
             run -> {
-              if (run.isClosed() || ledger.hasPrefetchedReply(run.createTokenQuery())) { fetchRound(run);
+              if (run.isClosed() || ledger.hasPrefetchedReply(run.createTokenQuery())) {
+                fetchRound(run);
               } else if (!isScheduled) {
                 isScheduled = true;
                 scheduler.schedule(

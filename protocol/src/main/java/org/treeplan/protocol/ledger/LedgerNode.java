@@ -185,8 +185,8 @@ public final class LedgerNode {
             || (phase == RunPhase.JOINING
                 && spec.getStartAtMillis() - nowMillis <= Timeouts.WARM_UP_MILLIS);
     // A run that ends at convergence is about to close, and its hosts would fetch the round twice.
-boolean isIdle = state.getHealth(run).converged() && !spec.request().finalizeWhenConverged();
-return new Message.RunSummary(
+    boolean isIdle = state.getHealth(run).converged() && !spec.request().finalizeWhenConverged();
+    return new Message.RunSummary(
         spec.key(),
         spec.id(),
         phase,

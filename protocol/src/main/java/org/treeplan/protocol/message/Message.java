@@ -37,11 +37,19 @@ public sealed interface Message {
       long ledgerTimeMillis,
       int revocationHash,
       int gatewayListHash,
-      int hostCount) implements Message {
-    /** Returns the query with which every host would respond to the change since {@code previous}. */
+      int hostCount)
+      implements Message {
+    /**
+     * Returns the query with which every host would respond to the change since {@code previous}.
+     */
     public Optional<Query> findNextQuery(RunList previous) {
       return runs.stream()
-          .flatMap(run -> run.findNextQuery(previous.runs.stream().filter(old -> old.run == run.run).findAny()).stream())
+          .flatMap(
+              run ->
+                  run
+                      .findNextQuery(
+                          previous.runs.stream().filter(old -> old.run == run.run).findAny())
+                      .stream())
           .reduce((older, newer) -> newer);
     }
   }
@@ -66,14 +74,18 @@ public sealed interface Message {
       Optional<Integer> settledRound) {
     /** Returns the query for a host's tokens in the latest round. */
     public Query.GetTokens createTokenQuery() {
-      return new Query.GetTokens(new Query.RoundSelector(id, false, Optional.empty()), Optional.empty());
+      return new Query.GetTokens(
+          new Query.RoundSelector(id, false, Optional.empty()), Optional.empty());
     }
 
     private Optional<Query> findNextQuery(Optional<RunSummary> previous) {
       if (previous.isEmpty() && !isClosed) {
         return Optional.of(new Query.GetSpec(run));
       }
-      boolean isKnown = previous.filter(old -> old.isClosed == isClosed && old.settledRound.equals(settledRound)).isPresent();
+      boolean isKnown =
+          previous
+              .filter(old -> old.isClosed == isClosed && old.settledRound.equals(settledRound))
+              .isPresent();
       return settledRound.isEmpty() || isKnown ? Optional.empty() : Optional.of(createTokenQuery());
     }
 

@@ -45,17 +45,24 @@ class LedgerClientTest {
   @Test
   void usesAPrefetchedReplyOnceAndOnlyForItsQuery() {
     List<Reply> replies = new ArrayList<>();
-    client.runWithPrefetchedReply(new Query.GetSpec(1), new Reply.Done(), () -> client.call(new Query.GetSpec(2), replies::add));
+    client.runWithPrefetchedReply(
+        new Query.GetSpec(1),
+        new Reply.Done(),
+        () -> client.call(new Query.GetSpec(2), replies::add));
     client.call(new Query.GetSpec(1), replies::add);
     assertThat(requests).hasSize(2);
 
-    client.runWithPrefetchedReply(new Query.GetSpec(3), new Reply.Done(), () -> client.call(new Query.GetSpec(3), replies::add));
+    client.runWithPrefetchedReply(
+        new Query.GetSpec(3),
+        new Reply.Done(),
+        () -> client.call(new Query.GetSpec(3), replies::add));
     scheduler.runFor(Duration.ZERO);
     assertThat(requests).hasSize(2);
     assertThat(replies).containsExactly(new Reply.Done());
   }
 
-  @Test void retriesABulkCommandMuchLaterThanAQuery() {
+  @Test
+  void retriesABulkCommandMuchLaterThanAQuery() {
     client.call(new Command.StoreBackups(1, List.of()), reply -> {});
     scheduler.runFor(Duration.ofSeconds(4));
     assertThat(requests).hasSize(1);

@@ -1,7 +1,4 @@
 package org.treeplan.protocol.gateway;
-import org.treeplan.protocol.runtime.RefusedException;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,6 +7,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.treeplan.protocol.authority.DropCounter;
 import org.treeplan.protocol.message.Call;
 import org.treeplan.protocol.message.Message;
@@ -18,6 +17,7 @@ import org.treeplan.protocol.message.Reply;
 import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.runtime.ManualScheduler;
 import org.treeplan.protocol.runtime.RecordingNetwork;
+import org.treeplan.protocol.runtime.RefusedException;
 
 class GatewayNodeTest {
   private static final Message.RunList LIST = new Message.RunList(List.of(), 0, 0, 0, 0, 40_000);
@@ -53,12 +53,16 @@ class GatewayNodeTest {
             createList(RunPhase.FINAL, Optional.of(2)));
     gateway.receiveFromHost(0, new Message.Watch(true));
     for (Message.RunList list : lists) {
- gateway.receiveFromReplica(RecordingNetwork.REPLICA, list);
- answerLastGroup(new Reply.Done());
-}
-assertThat(network.listMessages(0, Message.RunList.class)).containsExactly(lists.get(0), lists.get(5));
-Query query = lists.get(2).runs().get(0).createTokenQuery();
-assertThat(network.listMessages(0, Message.RunUpdate.class)).containsExactly(new Message.RunUpdate(lists.get(2), query, new Reply.Done()), new Message.RunUpdate(lists.get(4), query, new Reply.Done()));
+      gateway.receiveFromReplica(RecordingNetwork.REPLICA, list);
+      answerLastGroup(new Reply.Done());
+    }
+    assertThat(network.listMessages(0, Message.RunList.class))
+        .containsExactly(lists.get(0), lists.get(5));
+    Query query = lists.get(2).runs().get(0).createTokenQuery();
+    assertThat(network.listMessages(0, Message.RunUpdate.class))
+        .containsExactly(
+            new Message.RunUpdate(lists.get(2), query, new Reply.Done()),
+            new Message.RunUpdate(lists.get(4), query, new Reply.Done()));
   }
 
   @Test
@@ -70,7 +74,9 @@ assertThat(network.listMessages(0, Message.RunUpdate.class)).containsExactly(new
     answerLastGroup(new Reply.Done());
 
     for (int host : new int[] {0, hostCount - 1}) {
-      assertThat(network.listMessages(host, Message.class)).containsExactly(LIST, new Message.RunUpdate(list, new Query.GetSpec(1), new Reply.Done()));
+      assertThat(network.listMessages(host, Message.class))
+          .containsExactly(
+              LIST, new Message.RunUpdate(list, new Query.GetSpec(1), new Reply.Done()));
     }
   }
 
@@ -85,10 +91,13 @@ assertThat(network.listMessages(0, Message.RunUpdate.class)).containsExactly(new
     }
 
     assertThat(network.listMessages(0, Message.RunUpdate.class)).isEmpty();
-    assertThat(network.listMessages(0, Message.RunList.class)).extracting(Message.RunList::runCount).containsExactly(0, 1);
+    assertThat(network.listMessages(0, Message.RunList.class))
+        .extracting(Message.RunList::runCount)
+        .containsExactly(0, 1);
   }
 
-  @Test void announcesAChangeOfTheReplicasToIdleHosts() {
+  @Test
+  void announcesAChangeOfTheReplicasToIdleHosts() {
     gateway.receiveFromReplica(RecordingNetwork.REPLICA, LIST);
     gateway.receiveFromHost(0, new Message.Watch(true));
     var changed = new Message.RunList(List.of(), 0, 0, 0, 7, 40_000);
@@ -133,7 +142,8 @@ assertThat(network.listMessages(0, Message.RunUpdate.class)).containsExactly(new
 
   private Message.RunList openRun(int hostCount) {
     gateway.receiveFromReplica(RecordingNetwork.REPLICA, LIST);
-    IntStream.range(0, hostCount).forEach(host -> gateway.receiveFromHost(host, new Message.Watch(true)));
+    IntStream.range(0, hostCount)
+        .forEach(host -> gateway.receiveFromHost(host, new Message.Watch(true)));
     Message.RunList list = createList(RunPhase.JOINING, Optional.empty());
     gateway.receiveFromReplica(RecordingNetwork.REPLICA, list);
     return list;
@@ -142,8 +152,15 @@ assertThat(network.listMessages(0, Message.RunUpdate.class)).containsExactly(new
   private void answerLastGroup(Reply reply) {
     network.listMessages(RecordingNetwork.REPLICA, Message.GroupQuery.class).stream()
         .reduce((earlier, later) -> later)
-        .map(group -> group.callers().stream().map(caller -> new Message.Recipient(caller, 0, new int[0])).toList())
-        .ifPresent(recipients -> gateway.receiveFromReplica(RecordingNetwork.REPLICA, new Message.GroupReply(reply, recipients)));
+        .map(
+            group ->
+                group.callers().stream()
+                    .map(caller -> new Message.Recipient(caller, 0, new int[0]))
+                    .toList())
+        .ifPresent(
+            recipients ->
+                gateway.receiveFromReplica(
+                    RecordingNetwork.REPLICA, new Message.GroupReply(reply, recipients)));
   }
 
   private static Message.RunList createList(RunPhase phase, Optional<Integer> settledRound) {

@@ -81,19 +81,33 @@ class RelayTest {
   @ParameterizedTest
   @CsvSource({"1, 8", "16000, 2"})
   void repeatsAnAwaitedPollLessOftenTheMoreHostsAreSilent(int hostCount, int expectedPollCount) {
+    pollHosts(hostCount, 2, Timeouts.MAX_LATENCY_NANOS);
+
+    assertThat(awaitSummedWatts()).isEmpty();
+    assertThat(network.listMessages(0, Message.HostPoll.class)).hasSize(expectedPollCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 2", "16000, 1"})
+  void pollsASilentHostInTheNextIterationUnlessManyAreSilent(int hostCount, int expectedPollCount) {
+    pollHosts(hostCount, 2, 0);
+    scheduler.runFor(Duration.ofSeconds(2));
+    pollHosts(hostCount, 3, 0);
+
+    assertThat(network.listMessages(0, Message.HostPoll.class)).hasSize(expectedPollCount);
+  }
+
+  private void pollHosts(int hostCount, long iteration, long waitNanos) {
     int[] agents = IntStream.range(0, hostCount).toArray();
     relay.startPoll(
         RecordingNetwork.REPLICA,
         new Message.RelayPoll(
-            createPoll(2, IterationKind.MOVE),
+            createPoll(iteration, IterationKind.MOVE),
             0,
             List.of(createCohort(agents, TokenTable.create(hostCount))),
             agents,
             new int[hostCount],
-            new Message.RelayRules(SLOT_COUNT, 0, 1, Timeouts.MAX_LATENCY_NANOS)));
-
-    assertThat(awaitSummedWatts()).isEmpty();
-    assertThat(network.listMessages(0, Message.HostPoll.class)).hasSize(expectedPollCount);
+            new Message.RelayRules(SLOT_COUNT, 0, 1, waitNanos)));
   }
 
   @Test

@@ -21,7 +21,6 @@ import org.treeplan.protocol.host.KnownRound;
 import org.treeplan.protocol.host.KnownRounds;
 import org.treeplan.protocol.host.RoundReader;
 import org.treeplan.protocol.member.Selection;
-import org.treeplan.protocol.message.Call;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.Query;
 import org.treeplan.protocol.run.Amendment;
@@ -53,7 +52,8 @@ class HostHistoryTest {
         .getNetwork()
         .addFilter(
             (from, to, message) ->
-                Math.max(from, to) == run.getHost(AGENT).getPeer() && LedgerTraffic.findRequest(message).orElse(null) instanceof Query.GetTokens,
+                Math.max(from, to) == run.getHost(AGENT).getPeer()
+                    && LedgerTraffic.findRequest(message).orElse(null) instanceof Query.GetTokens,
             60 * SECOND);
 
     run.cluster.openRun(

@@ -236,7 +236,10 @@ class InstructionTest {
         .addFilter(
             (from, to, message) ->
                 missesBase
-                    && Math.max(from, to) >= 0 && Math.max(from, to) < 10 && LedgerTraffic.findRequest(message).orElse(null) instanceof Query.GetTokens query
+                    && Math.max(from, to) >= 0
+                    && Math.max(from, to) < 10
+                    && LedgerTraffic.findRequest(message).orElse(null)
+                        instanceof Query.GetTokens query
                     && query
                         .selector()
                         .equals(new Query.RoundSelector(baseId, false, Optional.empty())),

@@ -1,5 +1,4 @@
 package org.treeplan.testkit.simulation.check;
-import org.treeplan.testkit.simulation.LedgerTraffic;
 
 import static org.treeplan.testkit.simulation.Violation.require;
 
@@ -18,7 +17,6 @@ import org.treeplan.core.cost.Cost;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.core.plan.Freeze;
 import org.treeplan.protocol.ledger.LedgerState;
-import org.treeplan.protocol.message.Call;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.Poll;
@@ -29,6 +27,7 @@ import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.run.RunStatus;
 import org.treeplan.protocol.topology.Topology;
+import org.treeplan.testkit.simulation.LedgerTraffic;
 import org.treeplan.testkit.simulation.Observer;
 import org.treeplan.testkit.simulation.Simulation;
 import org.treeplan.testkit.simulation.Violation.Invariant;

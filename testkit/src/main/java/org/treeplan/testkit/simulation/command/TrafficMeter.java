@@ -1,5 +1,4 @@
 package org.treeplan.testkit.simulation.command;
-import org.treeplan.testkit.simulation.LedgerTraffic;
 
 import java.util.HashMap;
 import java.util.Map;
@@ -13,6 +12,7 @@ import org.treeplan.protocol.message.Poll;
 import org.treeplan.protocol.message.Reply;
 import org.treeplan.protocol.message.RoleTask;
 import org.treeplan.protocol.runtime.Peers;
+import org.treeplan.testkit.simulation.LedgerTraffic;
 import org.treeplan.testkit.simulation.Observer;
 
 /** Measures encoded bytes, without TLS and TCP overhead, in a simulation of one run. */
@@ -46,13 +46,15 @@ final class TrafficMeter implements Observer {
       recordMaximum("member_bytes_per_run", memberBytes[answer.member().agent()]);
     } else if (message instanceof Message.HostPoll) {
       recordMaximum("host_poll_bytes", bytes.length);
-    } else if (LedgerTraffic.findReply(message).orElse(null) instanceof Reply.Spec) { recordMaximum("run_spec_bytes", bytes.length); } else if (message instanceof Message.Forwarded forwarded) {
+    } else if (LedgerTraffic.findReply(message).orElse(null) instanceof Reply.Spec) {
+      recordMaximum("run_spec_bytes", bytes.length);
+    } else if (message instanceof Message.Forwarded forwarded) {
       recordCall(from, forwarded.call(), bytes.length);
     }
   }
 
   private void recordCall(int from, Call call, long byteCount) {
-     if (call instanceof Call.RoleRequest request) {
+    if (call instanceof Call.RoleRequest request) {
       rolesByRequestId.put(request.id(), getRole(request.task()));
     } else if (call instanceof Call.RoleResponse response && Peers.isHost(from) && poll != null) {
       RoleIteration key =

@@ -130,7 +130,8 @@ enum Fault {
 
   private static boolean isLedgerCall(Message message) {
     return message instanceof Message.Watch
-        || message instanceof Message.RunList || message instanceof Message.RunUpdate
+        || message instanceof Message.RunList
+        || message instanceof Message.RunUpdate
         || message instanceof Message.GroupQuery
         || message instanceof Message.GroupReply
         || (message instanceof Message.Forwarded forwarded
