@@ -17,6 +17,7 @@ import org.treeplan.cli.client.ApiException;
 import org.treeplan.cli.command.BackupCommand;
 import org.treeplan.cli.command.BootstrapCommand;
 import org.treeplan.cli.command.ClusterCommand;
+import org.treeplan.cli.command.DeliveryCommand;
 import org.treeplan.cli.command.DemoCommand;
 import org.treeplan.cli.command.EposCommand;
 import org.treeplan.cli.command.ExportCommand;
@@ -72,6 +73,7 @@ public final class Main {
           StatusCommand.class,
           HomesCommand.class,
           ExportCommand.class,
+          DeliveryCommand.class,
           InitCommand.class,
           LedgerCommand.class,
           GatewayCommand.class,

@@ -14,7 +14,6 @@ import java.util.Optional;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.cli.client.RunClient;
-import org.treeplan.node.ledgerapi.BaselineView;
 import org.treeplan.node.ledgerapi.RunView;
 import org.treeplan.node.ledgerapi.SavingsView;
 
@@ -58,7 +57,7 @@ public record PeriodExport(
       if (nodeId != null && run.nodes().stream().noneMatch(node -> node.nodeId().equals(nodeId))) {
         continue;
       }
-      Optional<long[]> beforeWatts = findWatts(runs.getBaseline(day.run()), nodeId);
+      Optional<long[]> beforeWatts = runs.getBaseline(day.run()).findWatts(nodeId);
       for (TotalExport.Slot after :
           TotalExport.create(run, runs.getLatestRound(day.run()), nodeId).slots()) {
         slots.add(
@@ -77,15 +76,6 @@ public record PeriodExport(
           "the period from %s to %s has no total for node '%s'".formatted(from, to, nodeId));
     }
     return new PeriodExport(nodeId, nodeId == null ? savings : null, slots);
-  }
-
-  private static Optional<long[]> findWatts(BaselineView baseline, @Nullable String nodeId) {
-    return nodeId == null
-        ? Optional.of(baseline.totalWatts())
-        : baseline.nodes().stream()
-            .filter(node -> node.nodeId().equals(nodeId))
-            .findAny()
-            .map(node -> node.totalWatts());
   }
 
   /** Returns CSV. No field is free text, so none needs quoting. */

@@ -152,7 +152,7 @@ final class DayViews {
         .flatMap(base -> schedule.rounds().getRounds(amendment.request().date()).findRound(base));
   }
 
-  private static int[] computeDefaultValues(PlanVersion version, int slotSeconds) {
+  static int[] computeDefaultValues(PlanVersion version, int slotSeconds) {
     return version
         .withTerms(terms -> terms.withSource(terms.source(), VersionTerms.Continuation.NONE))
         .getCurve(version.getPlans().getDefaultIndex(), slotSeconds)

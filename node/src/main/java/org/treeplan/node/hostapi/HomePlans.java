@@ -24,6 +24,7 @@ import org.treeplan.node.devices.DeviceStore;
 import org.treeplan.node.plans.Eligibility;
 import org.treeplan.node.plans.HomeBackup;
 import org.treeplan.node.plans.HomeStates;
+import org.treeplan.node.plans.MeterStore;
 import org.treeplan.node.plans.PlanStore;
 import org.treeplan.node.plans.PlanVersion;
 import org.treeplan.node.plans.RoundFiles;
@@ -55,6 +56,7 @@ public final class HomePlans implements PlanSource, HomeStates {
   private final PlanStore store;
   private final RoundFiles rounds;
   private final DeviceStore devices;
+  private final MeterStore meters;
 
   private volatile @Nullable Services services;
   private boolean hasLedgerTime;
@@ -62,7 +64,13 @@ public final class HomePlans implements PlanSource, HomeStates {
   private boolean hasCorrectedPlans;
   private long storedSlot = -1;
 
-  public HomePlans(HostConfig config, PlanStore store, RoundFiles rounds, DeviceStore devices) {
+  public HomePlans(
+      HostConfig config,
+      PlanStore store,
+      RoundFiles rounds,
+      DeviceStore devices,
+      MeterStore meters) {
+    this.meters = meters;
     this.devices = devices;
     this.config = config;
     this.store = store;
@@ -105,6 +113,10 @@ public final class HomePlans implements PlanSource, HomeStates {
 
   DevicePlanner getDevicePlanner() {
     return getServices().planner();
+  }
+
+  MeterStore getMeters() {
+    return meters;
   }
 
   PlanStore getStore() {

@@ -45,6 +45,9 @@ public final class HostApi implements HttpApi {
   private final SelectionRoutes selections;
   private final DeviceRoutes devices;
   private final InstructionReader instructions;
+  private final List<AgentConfig> agents;
+  private final HomeMeters meters;
+  private final MeterRoutes meterRoutes;
 
   public HostApi(HostConfig config, HostQueries host, HomePlans homePlans, SignInRoute signIn) {
     this.host = host;
@@ -71,12 +74,23 @@ public final class HostApi implements HttpApi {
             writes,
             parser);
     planning = new PlanningViews(schedule);
+    agents = config.agents();
+    meters = new HomeMeters(schedule, homePlans.getMeters());
+    meterRoutes = new MeterRoutes(schedule, meters, access);
 
     store.verifyDates(instructions.getCurrentTime().toLocalDate().minusDays(1));
   }
 
   public InstructionReader getInstructions() {
     return instructions;
+  }
+
+  public HomeMeters getMeters() {
+    return meters;
+  }
+
+  public MeterRoutes getMeterRoutes() {
+    return meterRoutes;
   }
 
   public DeviceControl getDeviceControl() {
@@ -86,6 +100,7 @@ public final class HostApi implements HttpApi {
   @Override
   public void registerRoutes(RoutesConfig routes) {
     devices.registerRoutes(routes, access, health);
+    meterRoutes.registerRoutes(routes);
     routes.get("/", context -> Pages.sendPage(context, Pages.renderHousehold()));
     routes.post("/v1/sign-in", signIn::signIn);
     routes.get(
@@ -214,6 +229,7 @@ public final class HostApi implements HttpApi {
         ledgerMillis -> {
           try {
             Instant now = Instant.ofEpochMilli(Math.min(ledgerMillis, System.currentTimeMillis()));
+            meters.runMaintenance(agents, now);
             store.pruneDates(now);
             rounds.pruneDates(now);
           } catch (IOException | UncheckedIOException | RefusedException e) {

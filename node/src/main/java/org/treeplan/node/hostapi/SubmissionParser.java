@@ -24,11 +24,15 @@ final class SubmissionParser {
     this.host = host;
   }
 
+  static boolean isCsv(Context context) {
+    return String.valueOf(context.contentType()).toLowerCase(Locale.ROOT).startsWith("text/csv");
+  }
+
   /** Synchronized to bound memory: a parse tree is many times larger than its {@code body}. */
   synchronized Submission parseSubmission(
       Context context, byte[] body, FollowedPlan followed, int maxWatts) {
     Horizon horizon = host.getHorizon(followed.day());
-    if (!String.valueOf(context.contentType()).toLowerCase(Locale.ROOT).startsWith("text/csv")) {
+    if (!isCsv(context)) {
       QueryParameters.requireKnownNames(context, PARAMETERS);
       return new JsonPlans(horizon, followed, maxWatts).parseSubmission(body);
     }

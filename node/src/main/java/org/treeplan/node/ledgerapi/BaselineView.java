@@ -1,6 +1,7 @@
 package org.treeplan.node.ledgerapi;
 
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,4 +20,15 @@ public record BaselineView(
     long[] totalWatts,
     long[] lookaheadWatts,
     long peakWatts,
-    List<RoundView.NodeTotal> nodes) {}
+    List<RoundView.NodeTotal> nodes) {
+
+  /** Returns the baseline of the node {@code nodeId}, or of all homes if that is null. */
+  public Optional<long[]> findWatts(@Nullable String nodeId) {
+    return nodeId == null
+        ? Optional.of(totalWatts)
+        : nodes.stream()
+            .filter(node -> node.nodeId().equals(nodeId))
+            .findAny()
+            .map(RoundView.NodeTotal::totalWatts);
+  }
+}

@@ -99,6 +99,7 @@ public final class LedgerApi implements HttpApi, Closeable {
     runRoutes.registerRoutes(routes);
     new AgentRoutes(ledger, clock).registerRoutes(routes);
     new SummaryRoutes(ledger, clock).registerRoutes(routes);
+    new DeliveryRoutes(ledger, clock).registerRoutes(routes);
     new InputRoutes(ledger, scheduler, cluster, clock).registerRoutes(routes);
     new GridRoutes(ledger, clock).registerRoutes(routes);
     enrollmentRoutes.registerRoutes(routes);
@@ -149,6 +150,7 @@ public final class LedgerApi implements HttpApi, Closeable {
       }
       if (ledger.isLeader()) {
         scheduler.openDueRun();
+        new DeliveryScheduler(ledger, cluster.timeZone(), clock).openDueRun();
       }
       lastScheduleError = "";
     } catch (RuntimeException e) {

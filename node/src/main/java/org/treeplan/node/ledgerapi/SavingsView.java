@@ -43,24 +43,9 @@ public record SavingsView(
       String baselineRun) {}
 
   static SavingsView create(LedgerState state, LocalDate from, LocalDate to) {
-    long dayCount = ChronoUnit.DAYS.between(from, to) + 1;
-    if (dayCount < 1 || dayCount > MAX_DAY_COUNT) {
-      throw new RefusedException(
-          RefusedException.Reason.INVALID,
-          "from is %s and to is %s, expected a period of 1 to %s days"
-              .formatted(from, to, MAX_DAY_COUNT));
-    }
     List<Day> days =
-        state
-            .listResults(
-                LongStream.range(0, dayCount)
-                    .mapToObj(offset -> from.plusDays(offset).toString())
-                    .toList())
-            .stream()
-            .map(
-                run ->
-                    createDay(
-                        run, new Baselines(state, NodeAccess.READER).createTotalBaseline(run)))
+        listResults(state, from, to).stream()
+            .map(run -> createDay(run, new Baselines(state, NodeAccess.READER).createTotalBaseline(run)))
             .toList();
     return new SavingsView(
         from,
@@ -73,6 +58,21 @@ public record SavingsView(
                 / days.size(),
         days.stream().mapToLong(Day::shiftedWattHours).sum(),
         days);
+  }
+
+  /** Returns the result of each date from {@code from} through {@code to} that has one. */
+  static List<RunStatus> listResults(LedgerState state, LocalDate from, LocalDate to) {
+    long dayCount = ChronoUnit.DAYS.between(from, to) + 1;
+    if (dayCount < 1 || dayCount > MAX_DAY_COUNT) {
+      throw new RefusedException(
+          RefusedException.Reason.INVALID,
+          "from is %s and to is %s, expected a period of 1 to %s days"
+              .formatted(from, to, MAX_DAY_COUNT));
+    }
+    return state.listResults(
+        LongStream.range(0, dayCount)
+            .mapToObj(offset -> from.plusDays(offset).toString())
+            .toList());
   }
 
   private static Day createDay(RunStatus run, BaselineView baseline) {

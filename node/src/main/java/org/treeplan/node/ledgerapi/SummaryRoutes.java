@@ -63,7 +63,7 @@ record SummaryRoutes(Ledger ledger, InstantSource clock) {
     return new Baselines(state, access).createBaseline(run);
   }
 
-  private static LocalDate parseDate(Context context, String name) {
+  static LocalDate parseDate(Context context, String name) {
     return Requests.parseDate(name, Objects.requireNonNullElse(context.queryParam(name), ""));
   }
 }

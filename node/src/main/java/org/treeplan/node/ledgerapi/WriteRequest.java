@@ -80,6 +80,10 @@ final class WriteRequest {
         .exceptionallyCompose(this::resolveFailure);
   }
 
+  CompletableFuture<Void> commitChange(Command.Change change) {
+    return executeWrite(Optional.of(change)).exceptionallyCompose(this::resolveFailure);
+  }
+
   /** Commits the command that {@code createCommand} derives from the latest registry. */
   CompletableFuture<Void> commitRegistry(Function<Registry, RegistryCommand> createCommand) {
     return ledger

@@ -10,6 +10,7 @@ import org.treeplan.node.series.CsvRow;
 import org.treeplan.node.series.DecimalSeparator;
 import org.treeplan.node.series.InputErrors;
 import org.treeplan.node.series.InputText;
+import org.treeplan.node.series.Notation;
 import org.treeplan.node.series.SeriesTable;
 import org.treeplan.node.series.SeriesUnit;
 import org.treeplan.node.series.StatedDates;
@@ -42,19 +43,7 @@ public final class CsvPlans {
 
   /** Throws a {@link RefusedException} that names the plan, the slot or line, and the cause. */
   public Submission parseSubmission(byte[] body) {
-    ValueBudget.checkCsvSize(body);
-    String text = InputText.decodeText(body);
-    long rowCount = text.lines().filter(line -> !line.isBlank()).count();
-    if (rowCount > MAX_ROW_COUNT) {
-      throw InputErrors.createError(
-          "found " + rowCount + " rows, expected at most " + MAX_ROW_COUNT);
-    }
-    List<SeriesTable> tables = TimedTableParser.parseTables(text, options.notation());
-    if (tables.isEmpty()) {
-      throw InputErrors.createError(
-          "found no row with a time, such as 00:15 or 2027-01-12T00:15+01:00; expected UTF-8 CSV"
-              + " with a time column and one column per plan");
-    }
+    List<SeriesTable> tables = parseTables(body, options.notation());
     var candidates = new ArrayList<Candidate>();
     for (SeriesTable table : tables) {
       if (EmhassPlan.isResultTable(table)) {
@@ -101,35 +90,10 @@ public final class CsvPlans {
 
   private Candidate parseColumn(
       SeriesTable table, Column column, Timeline timeline, DecimalSeparator decimal) {
-    StatedDates.checkDate(table, column, day.date());
-    if (column.header().contains("\uFFFD")) {
-      throw InputErrors.createError("the header is not valid UTF-8; save the file as CSV UTF-8");
-    }
-    SeriesUnit unit =
-        table
-            .resolveUnit(column, options.unit(), Optional.empty())
-            .orElseThrow(
-                () ->
-                    InputErrors.createError(
-                        "unit is missing; add (kW) for mean power or (kWh) for energy per step to the"
-                            + " header, or set the parameter unit"));
+    SeriesUnit unit = resolveUnit(table, column, day, options);
     var values = new ArrayList<Double>();
     PlanSeries series =
-        PlanSeries.create(
-            followed,
-            timeline,
-            rowIndex -> PlanValues.hasDigit(table.rows().get(rowIndex).getCell(column.index())),
-            (rowIndex, stepSeconds) -> {
-              CsvRow row = table.rows().get(rowIndex);
-              return InputErrors.parseAt(
-                  row.describeLine() + ", slot " + rowIndex,
-                  () -> {
-                    double value = decimal.parseNumber(row.getCell(column.index()));
-                    double watts = unit.convertToWatts(value, stepSeconds);
-                    values.add(value);
-                    return PlanValues.checkWatts(watts, maxWatts);
-                  });
-            });
+        readRows(table, column, timeline, decimal, unit, maxWatts, values).toPlan(followed);
     if (unit.isEnergy() && !isDeclared(table)) {
       PlanColumns.refuseCumulativeEnergy(values);
     }
@@ -148,5 +112,63 @@ public final class CsvPlans {
         PlanValues.parseLocalCost(cost),
         false,
         new Submission.Annotation(id, Optional.empty()));
+  }
+
+  /** Returns at least one table. */
+  static List<SeriesTable> parseTables(byte[] body, Notation notation) {
+    ValueBudget.checkCsvSize(body);
+    String text = InputText.decodeText(body);
+    long rowCount = text.lines().filter(line -> !line.isBlank()).count();
+    if (rowCount > MAX_ROW_COUNT) {
+      throw InputErrors.createError(
+          "found " + rowCount + " rows, expected at most " + MAX_ROW_COUNT);
+    }
+    List<SeriesTable> tables = TimedTableParser.parseTables(text, notation);
+    if (tables.isEmpty()) {
+      throw InputErrors.createError(
+          "found no row with a time, such as 00:15 or 2027-01-12T00:15+01:00; expected UTF-8 CSV"
+              + " with a time column and one column per plan");
+    }
+    return tables;
+  }
+
+  static SeriesUnit resolveUnit(
+      SeriesTable table, Column column, DeliveryDay day, CsvOptions options) {
+    StatedDates.checkDate(table, column, day.date());
+    if (column.header().contains("\uFFFD")) {
+      throw InputErrors.createError("the header is not valid UTF-8; save the file as CSV UTF-8");
+    }
+    return table
+        .resolveUnit(column, options.unit(), Optional.empty())
+        .orElseThrow(
+            () ->
+                InputErrors.createError(
+                    "unit is missing; add (kW) for mean power or (kWh) for energy per step to the"
+                        + " header, or set the parameter unit"));
+  }
+
+  /** Each number that the result reads is appended to {@code values}. */
+  static PowerRows readRows(
+      SeriesTable table,
+      Column column,
+      Timeline timeline,
+      DecimalSeparator decimal,
+      SeriesUnit unit,
+      long maxWatts,
+      List<Double> values) {
+    return new PowerRows(
+        timeline,
+        rowIndex -> PlanValues.hasDigit(table.rows().get(rowIndex).getCell(column.index())),
+        (rowIndex, stepSeconds) -> {
+          CsvRow row = table.rows().get(rowIndex);
+          return InputErrors.parseAt(
+              row.describeLine() + ", slot " + rowIndex,
+              () -> {
+                double value = decimal.parseNumber(row.getCell(column.index()));
+                double watts = unit.convertToWatts(value, stepSeconds);
+                values.add(value);
+                return PlanValues.checkWatts(watts, maxWatts);
+              });
+        });
   }
 }

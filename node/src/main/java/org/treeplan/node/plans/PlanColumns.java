@@ -28,8 +28,12 @@ final class PlanColumns {
     return plans;
   }
 
-  /** A meter's register falls only to 0 during a dropout, and once a day at its reset. */
   static void refuseCumulativeEnergy(List<Double> energies) {
+    refuseCumulativeEnergy(energies, DECLARATION_STEP);
+  }
+
+  /** A meter's register falls only to 0 during a dropout, and once a day at its reset. */
+  static void refuseCumulativeEnergy(List<Double> energies, String alternative) {
     int riseCount = 0;
     int fallCount = 0;
     for (int step = 1; step < energies.size(); step++) {
@@ -40,7 +44,7 @@ final class PlanColumns {
     if (riseCount > 0 && fallCount <= 1) {
       throw InputErrors.createError(
           "the values may be cumulative meter readings or the energy per step; send the differences of readings, or "
-              + DECLARATION_STEP);
+              + alternative);
     }
   }
 

@@ -19,6 +19,7 @@ import org.treeplan.node.fault.LinkFaultInjector;
 import org.treeplan.node.hostapi.HomePlans;
 import org.treeplan.node.hostapi.HostApi;
 import org.treeplan.node.hostapi.SignInRoute;
+import org.treeplan.node.plans.MeterStore;
 import org.treeplan.node.plans.PlanStore;
 import org.treeplan.node.plans.RoundFiles;
 import org.treeplan.node.storage.DirectoryLock;
@@ -32,7 +33,6 @@ import org.treeplan.protocol.authority.DropCounter;
 import org.treeplan.protocol.host.HostEnvironment;
 import org.treeplan.protocol.host.HostNode;
 import org.treeplan.protocol.host.HostQueries;
-import org.treeplan.protocol.member.MeterSource;
 import org.treeplan.protocol.message.Message;
 
 /** A running host without its HTTP server: data directory, plan store, transport and agents. */
@@ -89,8 +89,10 @@ public final class HostRuntime {
     transport =
         process.addTransport(
             credentials, scheduler, directory, TransportSettings.createDefault(), linkFaults);
+    var meters = new MeterStore(dataDirectory.resolve("meter"), store);
     var homePlans =
-        new HomePlans(config, store, rounds, new DeviceStore(dataDirectory.resolve("devices")));
+        new HomePlans(
+            config, store, rounds, new DeviceStore(dataDirectory.resolve("devices")), meters);
     HostEnvironment environment =
         new HostEnvironment(
             scheduler,
@@ -98,7 +100,7 @@ public final class HostRuntime {
             new KeystreamRandom(),
             NativeCryptography.create(credentials.authority().getPublicKey()),
             homePlans,
-            MeterSource.NONE,
+            meters,
             rounds,
             agentFaults,
             drops);
@@ -111,6 +113,7 @@ public final class HostRuntime {
         new HostApi(
             config, node, homePlans, new SignInRoute(config.choosePageToken(), dataDirectory));
     node.watchGateways(directory.getKnownGateways(), directory::replaceGateways);
+    meters.setListener((date, agent) -> node.notifyReadings(agent, date));
     transport.setSendObserver(trafficMeter::recordMessage);
     transport.setDisconnectListener(node::onDisconnected);
     transport.start(node::receive);

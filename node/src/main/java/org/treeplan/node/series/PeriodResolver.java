@@ -56,10 +56,13 @@ final class PeriodResolver {
               () -> resolver.resolveSteps(rowIndex, period, recurrenceZone, dayZone)));
     }
     Period first = periods.get(0);
+    boolean allowsGaps = table.notation().allowsGaps();
     if (first.start().isEmpty()) {
-      return Timeline.inferSteps(steps).shiftBackOneStep();
+      return Timeline.inferSteps(steps, allowsGaps).shiftBackOneStep();
     }
-    return first.end().isEmpty() ? Timeline.inferSteps(steps) : Timeline.fromSteps(steps);
+    return first.end().isEmpty()
+        ? Timeline.inferSteps(steps, allowsGaps)
+        : Timeline.fromSteps(steps);
   }
 
   /** A row with one timestamp yields a step of length zero. */

@@ -38,7 +38,7 @@ public final class Timeline {
   /** By ascending start. Only steps with explicit ends can overlap, and only limits accept that. */
   private final List<Step> steps;
 
-  /** If false, the steps are consecutive and have one length, which was inferred. */
+  /** If false, the steps have one length, which was inferred. */
   private final boolean hasExplicitEnds;
 
   private Timeline(List<Step> steps, boolean hasExplicitEnds) {
@@ -65,11 +65,12 @@ public final class Timeline {
     return inferSteps(
         IntStream.range(0, starts.size())
             .mapToObj(row -> createStep(row, starts.get(row), Duration.ZERO))
-            .toList());
+            .toList(),
+        /* allowsGaps= */ false);
   }
 
-  /** Extends each of {@code points}, which must be equidistant, to the next. */
-  static Timeline inferSteps(List<Step> points) {
+  /** Extends each of {@code points} to the next. They must be equidistant, or lack whole steps. */
+  static Timeline inferSteps(List<Step> points, boolean allowsGaps) {
     if (points.size() < 2) {
       throw InputErrors.createError(
           "found " + points.size() + " rows, expected one per step of the day");
@@ -85,7 +86,10 @@ public final class Timeline {
     List<Step> steps =
         sorted.stream().map(point -> createStep(point.rowIndex, point.start, length)).toList();
     for (int index = 1; index < steps.size(); index++) {
-      if (!steps.get(index - 1).end.equals(steps.get(index).start)) {
+      long gapMillis =
+          Duration.between(steps.get(index - 1).end, steps.get(index).start).toMillis();
+      if (!steps.get(index - 1).end.equals(steps.get(index).start)
+          && !(allowsGaps && gapMillis % Math.max(1, length.toMillis()) == 0)) {
         throw InputErrors.createError(
             "gap in the timestamps, expected a row at " + steps.get(index - 1).end);
       }
@@ -166,7 +170,7 @@ public final class Timeline {
   public double[] resampleValues(Horizon horizon, Resampling resampling, ValueReader reader) {
     DeliveryDay day = horizon.day();
     if (!hasExplicitEnds) {
-      checkInferredSteps(day);
+      checkInferredSteps(day, /* mustSpanDay= */ true);
     } else if (!resampling.isLimit()) {
       checkDisjoint();
     }
@@ -202,6 +206,28 @@ public final class Timeline {
   }
 
   /**
+   * Returns the mean of each slot of {@code day}. It is NaN if the steps do not cover the whole
+   * slot, or if {@code reader} returns NaN for one of them.
+   */
+  public double[] resampleCoveredSlots(DeliveryDay day, ValueReader reader) {
+    if (hasExplicitEnds) {
+      checkDisjoint();
+    } else {
+      checkInferredSteps(day, /* mustSpanDay= */ false);
+    }
+    double[] means = new double[day.getSlotCount()];
+    for (int slot = 0; slot < means.length; slot++) {
+      Instant start = day.getStart().plusSeconds((long) slot * day.slotSeconds());
+      Instant end = start.plusSeconds(day.slotSeconds());
+      means[slot] =
+          integrateSeconds(start, end, (row, stepSeconds) -> 1) < day.slotSeconds()
+              ? Double.NaN
+              : integrateSeconds(start, end, reader) / day.slotSeconds();
+    }
+    return means;
+  }
+
+  /**
    * Returns the steps that cover {@code day}, and those before and after it up to the first gap or
    * row without a value.
    */
@@ -225,6 +251,10 @@ public final class Timeline {
    * to}.
    */
   public double integrateValues(Instant from, Instant to, ValueReader reader) {
+    return integrateSeconds(from, to, reader) / SECONDS_PER_HOUR;
+  }
+
+  private double integrateSeconds(Instant from, Instant to, ValueReader reader) {
     double sum = 0;
     for (Step step : steps) {
       long seconds =
@@ -236,7 +266,7 @@ public final class Timeline {
                 * (double) seconds;
       }
     }
-    return sum / SECONDS_PER_HOUR;
+    return sum;
   }
 
   private boolean isAdjacent(int index) {
@@ -261,7 +291,7 @@ public final class Timeline {
   }
 
   /** An unusual length or phase indicates missing values or a wrong start. */
-  private void checkInferredSteps(DeliveryDay day) {
+  private void checkInferredSteps(DeliveryDay day, boolean mustSpanDay) {
     Duration length = steps.get(0).getLength();
     long stepSeconds = length.toSeconds();
     if (stepSeconds <= 0
@@ -270,7 +300,7 @@ public final class Timeline {
       throw createMismatchError(
           "do not have a supported step, such as 10, 15, 30 or 60 minutes", day);
     }
-    if (!spansDay(day, 0)) {
+    if (mustSpanDay && !spansDay(day, 0)) {
       throw createMismatchError("leave a gap in the day", day);
     }
     long offsetSeconds = Duration.between(getStart(), day.getStart()).toSeconds();

@@ -31,6 +31,7 @@ import org.treeplan.node.config.HostConfig;
 import org.treeplan.node.devices.DeviceStore;
 import org.treeplan.node.http.Json;
 import org.treeplan.node.http.TestServer;
+import org.treeplan.node.plans.MeterStore;
 import org.treeplan.node.plans.PlanStore;
 import org.treeplan.node.plans.RoundFiles;
 import org.treeplan.node.storage.DurableFiles;
@@ -89,7 +90,13 @@ abstract class HomeRoutesFixture {
         new RoundFiles(
             directory.resolve("rounds"),
             () -> Instant.now().plus(host.ledgerClockOffset).plus(localClockError));
-    homePlans = new HomePlans(config, store, rounds, new DeviceStore(directory.resolve("devices")));
+    homePlans =
+        new HomePlans(
+            config,
+            store,
+            rounds,
+            new DeviceStore(directory.resolve("devices")),
+            new MeterStore(directory.resolve("meter"), store));
     api = new HostApi(config, host, homePlans, new SignInRoute("", directory));
     routes.setApi(api);
   }

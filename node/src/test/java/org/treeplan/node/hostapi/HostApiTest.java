@@ -44,6 +44,7 @@ import org.treeplan.node.config.HostConfig;
 import org.treeplan.node.devices.DeviceStore;
 import org.treeplan.node.http.Json;
 import org.treeplan.node.http.TestServer;
+import org.treeplan.node.plans.MeterStore;
 import org.treeplan.node.plans.PlanStore;
 import org.treeplan.node.plans.RoundFiles;
 import org.treeplan.node.plans.ValueBudget;
@@ -202,7 +203,12 @@ class HostApiTest {
             new HostApi(
                 config,
                 host,
-                new HomePlans(config, store, rounds, new DeviceStore(directory.resolve("devices"))),
+                new HomePlans(
+                    config,
+                    store,
+                    rounds,
+                    new DeviceStore(directory.resolve("devices")),
+                    new MeterStore(directory.resolve("meter"), store)),
                 new SignInRoute("", directory)));
   }
 

@@ -422,7 +422,10 @@ public final class HostNode implements HostQueries {
     }
     MeterSource meters = environment.meters();
     return meters
-        .loadDate(request.date(), scheduler)
+        .loadDate(
+            request.date(),
+            identities.stream().mapToInt(AgentIdentity::getNumber).toArray(),
+            scheduler)
         .thenCompose(loaded -> getSelectionsForDate(request.date()))
         .thenApply(
             result ->

@@ -48,17 +48,8 @@ record Deliveries(RunCatalog runs) {
     if (repeated.isPresent()) {
       return repeated.get();
     }
-    RunRecord result = requireResult(command, nowMillis);
-    long resultKey = result.getSpec().key();
-    RunRecord base =
-        earlier.stream()
-            .filter(run -> run.getPhase() == RunPhase.FINAL && getResultKey(run) == resultKey)
-            .reduce(result, (older, newer) -> newer);
-    CONFLICT.require(
-        result.hasSelections() && base.hasSelections(),
-        "the selections of run %s are past retention, so no more readings can be counted for %s",
-        result.getSpec().id(),
-        date);
+    RunRecord base = selectBase(command, nowMillis);
+    RunRecord result = runs.findResult(date).orElseThrow();
     int number = runs.getOpenedCount() + 1;
     var spec =
         new RunSpec(
@@ -67,7 +58,7 @@ record Deliveries(RunCatalog runs) {
             date + "-delivery-" + (earlier.size() + 1),
             nowMillis,
             createRequest(command, result.getRequest(), nowMillis)
-                .withAmendment(new Amendment(base.getSpec().key(), resultKey, true)),
+                .withAmendment(new Amendment(base.getSpec().key(), result.getSpec().key(), true)),
             result.getSpec().roster(),
             result.getSpec().runGrid());
     RunRecord run =
@@ -79,6 +70,23 @@ record Deliveries(RunCatalog runs) {
     run.inheritTokens(base, listStartTotals(base));
     runs.add(run);
     return run;
+  }
+
+  /** Returns the run that {@code command} would continue, or throws {@link RefusedException}. */
+  RunRecord selectBase(Command.OpenDelivery command, long nowMillis) {
+    String date = command.date();
+    RunRecord result = requireResult(command, nowMillis);
+    long resultKey = result.getSpec().key();
+    RunRecord base =
+        streamRuns(date, date)
+            .filter(run -> run.getPhase() == RunPhase.FINAL && getResultKey(run) == resultKey)
+            .reduce(result, (older, newer) -> newer);
+    CONFLICT.require(
+        result.hasSelections() && base.hasSelections(),
+        "the selections of run %s are past retention, so no more readings can be counted for %s",
+        result.getSpec().id(),
+        date);
+    return base;
   }
 
   /** Only the new run's tokens are needed from now on. */

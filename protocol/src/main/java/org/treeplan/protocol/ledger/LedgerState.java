@@ -163,6 +163,16 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
     return new Deliveries(runs).streamRuns(from, to).map(this::getStatus).toList();
   }
 
+  /** Returns whether the ledger would accept {@code command} now. */
+  public synchronized boolean canOpenDelivery(Command.OpenDelivery command, long nowMillis) {
+    try {
+      new Deliveries(runs).selectBase(command, nowMillis);
+      return true;
+    } catch (RefusedException e) {
+      return false;
+    }
+  }
+
   private List<RunStatus> listStatuses(Stream<RunRecord> records) {
     Map<String, RunRecord> runsById = new HashMap<>();
     records.forEach(run -> runsById.put(run.getSpec().id(), run));

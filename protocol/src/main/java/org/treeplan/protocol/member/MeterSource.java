@@ -12,8 +12,8 @@ public interface MeterSource {
   /** Returns the latest readings for the ISO {@code date}. May throw a {@code RefusedException}. */
   Optional<MeterReadings> findReadings(int agent, String date);
 
-  /** Like {@link PlanSource#loadDate}, for {@link #findReadings}. */
-  default CompletableFuture<?> loadDate(String date, Executor scheduler) {
+  /** Like {@link PlanSource#loadDate}, for {@link #findReadings} of {@code agents}. */
+  default CompletableFuture<?> loadDate(String date, int[] agents, Executor scheduler) {
     return CompletableFuture.completedFuture(date);
   }
 }

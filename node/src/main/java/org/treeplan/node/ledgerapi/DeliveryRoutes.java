@@ -1,0 +1,77 @@
+package org.treeplan.node.ledgerapi;
+
+import io.javalin.config.RoutesConfig;
+import io.javalin.http.Context;
+import java.time.InstantSource;
+import java.time.LocalDate;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.treeplan.node.http.Requests;
+import org.treeplan.protocol.ledger.Ledger;
+import org.treeplan.protocol.ledger.LedgerState;
+import org.treeplan.protocol.registry.ApiCredential.Role;
+import org.treeplan.protocol.run.RunStatus;
+
+/** The routes under {@code /v1/delivery}. */
+record DeliveryRoutes(Ledger ledger, InstantSource clock) {
+  private static final String RUNS_PATH = "/v1/delivery/{date}/runs";
+
+  void registerRoutes(RoutesConfig routes) {
+    var access = new LedgerAccess(ledger);
+    routes.get(
+        "/v1/delivery",
+        context ->
+            Requests.sendJson(
+                context,
+                access.readState(context, Role.READ_ONLY, state -> listDays(state, context))));
+    routes.get(
+        RUNS_PATH,
+        context ->
+            Requests.sendJson(
+                context,
+                access.readState(
+                    context,
+                    Role.READ_ONLY,
+                    state ->
+                        new DeliveryRunView.Listing(
+                            streamRuns(state, context).map(DeliveryRunView::create).toList()))));
+    routes.post(
+        RUNS_PATH,
+        context ->
+            Requests.sendJson(context, access.runAsOperator(context, () -> openRun(context))));
+  }
+
+  private CompletableFuture<DeliveryRunView> openRun(Context context) {
+    LocalDate date = Requests.parseDate("date", context.pathParam("date"));
+    WriteRequest write = new WriteRequest(ledger, context);
+    long nonce = RunRequests.deriveNonce(write.getKey());
+    return write
+        .commitChange(DeliveryScheduler.createCommand(nonce, date, clock.instant()))
+        .thenCompose(
+            done ->
+                ledger.read(
+                    state ->
+                        streamRuns(state, context)
+                            .filter(run -> run.request().nonce() == nonce)
+                            .map(DeliveryRunView::create)
+                            .findAny()
+                            .orElseThrow()));
+  }
+
+  private static Stream<RunStatus> streamRuns(LedgerState state, Context context) {
+    String date = Requests.parseDate("date", context.pathParam("date")).toString();
+    return state.listDeliveryRuns(date, date).stream();
+  }
+
+  private static DeliveryView.Listing listDays(LedgerState state, Context context) {
+    String nodeId = context.queryParam("node");
+    return new DeliveryView.Listing(
+        SavingsView.listResults(
+                state,
+                SummaryRoutes.parseDate(context, "from"),
+                SummaryRoutes.parseDate(context, "to"))
+            .stream()
+            .flatMap(result -> DeliveryView.create(state, result, nodeId).stream())
+            .toList());
+  }
+}

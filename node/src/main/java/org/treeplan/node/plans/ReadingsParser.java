@@ -1,0 +1,119 @@
+package org.treeplan.node.plans;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.treeplan.core.calendar.DeliveryDay;
+import org.treeplan.node.series.Column;
+import org.treeplan.node.series.InputErrors;
+import org.treeplan.node.series.SeriesTable;
+import org.treeplan.node.series.SeriesUnit;
+import org.treeplan.node.series.Timeline;
+import org.treeplan.protocol.member.MeterReadings;
+
+/**
+ * Parses meter readings in the forms of one plan: a JSON schedule or a CSV column. Unlike a plan,
+ * they may cover any part of the day, and have missing rows and blank values. Throws a {@link
+ * RefusedException} that names the line or slot and the cause.
+ *
+ * @param maxWatts the largest magnitude that a value may have
+ */
+public record ReadingsParser(DeliveryDay day, long maxWatts) {
+  public static final List<String> CSV_PARAMETERS =
+      Stream.concat(
+              CsvOptions.PARAMETER_NAMES.stream().filter(name -> !name.equals("columns")),
+              Stream.of("column", "cumulative"))
+          .toList();
+
+  public ReadingsUpdate parseJson(byte[] body) {
+    JsonNode document = JsonPlans.parseTree(body);
+    JsonNode schedule =
+        document.size() == 1 && document.path("plans").size() == 1
+            ? document.path("plans").path(0)
+            : document;
+    if (!schedule.has("values")) {
+      throw InputErrors.createError(
+          "expected one JSON object with start, duration, unit and values");
+    }
+    return alignRows(new JsonSchedule(day, maxWatts, /* acceptsRollingDay= */ false).parseRows(schedule));
+  }
+
+  /**
+   * @param columnName selects one of several columns
+   * @param hasStepValues whether the sender states that the values are no cumulative register
+   */
+  public ReadingsUpdate parseCsv(
+      byte[] body, CsvOptions options, Optional<String> columnName, boolean hasStepValues) {
+    List<SeriesTable> tables = CsvPlans.parseTables(body, options.notation().withGapsAllowed());
+    if (tables.size() > 1) {
+      throw InputErrors.createError("found " + tables.size() + " headers, expected one table");
+    }
+    SeriesTable table = tables.get(0);
+    Column column = selectColumn(table, columnName);
+    SeriesUnit unit = CsvPlans.resolveUnit(table, column, day, options);
+    var values = new ArrayList<Double>();
+    ReadingsUpdate update =
+        alignRows(
+            CsvPlans.readRows(
+                table,
+                column,
+                table.createTimeline(day),
+                table.resolveDecimalSeparator(List.of(column)),
+                unit,
+                maxWatts,
+                values));
+    if (unit.isEnergy() && !hasStepValues) {
+      PlanColumns.refuseCumulativeEnergy(
+          values, "if they are the energy per step, set the parameter cumulative=false");
+    }
+    return update;
+  }
+
+  private static Column selectColumn(SeriesTable table, Optional<String> name) {
+    List<Column> candidates =
+        name.isEmpty() ? PlanColumns.selectColumns(table, /* isDeclared= */ true) : table.columns();
+    List<Column> matches =
+        candidates.stream()
+            .filter(
+                column ->
+                    name.isEmpty()
+                        || name.get().equalsIgnoreCase(column.header())
+                        || name.get().equalsIgnoreCase(column.getName()))
+            .toList();
+    if (matches.size() != 1) {
+      throw InputErrors.createError(
+          "expected one column with the net load, import minus export, among %s; add up its parts, or name it with the parameter column"
+              .formatted(Column.quoteHeaders(table.columns())));
+    }
+    return matches.get(0);
+  }
+
+  private ReadingsUpdate alignRows(PowerRows rows) {
+    Timeline timeline = rows.timeline();
+    double[] coverage = timeline.resampleCoveredSlots(day, (row, stepSeconds) -> 0);
+    BitSet slots = new BitSet();
+    IntStream.range(0, coverage.length).filter(slot -> coverage[slot] == 0).forEach(slots::set);
+    if (slots.isEmpty()) {
+      throw timeline.createMismatchError("cover no whole slot of the day", day);
+    }
+    double[] means =
+        timeline.resampleCoveredSlots(
+            day,
+            (row, stepSeconds) ->
+                rows.hasValue().test(row)
+                    ? rows.wattsReader().readValue(row, stepSeconds)
+                    : Double.NaN);
+    int[] watts =
+        Arrays.stream(means)
+            .mapToInt(
+                mean ->
+                    Double.isNaN(mean) ? MeterReadings.GAP : PlanValues.roundWatts(mean, maxWatts))
+            .toArray();
+    return new ReadingsUpdate(new MeterReadings(watts), slots);
+  }
+}
