@@ -2,14 +2,16 @@ package org.treeplan.cli.command;
 
 import java.io.IOException;
 import java.time.LocalDate;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import org.treeplan.cli.client.ApiClient;
 import org.treeplan.cli.client.ClientOptions;
+import org.treeplan.cli.client.DeliveryClient;
 import org.treeplan.cli.export.DeliveryExport;
+import org.treeplan.node.http.CsvText;
 import org.treeplan.node.http.Json;
-import org.treeplan.node.ledgerapi.DeliveryRunView;
 import org.treeplan.node.ledgerapi.DeliveryView;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -26,8 +28,6 @@ public final class DeliveryCommand implements Callable<Integer> {
     CSV,
     JSON
   }
-
-  private static final long POLL_MILLIS = 250;
 
   @Spec private CommandSpec spec = CommandSpec.create();
 
@@ -48,6 +48,11 @@ public final class DeliveryCommand implements Callable<Integer> {
       description = "First sum the homes' new readings of each day, and wait for that.")
   private boolean collectsReadings;
 
+  @Option(
+      names = "--unmetered",
+      description = "Instead, list the homes whose readings are not counted.")
+  private boolean listsUnmeteredHomes;
+
   @Option(names = "--format", paramLabel = "FORMAT", description = "csv (default) or json.")
   private Format format = Format.CSV;
 
@@ -61,46 +66,43 @@ public final class DeliveryCommand implements Callable<Integer> {
     if (from == null || to == null || (date != null && (firstDate != null || lastDate != null))) {
       throw new IllegalArgumentException("pass --date, or both --from and --to");
     }
-    output.validate();
-    ApiClient api = client.createClient();
-    DeliveryView.Listing listing = fetchDays(api, from, to);
-    if (collectsReadings) {
-      for (DeliveryView day : listing.days()) {
-        collectReadings(api, day.date());
-      }
-      listing = fetchDays(api, from, to);
+    if (listsUnmeteredHomes && (date == null || nodeId != null)) {
+      throw new IllegalArgumentException("--unmetered needs --date, and takes no --node");
     }
-    var export = new DeliveryExport(listing.days());
-    output.writeText(format == Format.CSV ? export.formatCsv() : Json.format(listing) + "\n");
+    output.validate();
+    var ledger = new DeliveryClient(client.createClient());
+    if (collectsReadings) {
+      for (DeliveryView day : listDays(ledger, from, to)) {
+        ledger.collectReadings(day.date(), run -> {});
+      }
+    }
+    var export = new DeliveryExport(listDays(ledger, from, to));
+    if (listsUnmeteredHomes) {
+      output.writeText(formatUnmeteredHomes(ledger.listUnmeteredHomes(from)));
+    } else {
+      output.writeText(format == Format.CSV ? export.formatCsv() : Json.format(export) + "\n");
+    }
     spec.commandLine().getErr().append(export.describeCoverage()).flush();
     return ExitCode.OK;
   }
 
-  private DeliveryView.Listing fetchDays(ApiClient api, LocalDate from, LocalDate to)
+  private List<DeliveryView> listDays(DeliveryClient ledger, LocalDate from, LocalDate to)
       throws IOException, InterruptedException {
-    String node = nodeId == null ? "" : "&node=" + ApiClient.encodeSegment(nodeId);
-    DeliveryView.Listing listing =
-        api.sendJson(
-            "GET",
-            "/v1/delivery?from=" + from + "&to=" + to + node,
-            null,
-            DeliveryView.Listing.class);
-    if (listing.days().isEmpty()) {
+    List<DeliveryView> days = ledger.listDays(from, to, nodeId);
+    if (days.isEmpty()) {
       throw new IllegalStateException(
           "no final result "
               + (from.equals(to) ? "for " + from : "from " + from + " to " + to)
               + (nodeId == null ? "" : " has a total for node '" + nodeId + "'"));
     }
-    return listing;
+    return days;
   }
 
-  private static void collectReadings(ApiClient api, LocalDate day)
-      throws IOException, InterruptedException {
-    String path = "/v1/delivery/" + day + "/runs";
-    String id = api.sendJson("POST", path, Map.of(), DeliveryRunView.class).id();
-    while (api.sendJson("GET", path, null, DeliveryRunView.Listing.class).runs().stream()
-        .anyMatch(run -> run.id().equals(id) && !run.hasEnded())) {
-      Thread.sleep(POLL_MILLIS);
-    }
+  private String formatUnmeteredHomes(List<String> agentIds) {
+    return format == Format.JSON
+        ? Json.format(Map.of("agent_ids", agentIds)) + "\n"
+        : agentIds.stream()
+            .map(id -> CsvText.FORMAT.format(CsvText.escapeText(id)) + "\n")
+            .collect(Collectors.joining("", "agent_id\n", ""));
   }
 }

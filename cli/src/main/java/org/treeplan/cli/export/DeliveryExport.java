@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.node.ledgerapi.DeliveryView;
 
-/** Formats the delivery of several days for the operator. */
+/** The delivery of several days. Also the JSON export. */
 public record DeliveryExport(List<DeliveryView> days) {
   private static final String HEADER =
       "date,run,slot,start,end,baseline_watts,planned_watts,actual_watts,ordered_flex_watts,delivered_flex_watts,power_deficiency_watts,metered_home_count,home_count\n";

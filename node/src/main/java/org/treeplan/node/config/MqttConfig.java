@@ -17,6 +17,7 @@ import org.treeplan.core.validation.Arguments;
  * @param acceptsCommands lets every client that may publish at the broker send device events. Off
  *     by default, because many home brokers have no access control; see
  *     journal/1650-mqtt-commands.md
+ * @param acceptsReadings likewise for meter readings, which enter the cooperative's settlement
  */
 public record MqttConfig(
     int version,
@@ -25,7 +26,8 @@ public record MqttConfig(
     @Nullable String password,
     @Nullable String caFile,
     String discoveryPrefix,
-    boolean acceptsCommands) {
+    boolean acceptsCommands,
+    boolean acceptsReadings) {
   public static final String FILE_NAME = "mqtt.json";
   private static final int PLAIN_PORT = 1883;
   private static final int TLS_PORT = 8883;

@@ -71,6 +71,7 @@ public final class Pages {
             "panels.js",
             "homes.js",
             "savings.js",
+            "delivery.js",
             "dashboard.js"),
         Map.of());
   }
@@ -86,6 +87,7 @@ public final class Pages {
             "day.js",
             "devices.js",
             "device-form.js",
+            "meter.js",
             "household.js"),
         Map.of());
   }

@@ -7,6 +7,7 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -64,6 +65,15 @@ public final class DeviceStore {
           agent,
           new Entry(Math.max(nowMillis, stored.map(Entry::changedMillis).orElse(0L) + 1), devices));
     }
+  }
+
+  /**
+   * Stores a change that the host has made by itself. It keeps the time of the member's last
+   * change, so an old disk still takes a newer backup.
+   */
+  public void storeDerivedChange(int agent, HomeDevices devices) throws IOException {
+    writeEntry(
+        agent, new Entry(Objects.requireNonNull(entries.get(agent)).changedMillis(), devices));
   }
 
   /** Returns the content of the agent's file for its backup, or nothing. */

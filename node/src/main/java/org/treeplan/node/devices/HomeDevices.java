@@ -85,7 +85,7 @@ public record HomeDevices(
    * Returns the forecast, or else the scaled standard profile, for at least the slots of {@code
    * day}.
    */
-  int[] computeBaseWatts(DeliveryDay day) {
+  public int[] computeBaseWatts(DeliveryDay day) {
     List<Integer> forecast = forecasts.get(day.date());
     return forecast == null
         ? computeProfileWatts(day)

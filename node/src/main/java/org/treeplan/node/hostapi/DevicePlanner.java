@@ -39,7 +39,8 @@ import org.treeplan.protocol.runtime.RefusedException;
  * complete them. So a call after any crash, restore or clock correction repairs the plans. Dates
  * with explicit plans are left alone. Thread-safe. See journal/1622-device-plans.md.
  */
-record DevicePlanner(PlanEditor editor, HomeSchedule schedule, DeviceStore devices) {
+record DevicePlanner(
+    PlanEditor editor, HomeSchedule schedule, DeviceStore devices, BaseLoadForecaster forecaster) {
   /** Lets a revision reach the disk before it starts. */
   private static final Duration REVISION_LEAD = Duration.ofSeconds(3);
 
@@ -81,14 +82,13 @@ record DevicePlanner(PlanEditor editor, HomeSchedule schedule, DeviceStore devic
    */
   void updatePlans(AgentConfig agent, Optional<LocalDate> laterDate) throws IOException {
     synchronized (schedule.store().getLock(agent.number())) {
-      Optional<HomeDevices> home = devices.findDevices(agent.number());
-      if (home.isEmpty()) {
+      if (devices.findDevices(agent.number()).isEmpty()) {
         return;
       }
       Instant now = getRevisionStart();
       var drafts = new TreeMap<LocalDate, Draft>();
       for (LocalDate date : listDates(agent, laterDate)) {
-        findDraft(agent, home.get(), schedule.createDay(date), now)
+        findDraft(agent, addForecast(agent, date), schedule.createDay(date), now)
             .ifPresent(draft -> drafts.put(date, draft));
       }
       var refusals = new ArrayList<RefusedException>();
@@ -152,6 +152,27 @@ record DevicePlanner(PlanEditor editor, HomeSchedule schedule, DeviceStore devic
         schedule.listSlots(agent, LocalDate.ofInstant(from, zone), LocalDate.ofInstant(to, zone));
     return Dispatch.sumWattMinutes(
         listDispatches(slots, device.findSetpointName().orElseThrow()), from, to);
+  /**
+   * Returns the home's descriptions. A date that is about to get its first plans gets a forecast
+   * from the readings. That is stored, so that later readings revise no plan which a run counts.
+   */
+  private HomeDevices addForecast(AgentConfig agent, LocalDate date) throws IOException {
+    HomeDevices home = devices.findDevices(agent.number()).orElseThrow();
+    LocalDate today = schedule.getToday();
+    if (date.isBefore(today)
+        || home.devices().isEmpty()
+        || home.forecasts().containsKey(date)
+        || !schedule.store().listLatest(agent.number(), date.toString()).isEmpty()) {
+      return home;
+    }
+    DeliveryDay day = schedule.createDay(date);
+    Optional<int[]> watts = forecaster.computeForecast(agent, day, home.computeBaseWatts(day));
+    if (watts.isEmpty()) {
+      return home;
+    }
+    HomeDevices changed = home.withForecast(date, watts, today.minusDays(1));
+    devices.storeDerivedChange(agent.number(), changed);
+    return changed;
   }
 
   /** Empty if the date needs no new plans. */

@@ -49,6 +49,10 @@ public final class HomeMeters {
     return schedule.getNow();
   }
 
+  public DeliveryDay parseDay(String date) {
+    return schedule.parseDay(date);
+  }
+
   public DeliveryDay getDayAt(Instant time) {
     return schedule.createDay(LocalDate.ofInstant(time, schedule.cluster().timeZone()));
   }

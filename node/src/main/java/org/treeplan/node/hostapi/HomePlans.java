@@ -88,7 +88,7 @@ public final class HomePlans implements PlanSource, HomeStates {
             schedule,
             editor,
             new HomeBackups(editor, devices),
-            new DevicePlanner(editor, schedule, devices));
+            new DevicePlanner(editor, schedule, devices, new BaseLoadForecaster(schedule, meters)));
     store.setElapsedSlotCounter(
         date ->
             Math.floorDiv(

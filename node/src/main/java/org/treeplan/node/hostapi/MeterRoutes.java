@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.time.LocalDate;
 import java.time.OffsetDateTime;
 import java.time.YearMonth;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -19,7 +18,6 @@ import org.treeplan.node.plans.MeterDay;
 import org.treeplan.node.plans.ReadingsParser;
 import org.treeplan.node.plans.ReadingsUpdate;
 import org.treeplan.node.series.InputErrors;
-import org.treeplan.protocol.member.MeterReadings;
 import org.treeplan.protocol.runtime.RefusedException;
 
 /** The routes of a home's readings and statements. A refused request changes nothing. */
@@ -106,9 +104,7 @@ public final class MeterRoutes {
             OffsetDateTime.ofInstant(day.getStart(), day.timeZone()),
             day.slotSeconds(),
             "W",
-            Arrays.stream(stored.readings().watts())
-                .<@Nullable Integer>mapToObj(watts -> watts == MeterReadings.GAP ? null : watts)
-                .toList(),
+            stored.readings().listValues(),
             stored.hasPlan() ? stored.plannedWatts() : null,
             stored.hasPlan() ? stored.defaultWatts() : null,
             Statement.Figures.compute(List.of(stored), day.slotSeconds())));

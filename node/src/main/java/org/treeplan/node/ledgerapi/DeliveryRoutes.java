@@ -4,6 +4,7 @@ import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import java.time.InstantSource;
 import java.time.LocalDate;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.treeplan.node.http.Requests;
@@ -11,6 +12,7 @@ import org.treeplan.protocol.ledger.Ledger;
 import org.treeplan.protocol.ledger.LedgerState;
 import org.treeplan.protocol.registry.ApiCredential.Role;
 import org.treeplan.protocol.run.RunStatus;
+import org.treeplan.protocol.runtime.RefusedException;
 
 /** The routes under {@code /v1/delivery}. */
 record DeliveryRoutes(Ledger ledger, InstantSource clock) {
@@ -34,7 +36,16 @@ record DeliveryRoutes(Ledger ledger, InstantSource clock) {
                     Role.READ_ONLY,
                     state ->
                         new DeliveryRunView.Listing(
-                            streamRuns(state, context).map(DeliveryRunView::create).toList()))));
+                            streamRuns(state, context)
+                                .map(run -> DeliveryRunView.create(state, run))
+                                .toList()))));
+    routes.get(
+        "/v1/delivery/{date}/unmetered-homes",
+        context ->
+            Requests.sendJson(
+                context,
+                access.readState(
+                    context, Role.OPERATOR, state -> listUnmeteredHomes(state, context))));
     routes.post(
         RUNS_PATH,
         context ->
@@ -53,9 +64,26 @@ record DeliveryRoutes(Ledger ledger, InstantSource clock) {
                     state ->
                         streamRuns(state, context)
                             .filter(run -> run.request().nonce() == nonce)
-                            .map(DeliveryRunView::create)
+                            .map(run -> DeliveryRunView.create(state, run))
                             .findAny()
                             .orElseThrow()));
+  }
+
+  private static DeliveryView.UnmeteredHomes listUnmeteredHomes(
+      LedgerState state, Context context) {
+    String date = Requests.parseDate("date", context.pathParam("date")).toString();
+    RunStatus run =
+        state.listResults(List.of(date)).stream()
+            .flatMap(result -> DeliveryView.findFinalRun(state, result).stream())
+            .findAny()
+            .orElseThrow(
+                () ->
+                    new RefusedException(
+                        RefusedException.Reason.NOT_FOUND,
+                        "no readings have been collected for " + date));
+    int[] agents = state.listUnmeteredAgents(run.number());
+    return new DeliveryView.UnmeteredHomes(
+        run.id(), state.readRegistry(registry -> RunViews.listAgentIds(agents, registry)));
   }
 
   private static Stream<RunStatus> streamRuns(LedgerState state, Context context) {

@@ -50,6 +50,9 @@ public record DeliveryView(
   /** The response of {@code GET /v1/delivery}, by ascending date. */
   public record Listing(List<DeliveryView> days) {}
 
+  /** The response of {@code GET /v1/delivery/{date}/unmetered-homes}. */
+  public record UnmeteredHomes(String deliveryRun, List<String> agentIds) {}
+
   /**
    * The mean power in one slot. The last three values are those of {@link Flexibility}.
    *
@@ -122,7 +125,7 @@ public record DeliveryView(
         .toList();
   }
 
-  private static Optional<RunStatus> findFinalRun(LedgerState state, RunStatus result) {
+  static Optional<RunStatus> findFinalRun(LedgerState state, RunStatus result) {
     return listRuns(state, result).stream()
         .filter(run -> run.phase() == RunPhase.FINAL)
         .reduce((older, newer) -> newer);

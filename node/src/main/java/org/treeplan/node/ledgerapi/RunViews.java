@@ -288,7 +288,7 @@ final class RunViews {
         hasIds ? listAgentIds(health.faultyAgents(), registry) : List.of());
   }
 
-  private static List<String> listAgentIds(int[] agentNumbers, Registry registry) {
+  static List<String> listAgentIds(int[] agentNumbers, Registry registry) {
     return Arrays.stream(agentNumbers).mapToObj(agent -> registry.getAgent(agent).id()).toList();
   }
 

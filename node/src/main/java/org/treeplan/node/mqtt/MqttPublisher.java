@@ -2,6 +2,7 @@ package org.treeplan.node.mqtt;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,7 @@ import org.treeplan.node.config.MqttConfig;
 import org.treeplan.node.devices.DeviceState;
 import org.treeplan.node.hostapi.ChangeStamp;
 import org.treeplan.node.hostapi.DeviceControl;
+import org.treeplan.node.hostapi.HomeMeters;
 import org.treeplan.node.hostapi.InstructionReader;
 import org.treeplan.protocol.host.HostQueries;
 import org.treeplan.protocol.runtime.RefusedException;
@@ -44,6 +46,7 @@ public final class MqttPublisher implements AutoCloseable {
   private final Map<Integer, CommandQueue> commandsByAgent = new HashMap<>();
   private final Map<Integer, List<DeviceState>> devicesByAgent = new HashMap<>();
   private final Map<Integer, ChangeStamp> stampsByAgent = new HashMap<>();
+  private final List<MeterFeed> meterFeeds = new ArrayList<>();
   private final AtomicBoolean needsDiscovery = new AtomicBoolean();
   private final Map<String, String> publishedPayloads = new HashMap<>();
   private final ScheduledExecutorService timer =
@@ -59,7 +62,8 @@ public final class MqttPublisher implements AutoCloseable {
       HostConfig hostConfig,
       HostQueries host,
       InstructionReader instructions,
-      DeviceControl devices)
+      DeviceControl devices,
+      HomeMeters meters)
       throws IOException {
     this.host = host;
     this.instructions = instructions;
@@ -81,6 +85,9 @@ public final class MqttPublisher implements AutoCloseable {
       var unused =
           broker.subscribeTopic(
               Topics.getCommandTopic(Topics.getDeviceTopic(agent, "+")), commands::receiveCommand);
+      var feed = new MeterFeed(agent, meters, config.acceptsReadings());
+      meterFeeds.add(feed);
+      var unusedSubscription = broker.subscribeTopic(feed.getTopicFilter(), feed::receiveMessage);
     }
   }
 
@@ -92,11 +99,19 @@ public final class MqttPublisher implements AutoCloseable {
       HostConfig hostConfig,
       HostQueries host,
       InstructionReader instructions,
-      DeviceControl devices)
+      DeviceControl devices,
+      HomeMeters meters)
       throws IOException {
     var publisher =
         new MqttPublisher(
-            config, configDirectory, dataDirectory, hostConfig, host, instructions, devices);
+            config,
+            configDirectory,
+            dataDirectory,
+            hostConfig,
+            host,
+            instructions,
+            devices,
+            meters);
     // Home Assistant announces each of its restarts there, by default whatever its prefix is.
     for (String prefix : new TreeSet<>(List.of("homeassistant", config.discoveryPrefix()))) {
       var unusedSubscription =
@@ -135,6 +150,7 @@ public final class MqttPublisher implements AutoCloseable {
     try {
       updateConnection();
       listEnrolledAgents().forEach(this::applyCommands);
+      meterFeeds.forEach(MeterFeed::storeReadings);
       if (broker.isConnected()) {
         publishEntities();
       }

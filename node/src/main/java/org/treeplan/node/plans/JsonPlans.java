@@ -171,7 +171,10 @@ public final class JsonPlans {
         payload = Optional.of(Json.MAPPER.createObjectNode());
       }
     } else {
-      series = new JsonSchedule(day, maxWatts, followed.acceptsRollingDay()).parseRows(plan).toPlan(followed);
+      series =
+          new JsonSchedule(day, maxWatts, followed.acceptsRollingDay())
+              .parseRows(plan)
+              .toPlan(followed);
     }
     payload.ifPresent(json -> setpoints.addAll(Payloads.extractSetpoints(json, series)));
     String isDefault = findText(plan, "default").orElse("false");

@@ -19,7 +19,8 @@ import org.treeplan.node.series.Timestamp;
  * Reads a FlexMeasures schedule: start, duration, unit and values.
  *
  * @param maxWatts the largest magnitude that a value may have
- * @param acceptsRollingDay whether 24 hours from midnight are elapsed time, even on a day with a DST transition
+ * @param acceptsRollingDay whether 24 hours from midnight are elapsed time, even on a day with a
+ *     DST transition
  */
 record JsonSchedule(DeliveryDay day, long maxWatts, boolean acceptsRollingDay) {
   private static final List<String> SCHEDULE_FIELDS =
@@ -62,7 +63,8 @@ record JsonSchedule(DeliveryDay day, long maxWatts, boolean acceptsRollingDay) {
     // Such values follow the wall clock, so cropping them would shift most of the day by an hour.
     if (duration.equals(Duration.ofDays(1))
         && !durationText.matches("P1DT[1-9].*")
-        && day.hasTransition() && !acceptsRollingDay
+        && day.hasTransition()
+        && !acceptsRollingDay
         && start.equals(day.getStart())) {
       throw timeline.createMismatchError(
           "ignore the daylight saving time transition (send the day's own hours, or 25 hours or more)",

@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.node.series.Column;
 import org.treeplan.node.series.InputErrors;
+import org.treeplan.node.series.InputText;
 import org.treeplan.node.series.SeriesTable;
 import org.treeplan.node.series.SeriesUnit;
 import org.treeplan.node.series.Timeline;
@@ -30,6 +31,26 @@ public record ReadingsParser(DeliveryDay day, long maxWatts) {
               Stream.of("column", "cumulative"))
           .toList();
 
+  /**
+   * Returns the watts of {@code {"value": 0.4, "unit": "kW"}}, or NaN for a placeholder such as
+   * null or "unavailable".
+   */
+  public static double parsePowerSample(byte[] body, long maxWatts) {
+    JsonNode sample = JsonPlans.parseTree(body);
+    if (!sample.has("value") || sample.size() != 2) {
+      throw InputErrors.createError("expected a JSON object with only value and unit");
+    }
+    String value = sample.path("value").asText();
+    if (!PlanValues.hasDigit(value)) {
+      return Double.NaN;
+    }
+    SeriesUnit unit = SeriesUnit.parse(JsonPlans.getText(sample, "unit"));
+    if (unit.isEnergy()) {
+      throw InputErrors.createError("unit is " + unit + ", expected a power in W, kW or MW");
+    }
+    return PlanValues.checkWatts(InputText.parseNumber(value) * unit.watts(), maxWatts);
+  }
+
   public ReadingsUpdate parseJson(byte[] body) {
     JsonNode document = JsonPlans.parseTree(body);
     JsonNode schedule =
@@ -40,7 +61,8 @@ public record ReadingsParser(DeliveryDay day, long maxWatts) {
       throw InputErrors.createError(
           "expected one JSON object with start, duration, unit and values");
     }
-    return alignRows(new JsonSchedule(day, maxWatts, /* acceptsRollingDay= */ false).parseRows(schedule));
+    return alignRows(
+        new JsonSchedule(day, maxWatts, /* acceptsRollingDay= */ false).parseRows(schedule));
   }
 
   /**

@@ -58,7 +58,8 @@ public final class HostProcess {
                     host.getConfig(),
                     host.getQueries(),
                     host.getApi().getInstructions(),
-                    host.getApi().getDeviceControl()));
+                    host.getApi().getDeviceControl(),
+                    host.getApi().getMeters()));
           }
           Optional<OcppConfig> ocpp = OcppConfig.readIfPresent(settings.configDirectory());
           if (ocpp.isPresent()) {

@@ -196,6 +196,17 @@ function drawSavingsChart({ from, days }) {
   });
 }
 
+/** Draws the `[label, watts]` of a baseline, a plan and a meter. Curves and values may be null. */
+function drawMeterChart(id, key, formatSlot, curves) {
+  const styles = [{ stroke: COLORS.before, width: 1 }, { stroke: COLORS.after }, { stroke: COLORS.amended }];
+  const paths = uPlot.paths.stepped({ align: 1, alignGaps: 1 });
+  drawChart(id, key, {
+    x: createSlotAxis(curves.at(-1)[1].length, { slotLabel: "Time", formatSlot }),
+    series: curves.flatMap(([label, watts], index) => (watts ? [{ label, points: extendToDayEnd(watts), paths, ...styles[index] }] : [])),
+    formatValue: formatPower,
+  });
+}
+
 const chartResizer = new ResizeObserver(() => {
   charts.forEach((chart, id) => chart.plot.setSize(getChartSize(id)));
 });

@@ -61,7 +61,7 @@ async function fetchOverview() {
 function renderOverview({ runs, currentRuns, schedule, versions, run, rounds, references }) {
   getElement("content").hidden = false;
   getElement("no-runs").hidden = Boolean(run);
-  ["run", "home-list", "savings"].forEach((id) => { getElement(id).hidden = !run; });
+  ["run", "home-list", "savings", "delivery"].forEach((id) => { getElement(id).hidden = !run; });
   renderSchedule(schedule);
   renderVersions(versions);
   renderWarnings(session);
@@ -72,6 +72,7 @@ function renderOverview({ runs, currentRuns, schedule, versions, run, rounds, re
     renderHistory(runs, run, session.runLimit);
     refreshHomes();
     refreshSavings();
+    refreshDelivery();
   }
   if (session.hasNavigated) focusElement("title");
   session.hasNavigated = false;
@@ -172,6 +173,7 @@ const ACTIONS = {
   showMoreHomes,
   downloadHomes,
   changeMonth,
+  changeDeliveryDay,
 };
 document.addEventListener("click", ({ target }) => ACTIONS[target.dataset.action]?.(target.value));
 document.addEventListener("input", ({ target }) => target.closest("#home-list") && filterHomes());

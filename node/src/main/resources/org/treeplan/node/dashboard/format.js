@@ -59,6 +59,10 @@ function formatClockTime(millis, timeZone) {
   return format(0, isAmbiguous ? "shortOffset" : undefined);
 }
 
+function addDays(date, dayCount) {
+  return new Date(Date.parse(date) + dayCount * 86400000).toISOString().slice(0, 10);
+}
+
 function getElement(id) {
   return document.getElementById(id);
 }

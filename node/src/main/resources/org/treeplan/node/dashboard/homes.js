@@ -64,14 +64,7 @@ function showMoreHomes() {
   refreshHomes();
 }
 
-async function downloadHomes() {
+function downloadHomes() {
   const { id } = session.overview.run;
-  try {
-    const response = await fetchResponse(`${getRunPath(id)}/agents.csv?${createHomeQuery()}`);
-    const href = URL.createObjectURL(await response.blob());
-    createElement("a", { href, download: `homes-${id}.csv` }).click();
-    URL.revokeObjectURL(href);
-  } catch (error) {
-    alert(`The download failed: ${error.message}.`);
-  }
+  downloadFile(`${getRunPath(id)}/agents.csv?${createHomeQuery()}`, `homes-${id}.csv`);
 }

@@ -50,8 +50,9 @@ async function fetchOverview() {
   const isValid = /^\d{4}-\d\d-\d\d$/.test(requestedDate) && Date.parse(requestedDate) > 0;
   const date = isValid ? addDays(requestedDate, 0) : addDays(today, 1);
   const planning = await fetchJson(`${getAgentPath(agentId)}/planning/${date}`);
-  const [{ devices }, day, currentDay, schedule, nextSchedule] = await Promise.all([
+  const [{ devices }, meter, day, currentDay, schedule, nextSchedule] = await Promise.all([
     fetchJson(`${getAgentPath(agentId)}/devices`),
+    fetchMeter(agentId, date),
     fetchDay(agentId, date),
     date > today ? fetchDay(agentId, today) : undefined,
     ...[date, addDays(date, 1)].map((scheduleDate) => fetchJson(`${getAgentPath(agentId)}/schedule?date=${scheduleDate}`)),
@@ -65,7 +66,7 @@ async function fetchOverview() {
   const history = session.overview?.historyKey === historyKey
     ? session.overview.history
     : (await fetchJson(`${getAgentPath(agentId)}/days`)).days.filter((past) => past.date < today);
-  return { status, agentId, today, date, planning, devices, day, currentDay, slots, isOptedOut, historyKey, history };
+  return { status, agentId, today, date, planning, devices, meter, day, currentDay, slots, isOptedOut, historyKey, history };
 }
 
 /** Names the failed choices that the displayed day does not show. */
@@ -134,6 +135,7 @@ function renderOverview(overview) {
   renderSummary(overview);
   getElement("day").hidden = !day;
   if (day) renderDetails(day, status, session.comparedIndex);
+  renderMeter(overview);
   renderOptOut(overview);
   renderHistory(overview);
   if (hasSignedIn) getElement("title").focus({ preventScroll: true });
@@ -226,6 +228,7 @@ function signOut(message) {
 // Listeners are on the document, because signing out replaces the content.
 const ACTIONS = {
   ...DEVICE_ACTIONS,
+  downloadStatement,
   signOut: () => signOut(""),
   changeDay: (dayCount) => { location.hash = addDays(session.overview.date, Number(dayCount)); },
   setOptOut: (value) => setOptOut(value === "true"),

@@ -12,10 +12,6 @@ const EXCLUSIONS = {
 };
 const FOLLOW_STEP = "Nothing, if your devices follow Treeplan. Otherwise set them to the times above.";
 
-function addDays(date, dayCount) {
-  return new Date(Date.parse(date) + dayCount * 86400000).toISOString().slice(0, 10);
-}
-
 /** Returns "yesterday", "today" or "tomorrow" for an ISO `date` that is one of them. */
 function findDayName(date, status) {
   const today = status.time.slice(0, 10);

@@ -31,6 +31,16 @@ async function fetchJson(path) {
   return (await fetchResponse(path)).json();
 }
 
+async function downloadFile(path, fileName) {
+  try {
+    const href = URL.createObjectURL(await (await fetchResponse(path)).blob());
+    createElement("a", { href, download: fileName }).click();
+    URL.revokeObjectURL(href);
+  } catch (error) {
+    alert(`The download failed: ${error.message}.`);
+  }
+}
+
 function showError(message) {
   updateChildren("error", [message]);
   getElement("error").hidden = !message;

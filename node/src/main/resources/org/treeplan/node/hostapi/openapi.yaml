@@ -251,6 +251,118 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/Devices"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/agents/{agent}/meter:
+    get:
+      operationId: listMeteredDates
+      summary: List the dates that have readings, newest first
+      parameters:
+        - $ref: "#/components/parameters/Agent"
+      responses:
+        "200":
+          description: The dates.
+          content:
+            application/json:
+              schema: {type: object, properties: {dates: {type: array, items: {type: string, format: date}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/agents/{agent}/meter/{date}:
+    put:
+      operationId: putReadings
+      summary: Store the metered net load of a day, or of a part of it
+      description: >-
+        Replaces the slots that the rows cover completely, and keeps the others. A null or blank value makes its slot a gap.
+        A CSV body takes the parameters of a plan's, except columns.
+      parameters:
+        - $ref: "#/components/parameters/Agent"
+        - $ref: "#/components/parameters/Date"
+        - {name: column, in: query, description: The header of the CSV column to read., schema: {type: string}}
+        - {name: cumulative, in: query, description: States that rising energy values are no meter register., schema: {type: string, enum: ["false"]}}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [start, duration, unit, values]
+              properties:
+                start: {type: string, format: date-time}
+                duration: {type: string, example: PT24H}
+                unit: {$ref: "#/components/schemas/Unit"}
+                values: {type: array, items: {type: number, nullable: true}}
+                sign-convention: {type: string, enum: [consumption-positive, production-positive]}
+          text/csv:
+            schema: {type: string}
+      responses:
+        "200":
+          description: The readings are synced to the host's disk. The counts cover the whole day.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  date: {type: string, format: date}
+                  metered_slot_count: {type: integer}
+                  gap_slot_count: {type: integer}
+        default: {$ref: "#/components/responses/Problem"}
+    get:
+      operationId: getReadings
+      summary: Read a day's readings beside its instruction and its default plan
+      parameters:
+        - $ref: "#/components/parameters/Agent"
+        - $ref: "#/components/parameters/Date"
+      responses:
+        "200":
+          description: Mean watts per slot.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  start: {type: string, format: date-time}
+                  slot_seconds: {type: integer}
+                  unit: {type: string, enum: [W]}
+                  values: {type: array, description: Null in a gap., items: {type: integer, nullable: true}}
+                  planned_values: {type: array, nullable: true, items: {type: integer}}
+                  default_values: {type: array, nullable: true, items: {type: integer}}
+                  figures: {$ref: "#/components/schemas/MeterFigures"}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: deleteReadings
+      summary: Delete a day's readings from the host
+      description: A sum that already counts them does not change.
+      parameters:
+        - $ref: "#/components/parameters/Agent"
+        - $ref: "#/components/parameters/Date"
+      responses:
+        "204": {description: The day has no readings.}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/agents/{agent}/statements/{month}:
+    get:
+      operationId: getStatement
+      summary: Sum each metered day of a month against its plan
+      parameters:
+        - $ref: "#/components/parameters/Agent"
+        - {name: month, in: path, required: true, schema: {type: string, example: 2027-01}}
+        - {name: format, in: query, schema: {type: string, enum: [json, csv], default: json}}
+      responses:
+        "200":
+          description: The days that have readings, and their total.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  agent_id: {type: string}
+                  month: {type: string}
+                  days:
+                    type: array
+                    items:
+                      allOf:
+                        - {type: object, properties: {date: {type: string, format: date}}}
+                        - $ref: "#/components/schemas/MeterFigures"
+                  total: {$ref: "#/components/schemas/MeterFigures"}
+            text/csv:
+              schema: {type: string}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/agents/{agent}/opt-out/{date}:
     get:
       operationId: getOptOut
@@ -654,6 +766,17 @@ components:
                   timestamp: {type: string, format: date-time}
                   P_grid: {type: number}
                   optim_status: {type: string, enum: [Optimal, Optimal_Inaccurate, Optimal (Inaccurate), Optimal (Incumbent)]}
+    MeterFigures:
+      type: object
+      description: Sums over the slots that have a reading.
+      properties:
+        metered_slot_count: {type: integer}
+        gap_slot_count: {type: integer}
+        planned_kwh: {type: number}
+        metered_kwh: {type: number}
+        deviation_kwh: {type: number, description: "The differences between meter and plan, without their signs."}
+        planned_shift_kwh: {type: number, description: By how much the plan is below the default plan.}
+        delivered_shift_kwh: {type: number, description: The part of that by which the meter is below the default plan too.}
     OptOut:
       type: object
       properties:

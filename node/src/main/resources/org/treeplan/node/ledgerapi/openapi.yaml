@@ -161,6 +161,55 @@ paths:
           description: The savings.
           content: {application/json: {schema: {$ref: "#/components/schemas/Savings"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/delivery:
+    get:
+      operationId: getDelivery
+      summary: Compare the metered load of 1 to 366 delivery days with their baselines and results
+      parameters:
+        - {name: from, in: query, required: true, schema: {type: string, format: date}}
+        - {name: to, in: query, required: true, description: Inclusive., schema: {type: string, format: date}}
+        - {name: node, in: query, description: A congestion point. Omits the days without its total., schema: {type: string}}
+      responses:
+        "200":
+          description: The days that have a final result.
+          content:
+            application/json:
+              schema: {type: object, properties: {days: {type: array, items: {$ref: "#/components/schemas/Delivery"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/delivery/{date}/unmetered-homes:
+    get:
+      operationId: listUnmeteredHomes
+      summary: List the homes whose readings the date's delivery does not count (operator only)
+      parameters:
+        - {name: date, in: path, required: true, schema: {type: string, format: date}}
+      responses:
+        "200":
+          description: The homes, as long as the result's selections are retained.
+          content:
+            application/json:
+              schema: {type: object, properties: {delivery_run: {type: string}, agent_ids: {type: array, items: {type: string}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/delivery/{date}/runs:
+    parameters:
+      - {name: date, in: path, required: true, schema: {type: string, format: date}}
+    post:
+      operationId: openDeliveryRun
+      summary: Sum the homes' new readings of a delivery day that has ended (operator only)
+      responses:
+        "200":
+          description: The run is open.
+          content: {application/json: {schema: {$ref: "#/components/schemas/DeliveryRun"}}}
+        default: {$ref: "#/components/responses/Problem"}
+    get:
+      operationId: listDeliveryRuns
+      summary: List a date's delivery runs, oldest first
+      responses:
+        "200":
+          description: The runs.
+          content:
+            application/json:
+              schema: {type: object, properties: {runs: {type: array, items: {$ref: "#/components/schemas/DeliveryRun"}}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/versions:
     get:
       operationId: listVersions
@@ -965,6 +1014,42 @@ components:
         replica_count: {type: integer}
         gateway_count: {type: integer, description: Standalone gateways.}
         host_count: {type: integer}
+    DeliveryRun:
+      type: object
+      properties:
+        id: {type: string, examples: [2027-01-12-delivery-1]}
+        date: {type: string, format: date}
+        state: {enum: [collecting, final, abandoned]}
+        leading_agent_ids: {type: array, items: {type: string}, description: "The root, and then the collectors directly below it."}
+        cutoff: {type: string, format: date-time}
+    Delivery:
+      type: object
+      properties:
+        date: {type: string, format: date}
+        run: {type: string, description: The date's result.}
+        delivery_run: {type: [string, "null"], description: The latest final delivery run of that result.}
+        collected_at: {type: [string, "null"], format: date-time}
+        node_id: {type: [string, "null"]}
+        home_count: {type: integer}
+        metered_home_count: {type: integer}
+        gap_slot_count: {type: integer, description: "The slots without a reading, summed over the metered homes."}
+        waiting_home_count: {type: [integer, "null"], description: Homes whose new readings the disclosure rule has left out. Null for a node.}
+        ordered_watt_hours: {type: [integer, "null"], description: The energy by which the plan is below the baseline.}
+        delivered_watt_hours: {type: [integer, "null"], description: The part of it that was delivered.}
+        slots:
+          type: array
+          items:
+            type: object
+            properties:
+              slot: {type: integer}
+              start: {type: string, format: date-time}
+              end: {type: string, format: date-time}
+              baseline_watts: {type: [integer, "null"], description: UFTP's BaselinePower.}
+              planned_watts: {type: integer}
+              actual_watts: {type: [integer, "null"], description: "ActualPower: the readings, plus the counted plans of the other homes and of the gaps."}
+              ordered_flex_watts: {type: [integer, "null"], description: "OrderedFlexPower: planned minus baseline."}
+              delivered_flex_watts: {type: [integer, "null"], description: "DeliveredFlexPower: actual minus baseline, from 0 to the ordered value."}
+              power_deficiency_watts: {type: [integer, "null"], description: "PowerDeficiency: by how much the load misses the plan on the side of the baseline."}
     Savings:
       type: object
       properties:

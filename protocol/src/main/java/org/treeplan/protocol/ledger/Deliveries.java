@@ -8,6 +8,7 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.optimize.SearchSettings;
@@ -87,6 +88,24 @@ record Deliveries(RunCatalog runs) {
         result.getSpec().id(),
         date);
     return base;
+  }
+
+  /**
+   * Returns the agent numbers that the final delivery run {@code number} counts at the plans of the
+   * result. Those are the ones whose tokens no delivery run has replaced.
+   */
+  int[] listUnmeteredAgents(int number) {
+    RunRecord run =
+        runs.streamDeliveryRuns()
+            .filter(other -> other.getSpec().number() == number)
+            .findAny()
+            .orElseThrow();
+    RunRecord result = runs.getByKey(getResultKey(run));
+    run.requireSelections(result.hasSelections());
+    return IntStream.range(0, run.getTokens().getSize())
+        .filter(index -> run.getTokens().get(index).equals(result.getTokens().get(index)))
+        .map(run.getRosterIndex()::getAgentNumber)
+        .toArray();
   }
 
   /** Only the new run's tokens are needed from now on. */

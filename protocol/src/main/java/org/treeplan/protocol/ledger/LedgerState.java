@@ -163,6 +163,11 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
     return new Deliveries(runs).streamRuns(from, to).map(this::getStatus).toList();
   }
 
+  /** Returns {@link Deliveries#listUnmeteredAgents} of the final delivery run {@code number}. */
+  public synchronized int[] listUnmeteredAgents(int number) {
+    return new Deliveries(runs).listUnmeteredAgents(number);
+  }
+
   /** Returns whether the ledger would accept {@code command} now. */
   public synchronized boolean canOpenDelivery(Command.OpenDelivery command, long nowMillis) {
     try {

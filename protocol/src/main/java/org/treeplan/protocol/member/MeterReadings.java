@@ -1,7 +1,10 @@
 package org.treeplan.protocol.member;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A home's measured mean power in each slot of one delivery day. It stays on the home's host.
@@ -27,6 +30,13 @@ public record MeterReadings(int[] watts) {
 
   public boolean isEmpty() {
     return countGaps() == watts.length;
+  }
+
+  /** Returns the readings, with null in the gaps. */
+  public List<@Nullable Integer> listValues() {
+    List<@Nullable Integer> values = new ArrayList<>();
+    Arrays.stream(watts).forEach(value -> values.add(value == GAP ? null : value));
+    return values;
   }
 
   /** Returns the readings, with the values of {@code others} in the gaps. */

@@ -38,6 +38,7 @@ public final class FleetBenchmarkCommand implements Callable<Integer> {
     LEADER,
     GATEWAY,
     RECONNECT,
+    DELIVERY,
     ROLES
   }
 
@@ -78,6 +79,7 @@ public final class FleetBenchmarkCommand implements Callable<Integer> {
         "standard: the standard faults",
         "leader, gateway: the standard faults, and that process is killed",
         "reconnect: all homes restart at once",
+        "delivery: the meter readings of a past day are summed under the standard faults",
         "roles: the root and its children are processes with -Xmx64m"
       })
   private List<Scenario> scenarios = List.of(Scenario.values());

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -26,6 +27,7 @@ final class FleetScenarios {
   private final Optional<FleetHistory> history;
   private final Random faultSeeds;
   private LocalDate nextDate;
+  private LocalDate pastDate = LocalDate.now(ZoneOffset.UTC);
 
   FleetScenarios(
       FleetCluster cluster,
@@ -59,6 +61,7 @@ final class FleetScenarios {
       case LEADER -> measureFailover(ProcessKill.Target.LEADER);
       case GATEWAY -> measureFailover(ProcessKill.Target.GATEWAY);
       case RECONNECT -> measureReconnection();
+      case DELIVERY -> measureDelivery();
       case ROLES -> measureSmallHeapRoles();
     };
   }
@@ -98,7 +101,18 @@ final class FleetScenarios {
     return figures;
   }
 
-  private FaultSchedule createStandardFaults() {
+  private Map<String, Double> measureDelivery() throws IOException, InterruptedException {
+    pastDate = pastDate.minusDays(1);
+    cluster.importPlans(origin, List.of(pastDate));
+    var result =
+        new RunMeasurement(cluster, workload, pastDate, FaultSchedule.NONE, options)
+            .awaitVerification();
+    return new DeliveryMeasurement(
+            cluster, workload, pastDate, result.getResult().selections(), faultSeeds.nextLong())
+        .measureRuns(createStandardFaults());
+  }
+
+  private StandardFaults createStandardFaults() {
     return new StandardFaults(cluster, workload.listAgentIds(), faultSeeds.nextLong());
   }
 

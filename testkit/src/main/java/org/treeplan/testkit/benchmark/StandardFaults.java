@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.treeplan.cli.local.ClusterClient;
 import org.treeplan.cli.local.ClusterManifest;
 import org.treeplan.cli.local.ClusterManifest.ProcessEntry;
@@ -92,11 +93,15 @@ public final class StandardFaults implements FaultSchedule {
 
   @Override
   public void injectDueFaults(RunView status) {
-    String rootId = status.tree().rootAgentId();
-    List<String> childIds = status.tree().rootChildAgentIds();
-    long elapsedMillis =
-        Duration.between(Objects.requireNonNull(status.startedAt()).toInstant(), Instant.now())
-            .toMillis();
+    injectDueFaults(
+        status.tree().rootAgentId(),
+        status.tree().rootChildAgentIds(),
+        Objects.requireNonNull(status.startedAt()).toInstant());
+  }
+
+  /** Injects the faults that are due, counted from {@code start}. */
+  void injectDueFaults(@Nullable String rootId, List<String> childIds, Instant start) {
+    long elapsedMillis = Duration.between(start, Instant.now()).toMillis();
     List<Event> dueEvents =
         pendingEventMillis.entrySet().stream()
             .filter(entry -> entry.getValue() <= elapsedMillis)

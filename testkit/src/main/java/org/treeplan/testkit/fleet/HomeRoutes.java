@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.Optional;
 import org.treeplan.node.hostapi.HostApi;
 import org.treeplan.node.hostapi.InstructionReader.InstructionView;
+import org.treeplan.node.hostapi.MeterRoutes;
 import org.treeplan.node.http.DirectRoute;
 import org.treeplan.node.http.Requests;
 import org.treeplan.node.process.HostRuntime;
@@ -20,6 +21,8 @@ record HomeRoutes(Fleet fleet) {
 
   void registerRoutes(RoutesConfig routes) {
     routes.put(HostApi.PLANS_PATH, context -> getApi(context).putPlans(context));
+    routes.put(
+        MeterRoutes.METER_PATH, context -> getApi(context).getMeterRoutes().putReadings(context));
     routes.get(HostApi.OPT_OUT_PATH, context -> getApi(context).getOptOut(context));
     routes.put(HostApi.OPT_OUT_PATH, context -> getApi(context).setOptOut(context, true));
     routes.delete(HostApi.OPT_OUT_PATH, context -> getApi(context).setOptOut(context, false));
