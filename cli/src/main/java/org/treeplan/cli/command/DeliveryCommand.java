@@ -93,7 +93,9 @@ public final class DeliveryCommand implements Callable<Integer> {
       throw new IllegalStateException(
           "no final result "
               + (from.equals(to) ? "for " + from : "from " + from + " to " + to)
-              + (nodeId == null ? "" : " has a total for node '" + nodeId + "'"));
+              + (nodeId == null
+                  ? ""
+                  : " has a total for node '" + nodeId + "' that these credentials may read"));
     }
     return days;
   }

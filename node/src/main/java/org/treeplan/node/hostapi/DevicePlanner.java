@@ -152,6 +152,8 @@ record DevicePlanner(
         schedule.listSlots(agent, LocalDate.ofInstant(from, zone), LocalDate.ofInstant(to, zone));
     return Dispatch.sumWattMinutes(
         listDispatches(slots, device.findSetpointName().orElseThrow()), from, to);
+  }
+
   /**
    * Returns the home's descriptions. A date that is about to get its first plans gets a forecast
    * from the readings. That is stored, so that later readings revise no plan which a run counts.

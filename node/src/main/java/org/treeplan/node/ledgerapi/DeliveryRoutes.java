@@ -24,8 +24,7 @@ record DeliveryRoutes(Ledger ledger, InstantSource clock) {
         "/v1/delivery",
         context ->
             Requests.sendJson(
-                context,
-                access.readState(context, Role.READ_ONLY, state -> listDays(state, context))));
+                context, access.readState(context, Role.GRID, state -> listDays(state, context))));
     routes.get(
         RUNS_PATH,
         context ->
@@ -93,13 +92,14 @@ record DeliveryRoutes(Ledger ledger, InstantSource clock) {
 
   private static DeliveryView.Listing listDays(LedgerState state, Context context) {
     String nodeId = context.queryParam("node");
+    NodeAccess access = NodeAccess.forCaller(context, state);
     return new DeliveryView.Listing(
         SavingsView.listResults(
                 state,
                 SummaryRoutes.parseDate(context, "from"),
                 SummaryRoutes.parseDate(context, "to"))
             .stream()
-            .flatMap(result -> DeliveryView.create(state, result, nodeId).stream())
+            .flatMap(result -> DeliveryView.create(state, result, nodeId, access).stream())
             .toList());
   }
 }

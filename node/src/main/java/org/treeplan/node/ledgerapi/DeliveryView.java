@@ -71,23 +71,29 @@ public record DeliveryView(
       @Nullable Long deliveredFlexWatts,
       @Nullable Long powerDeficiencyWatts) {}
 
-  /** Returns empty if the final {@code result} has no exact total for {@code nodeId}. */
+  /**
+   * Returns empty if the final {@code result} has no exact total for {@code nodeId} that the caller
+   * may read.
+   */
   static Optional<DeliveryView> create(
-      LedgerState state, RunStatus result, @Nullable String nodeId) {
+      LedgerState state, RunStatus result, @Nullable String nodeId, NodeAccess access) {
     RunGrid grid = result.runGrid();
     int node =
         grid.findExactNodes().stream()
             .filter(index -> grid.grid().nodes().get(index).id().equals(nodeId))
             .findAny()
             .orElse(Grid.NO_NODE);
-    if (nodeId != null && node == Grid.NO_NODE) {
+    if (nodeId != null && (node == Grid.NO_NODE || !access.canReadTotal(grid, node))) {
       return Optional.empty();
     }
     RunRequest request = result.request();
     Optional<RunStatus> delivery = findFinalRun(state, result);
     Optional<long[]> metered = delivery.map(run -> selectTotal(run, node));
     int meteredCount = Math.toIntExact(metered.map(Aggregate::getMovedCount).orElse(0L));
-    Optional<long[]> baseline = new Baselines(state).createBaseline(result).findWatts(nodeId);
+    var baselines = new Baselines(state, access);
+    Optional<long[]> baseline =
+        (nodeId == null ? baselines.createTotalBaseline(result) : baselines.createBaseline(result))
+            .findWatts(nodeId);
     Optional<long[]> actual = metered.filter(total -> meteredCount > 0);
     long[] planned = selectTotal(result, node);
     List<Slot> slots =

@@ -45,7 +45,10 @@ public record SavingsView(
   static SavingsView create(LedgerState state, LocalDate from, LocalDate to) {
     List<Day> days =
         listResults(state, from, to).stream()
-            .map(run -> createDay(run, new Baselines(state, NodeAccess.READER).createTotalBaseline(run)))
+            .map(
+                run ->
+                    createDay(
+                        run, new Baselines(state, NodeAccess.READER).createTotalBaseline(run)))
             .toList();
     return new SavingsView(
         from,
