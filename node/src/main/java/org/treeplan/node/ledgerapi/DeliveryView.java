@@ -123,11 +123,11 @@ public record DeliveryView(
             slots));
   }
 
-  /** Returns the delivery runs that continue {@code result}, oldest first. */
+  /** Returns the delivery runs that continue the date's {@code result}, oldest first. */
   static List<RunStatus> listRuns(LedgerState state, RunStatus result) {
     String date = result.request().date();
     return state.listDeliveryRuns(date, date).stream()
-        .filter(run -> state.getRunId(run.request().getFirstRun(0)).equals(result.id()))
+        .filter(run -> run.number() > result.number())
         .toList();
   }
 
