@@ -30,9 +30,10 @@ public final class RunClient {
     return api.sendJson("GET", getRunPath(id), null, RunView.class);
   }
 
-  /** Returns the runs for the delivery day {@code date}, newest first. */
+  /** Returns the runs for {@code date}, newest first, without replaced rolling amendments. */
   public List<RunView> listRuns(LocalDate date) throws IOException, InterruptedException {
-    return api.sendJson("GET", "/v1/runs?date=" + date, null, RunView.Listing.class).runs();
+    return api.sendJson("GET", "/v1/runs?rolling=current&date=" + date, null, RunView.Listing.class)
+        .runs();
   }
 
   public List<RunView> listCurrentRuns() throws IOException, InterruptedException {

@@ -6,15 +6,21 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.cli.grid.GridText;
 import org.treeplan.cli.solve.ResultSummary;
+import org.treeplan.node.ledgerapi.AssessmentView;
 import org.treeplan.node.ledgerapi.LoadChange;
+import org.treeplan.node.ledgerapi.OpenRunBody;
 import org.treeplan.node.ledgerapi.RunView;
 
 /** Prints one run and its warnings, for {@code status} and {@code run --wait}. */
 record RunPrinter(StatusPrinter printer) {
   void printRun(RunView run) {
     printer.printRow("Run", run.id() + "  " + run.state());
+    printTerms(run);
     if (run.isAbandoned()) {
       printer.printRow("", StatusPrinter.describeAbandonedRun(run));
+      if (run.assessment() != null) {
+        printAssessment(run.assessment());
+      }
     } else {
       printSettings(run);
       printParticipation(run);
@@ -24,6 +30,53 @@ record RunPrinter(StatusPrinter printer) {
       }
     }
     new HealthPrinter(printer).printRunWarnings(run);
+  }
+
+  private void printTerms(RunView run) {
+    if (run.openedBy() != null) {
+      printer.printRow(
+          "Opened by",
+          run.openedBy()
+              + (run.dryRun() ? ", as a dry run" : "")
+              + (run.onlyIfMet() ? ", only if every limit is met" : "")
+              + (run.rolling() ? ", as a rolling amendment" : ""));
+    }
+    OpenRunBody.Reduction asked = run.reduce();
+    if (asked != null) {
+      printFormatted(
+          "Asked",
+          "%,d W less%s from %s to %s on %s",
+          asked.watts(),
+          asked.nodeId() == null ? "" : " at node " + asked.nodeId(),
+          asked.from(),
+          asked.to(),
+          run.date());
+    }
+  }
+
+  private void printAssessment(AssessmentView figures) {
+    printer.printRow(
+        "Limits",
+        (figures.meetsLimits() ? "can be met" : "not met")
+            + describeWaitingHomes(figures.waitingCount()));
+    for (AssessmentView.UnmetLimit limit : figures.unmetLimits()) {
+      printFormatted(
+          limit.infeasible() ? "Infeasible" : "Not met",
+          "the limit of %s, by about %,d W",
+          limit.nodeId() == null ? "the total" : "node " + limit.nodeId(),
+          limit.shortfallWatts());
+    }
+    if (figures.minReductionWatts() != null) {
+      printFormatted(
+          "Reduction",
+          "at least %,d W in every slot, and %,d W on average",
+          figures.minReductionWatts(),
+          figures.meanReductionWatts());
+    }
+    printFormatted("Rebound", "at most %,d W more in another slot", figures.reboundWatts());
+    printFormatted(
+        "Peak", "about %,d W (%,d W before)", figures.peakWatts(), figures.peakBeforeWatts());
+    printFormatted("Homes moved", "at most %,d", figures.movedCount());
   }
 
   private void printSettings(RunView run) {
@@ -73,6 +126,9 @@ record RunPrinter(StatusPrinter printer) {
         tree.offlineCount(),
         run.isFinal() ? "at the end" : "now",
         run.waitingCount());
+    if (run.revisedCount() > 0 && run.replacedBy() == null) {
+      printer.printRow("Revised", formatHomes(run.revisedCount()) + " more waiting since the end");
+    }
     if (tree.rootAgentId() != null) {
       printFormatted(
           "Tree",

@@ -1,6 +1,7 @@
 package org.treeplan.cli.command;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.time.LocalDate;
 import java.time.LocalTime;
 import java.util.Objects;
@@ -48,6 +49,12 @@ public final class ScheduleCommand {
               defaultValue = "15:00",
               description = "The run is final by this time (default: ${DEFAULT-VALUE}).")
           LocalTime cutoff,
+      @Option(
+              names = "--amend-every",
+              paramLabel = "DURATION",
+              description =
+                  "This often, as in PT15M, amend the results of today and tomorrow if enough homes wait or a limit is exceeded (default: never).")
+          @Nullable Duration amendEvery,
       @Mixin RunSettingsOptions settings,
       @Mixin ClientOptions client)
       throws IOException, InterruptedException {
@@ -58,7 +65,9 @@ public final class ScheduleCommand {
     DailySchedule.Occurrence next =
         Objects.requireNonNull(
             printResponse(
-                    client, "PUT", new DailySchedule(openAt, startAt, gateClosure, cutoff, options))
+                    client,
+                    "PUT",
+                    new DailySchedule(openAt, startAt, gateClosure, cutoff, options, amendEvery))
                 .nextRun());
     new RunClient(client.createClient())
         .listRuns(next.date()).stream()

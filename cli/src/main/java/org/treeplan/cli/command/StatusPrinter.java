@@ -40,6 +40,10 @@ final class StatusPrinter {
         "opens %s, starts %s, cutoff %s (%s)"
             .formatted(schedule.openAt(), schedule.startAt(), schedule.cutoff(), view.timeZone()));
     printRow("Gate closure", String.valueOf(next.gateClosure().toLocalTime()));
+    if (schedule.amendEvery() != null) {
+      printRow(
+          "Amends every", schedule.amendEvery() + ", if enough homes wait or a limit is exceeded");
+    }
     if (schedule.options() != null) {
       printOptions(schedule.options());
     }
@@ -67,6 +71,10 @@ final class StatusPrinter {
   }
 
   static String describeAbandonedRun(RunView run) {
+    if (run.isDiscarded()) {
+      return "run %s %s, and has changed nothing"
+          .formatted(run.id(), run.dryRun() ? "was a dry run" : "did not meet its limits");
+    }
     if (run.isCancelled()) {
       return "run %s was cancelled, and the homes keep the earlier result; amend it with %s"
           .formatted(run.id(), Warning.formatRepeatCommand(run.date().toString()));

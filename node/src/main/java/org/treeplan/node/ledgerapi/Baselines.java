@@ -1,6 +1,7 @@
 package org.treeplan.node.ledgerapi;
 
 import java.time.LocalDate;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -8,9 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.treeplan.core.grid.Grid;
 import org.treeplan.core.grid.SlotLimits;
 import org.treeplan.core.plan.Aggregate;
@@ -89,7 +88,7 @@ record Baselines(LedgerState state, NodeAccess access) {
   /** Returns the previous day's result as of round 0 of {@code run}, if its moves reach it. */
   private Optional<RunStatus> findPreviousResult(RunStatus run) {
     return state.listRuns(LocalDate.parse(run.request().date()).minusDays(1).toString()).stream()
-        .filter(other -> other.phase() == RunPhase.FINAL)
+        .filter(other -> other.phase() == RunPhase.FINAL && !isRolling(other))
         .filter(other -> other.finalizedAtMillis() <= run.startedAtMillis())
         .reduce((older, newer) -> newer)
         .filter(other -> run.joinedCount() > 0 && other.request().includesLookahead())
@@ -98,15 +97,21 @@ record Baselines(LedgerState state, NodeAccess access) {
 
   /** Returns {@code result} and the runs that it has amended, newest first. */
   private List<RunStatus> listAmendedRuns(RunStatus result) {
-    Map<String, RunStatus> runsById =
-        state.listRuns(result.request().date()).stream()
-            .collect(Collectors.toMap(RunStatus::id, run -> run));
-    return Stream.iterate(
-            Optional.of(result),
-            Optional::isPresent,
-            run -> run.orElseThrow().request().findBase().map(state::getRunId).map(runsById::get))
-        .map(Optional::orElseThrow)
-        .toList();
+    List<RunStatus> runs = new ArrayList<>();
+    for (RunStatus run : state.listRuns(result.request().date())) {
+      if (run.phase() == RunPhase.FINAL && run.number() <= result.number() && !isRolling(run)) {
+        if (run.request().findBase().isEmpty()) {
+          runs.clear();
+        }
+        runs.add(0, run);
+      }
+    }
+    return runs;
+  }
+
+  /** A rolling amendment moves little, and no baseline may change when retention deletes it. */
+  private static boolean isRolling(RunStatus run) {
+    return run.request().terms().isRolling();
   }
 
   /** {@code runs} are those of {@link #listAmendedRuns}. */

@@ -23,7 +23,8 @@ final class CurrentRuns {
                 run.phase().isActive()
                     || run.number() == runs.get(runs.size() - 1).number()
                     || (now.isBefore(getDayEnd(run.request()))
-                        && state.findReplacement(run.id()).isEmpty()))
+                        && state.findReplacement(run.id()).isEmpty()
+                        && !(run.request().terms().isConditional() && state.isCancelled(run.id()))))
         .sorted(Comparator.comparing(run -> run.request().date()))
         .map(run -> RunViews.createRunView(run, state, access))
         .toList();

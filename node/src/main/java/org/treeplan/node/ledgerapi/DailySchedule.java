@@ -19,13 +19,18 @@ import org.treeplan.node.http.Json;
  * first occurrence.
  *
  * @param gateClosure null for the middle between {@code startAt} and {@code cutoff}
+ * @param amendEvery the interval of {@link RollingAmendments}, or null for none
  */
 public record DailySchedule(
     LocalTime openAt,
     LocalTime startAt,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable LocalTime gateClosure,
     LocalTime cutoff,
-    @Nullable RunOptions options) {
+    @Nullable RunOptions options,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Duration amendEvery) {
+  private static final Duration MIN_AMENDMENT_INTERVAL = Duration.ofMinutes(1);
+  private static final Duration MAX_AMENDMENT_INTERVAL = Duration.ofDays(1);
+
   /** The instants of the run for the delivery day {@code date}. */
   public record Occurrence(
       LocalDate date,
@@ -66,12 +71,19 @@ public record DailySchedule(
           "gate_closure is %s, expected a time from start_at %s and before cutoff %s"
               .formatted(gateClosure, startAt, cutoff));
     }
+    if (amendEvery != null
+        && (amendEvery.compareTo(MIN_AMENDMENT_INTERVAL) < 0
+            || amendEvery.compareTo(MAX_AMENDMENT_INTERVAL) > 0)) {
+      throw new IllegalArgumentException(
+          "amend_every is %s, expected %s to %s"
+              .formatted(amendEvery, MIN_AMENDMENT_INTERVAL, MAX_AMENDMENT_INTERVAL));
+    }
   }
 
   /** Creates a schedule with the default gate closure. */
   public DailySchedule(
       LocalTime openAt, LocalTime startAt, LocalTime cutoff, @Nullable RunOptions options) {
-    this(openAt, startAt, null, cutoff, options);
+    this(openAt, startAt, null, cutoff, options, null);
   }
 
   /** Returns a copy of the options. */

@@ -99,6 +99,11 @@ public final class LedgerAccess {
         .isPresent();
   }
 
+  static String getCallerName(Context context, LedgerState state) {
+    return Requests.requirePrincipal(findCredential(state, Requests.getBearerToken(context)))
+        .name();
+  }
+
   static Optional<ApiCredential> findCredential(LedgerState state, String token) {
     return state.readRegistry(registry -> registry.getCredentials().findByToken(token));
   }

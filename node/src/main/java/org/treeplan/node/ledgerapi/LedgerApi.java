@@ -40,6 +40,7 @@ public final class LedgerApi implements HttpApi, Closeable {
   private final RunRoutes runRoutes;
   private final EnrollmentRoutes enrollmentRoutes;
   private final RunScheduler scheduler;
+  private final RollingAmendments rollingAmendments;
   private final ErasureScheduler erasureScheduler;
   private final RunLogger runLogger;
   private final LedgerMetrics metrics;
@@ -66,6 +67,7 @@ public final class LedgerApi implements HttpApi, Closeable {
     this.runRoutes = new RunRoutes(ledger, cluster, clock);
     this.enrollmentRoutes = new EnrollmentRoutes(ledger, cluster, authority, clock);
     this.scheduler = new RunScheduler(ledger, cluster, clock);
+    this.rollingAmendments = new RollingAmendments(ledger, cluster, clock);
     this.erasureScheduler =
         new ErasureScheduler(ledger, replicaIndex, cluster.listReplicaRecords());
     this.runLogger = new RunLogger(clock.instant());
@@ -149,8 +151,13 @@ public final class LedgerApi implements HttpApi, Closeable {
         erasureScheduler.eraseIfDue(clock.instant());
       }
       if (ledger.isLeader()) {
-        scheduler.openDueRun();
-        new DeliveryScheduler(ledger, cluster.timeZone(), clock).openDueRun();
+        try {
+          scheduler.openDueRun();
+        } finally {
+          // A refused daily run must not stop the others.
+          rollingAmendments.openDueRuns();
+          new DeliveryScheduler(ledger, cluster.timeZone(), clock).openDueRun();
+        }
       }
       lastScheduleError = "";
     } catch (RuntimeException e) {

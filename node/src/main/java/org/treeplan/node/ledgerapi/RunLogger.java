@@ -49,6 +49,7 @@ final class RunLogger {
 
   private static void logState(RunView run) {
     if (run.isAbandoned()) {
+      LOG.info("Run {} is {}", run.id(), run.state());
       run.warnings()
           .forEach(
               warning ->
@@ -57,11 +58,12 @@ final class RunLogger {
     }
     if (run.latestRound() == null) {
       LOG.info(
-          "Run {} is open to {} homes; it starts by {} and its cutoff is {}",
+          "Run {} is open to {} homes; it starts by {} and its cutoff is {}; opened by {}",
           run.id(),
           run.agentCount(),
           run.startAt(),
-          run.cutoff());
+          run.cutoff(),
+          run.openedBy());
       return;
     }
     LOG.info(

@@ -23,9 +23,11 @@ import org.treeplan.node.http.Json;
 import org.treeplan.protocol.ledger.LedgerState;
 import org.treeplan.protocol.run.Amendment;
 import org.treeplan.protocol.run.JoinPeriod;
+import org.treeplan.protocol.run.NodeCap;
 import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunStatus;
+import org.treeplan.protocol.run.RunTerms;
 import org.treeplan.protocol.runtime.RefusedException;
 import org.treeplan.protocol.runtime.RefusedException.Reason;
 
@@ -47,8 +49,16 @@ final class RunRequests {
 
   /** Throws an {@code INVALID} refusal that names the field of {@code body} that is wrong. */
   static RunRequest createRequest(
-      LedgerState state, OpenRunBody body, long nonce, ClusterConfig cluster, Instant now) {
-    RunRequest request = refuseInvalid(() -> convertBody(body, nonce, cluster, now));
+      LedgerState state,
+      OpenRunBody body,
+      long nonce,
+      ClusterConfig cluster,
+      Instant now,
+      RunTerms terms) {
+    RunRequest converted = refuseInvalid(() -> convertBody(body, nonce, cluster, now));
+    RunRequest request =
+        converted.withTerms(
+            terms.withCaps(Optional.empty(), listInheritedCaps(state, body, converted)));
     if (body.gateClosure != null) {
       return request.withGateClosure(body.gateClosure.toInstant().toEpochMilli());
     }
@@ -56,6 +66,19 @@ final class RunRequests {
     return request.finalizeWhenConverged() || state.isAmendment(request)
         ? request.withGateClosure(request.startAtMillis())
         : request.withGateDelay(Math.min(windowMillis / 2, MAX_DEFAULT_GATE_DELAY_MILLIS));
+  }
+
+  /** Like the limits on the total, the caps of nodes stay in force until they are lifted. */
+  private static List<NodeCap> listInheritedCaps(
+      LedgerState state, OpenRunBody body, RunRequest request) {
+    return state.listRuns(request.date()).stream()
+        .filter(run -> request.amendment().isPresent() && !Boolean.TRUE.equals(body.noLimits))
+        .filter(run -> run.phase() == RunPhase.FINAL)
+        .reduce((older, newer) -> newer)
+        .stream()
+        .flatMap(result -> result.request().terms().nodeCaps().stream())
+        .filter(cap -> cap.getEndSlot() > request.getFrozenSlotCount())
+        .toList();
   }
 
   /** Returns {@code request} with other inputs, or empty if {@code change} changes nothing. */
@@ -67,14 +90,7 @@ final class RunRequests {
     Objective objective =
         inputs.createObjective(previous.weights()).withFrozenSlotCount(previous.frozenSlotCount());
 
-    RunRequest reopened = JoinPeriod.prepareReopening(request, now);
-    RunRequest delayed =
-        reopened.withSearch(request.search().withObjective(objective), reopened.startAtMillis());
-    RunRequest revised =
-        request
-            .lookahead()
-            .map(lookahead -> delayed.withLookahead(lookahead.slotCount(), objective))
-            .orElse(delayed);
+    RunRequest revised = JoinPeriod.prepareReopening(request, now).withObjective(objective);
     DailyInputs revisedInputs =
         DailyInputs.of(revised.withLookaheadIncluded(true).search().objective());
     return Json.format(revisedInputs).equals(Json.format(DailyInputs.of(previous)))
@@ -101,7 +117,11 @@ final class RunRequests {
     String date = body.date.toString();
     Optional<RunStatus> abandoned =
         state.listRuns(date).stream()
-            .filter(run -> run.phase() == RunPhase.FINAL || run.request().findBase().isPresent())
+            .filter(
+                run ->
+                    run.phase() == RunPhase.FINAL
+                        || (run.request().findBase().isPresent()
+                            && !run.request().terms().isConditional()))
             .reduce((older, newer) -> newer)
             .filter(unused -> state.listResults(List.of(date)).isEmpty());
     return findCompatibleRequest(abandoned.stream(), body, cluster)
@@ -112,6 +132,7 @@ final class RunRequests {
   static boolean areInputsUnused(
       LedgerState state, LocalDate date, DailyInputs inputs, Instant now) {
     return state.listRuns(date.toString()).stream()
+        .filter(run -> run.phase() == RunPhase.FINAL || !run.request().terms().isConditional())
         .noneMatch(run -> hasInputs(run.request(), inputs, now));
   }
 

@@ -2,10 +2,10 @@ package org.treeplan.node.ledgerapi;
 
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
-import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -20,7 +20,6 @@ import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.registry.ApiCredential.Role;
 import org.treeplan.protocol.run.Round;
 import org.treeplan.protocol.run.RunPhase;
-import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunStatus;
 import org.treeplan.protocol.runtime.RefusedException;
 import org.treeplan.protocol.runtime.RefusedException.Reason;
@@ -70,7 +69,10 @@ final class RunRoutes {
                     List.of(),
                     RunRequests.findRun(state, nonce).isPresent()
                         ? List.of()
-                        : List.of(createRequest(state, body, nonce))))
+                        : List.of(
+                            new RequestFactory(state, cluster, clock.instant())
+                                .createRequest(
+                                    body, nonce, LedgerAccess.getCallerName(context, state)))))
         .thenCompose(
             done ->
                 ledger.read(
@@ -79,42 +81,13 @@ final class RunRoutes {
                             RunRequests.findRun(state, nonce).orElseThrow().id())));
   }
 
-  /**
-   * The fields of {@code body} override the inputs that are stored for its date, and those the
-   * schedule. An amendment defaults to the settings of the result that it amends.
-   */
-  private RunRequest createRequest(LedgerState state, OpenRunBody body, long nonce) {
-    OpenRunBody completed = Json.MAPPER.convertValue(body, OpenRunBody.class);
-    Instant now = clock.instant();
-    Optional<RunRequest> base = RunRequests.findAmendedRequest(state, body, cluster, now);
-    Optional<RunRequest> abandoned = RunRequests.findAbandonedRequest(state, body, cluster, now);
-    if (base.isPresent()) {
-      completed.inheritSettings(base.get());
-    } else if (body.date != null && abandoned.isPresent()) {
-      // The abandoned run may have replaced inputs that an earlier run has used.
-      for (DailyInputs part : StoredSettings.getInputs(state, body.date).splitInputs()) {
-        if (RunRequests.areInputsUnused(state, body.date, part, now)) {
-          completed.applyDefaults(part);
-        }
-      }
-      completed.setImpliedCost();
-      completed.inheritSettings(abandoned.get());
-    } else if (body.date != null) {
-      completed.applyDefaults(StoredSettings.getInputs(state, body.date));
-      Optional<DailySchedule> schedule = StoredSettings.findSchedule(state);
-      if (schedule.isPresent()) {
-        completed = RunRequests.applySchedule(completed, schedule.get(), cluster, now);
-      }
-    }
-    if (Boolean.TRUE.equals(body.noLimits)) {
-      completed.lowerLimitWatts = body.lowerLimitWatts;
-      completed.upperLimitWatts = body.upperLimitWatts;
-    }
-    return RunRequests.createRequest(state, completed, nonce, cluster, now);
-  }
-
   private void listRuns(Context context) {
     int limit = Requests.parseQueryInt(context, "limit", Integer.MAX_VALUE);
+    String rolling = Objects.requireNonNullElse(context.queryParam("rolling"), "all");
+    Reason.INVALID.require(
+        List.of("all", "current").contains(rolling),
+        "rolling is %s, expected all or current",
+        rolling);
     Optional<String> date =
         Optional.ofNullable(context.queryParam("date"))
             .map(text -> Requests.parseDate("date", text).toString());
@@ -123,14 +96,28 @@ final class RunRoutes {
         access.readState(
             context,
             Role.GRID,
-            state -> createListing(state, date, limit, NodeAccess.forCaller(context, state))));
+            state ->
+                createListing(
+                    state,
+                    date,
+                    rolling.equals("all"),
+                    limit,
+                    NodeAccess.forCaller(context, state))));
   }
 
   private static RunView.Listing createListing(
-      LedgerState state, Optional<String> date, int limit, NodeAccess nodeAccess) {
+      LedgerState state,
+      Optional<String> date,
+      boolean includesReplacedRolling,
+      int limit,
+      NodeAccess nodeAccess) {
     return new RunView.Listing(
-        state.listRuns().stream()
-            .filter(run -> date.isEmpty() || date.get().equals(run.request().date()))
+        date.map(state::listRuns).orElseGet(state::listRuns).stream()
+            .filter(
+                run ->
+                    includesReplacedRolling
+                        || !run.request().terms().isRolling()
+                        || state.findReplacement(run.id()).isEmpty())
             .sorted(Comparator.comparingInt(RunStatus::number).reversed())
             .limit(limit)
             .map(run -> RunViews.createRunView(run, state, nodeAccess))

@@ -18,6 +18,7 @@ import org.treeplan.protocol.run.JoinPeriod;
 import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunStatus;
+import org.treeplan.protocol.run.RunTerms;
 import org.treeplan.protocol.runtime.RefusedException;
 
 /**
@@ -130,7 +131,14 @@ final class RunScheduler {
                 JoinPeriod.computeJoinDeadline(now, body.cutoff.toInstant()))
             .atOffset(ZoneOffset.UTC);
     RunRequest request =
-        RunRequests.createRequest(state, body, deriveNonce(date), cluster, openAt).withFixedStart();
+        RunRequests.createRequest(
+                state,
+                body,
+                deriveNonce(date),
+                cluster,
+                openAt,
+                RunTerms.create(RunTerms.Condition.ALWAYS, RunTerms.SCHEDULE))
+            .withFixedStart();
     return schedule.gateClosure() == null && state.isAmendment(request)
         ? request
         : request.withGateClosure(occurrence.gateClosure().toInstant().toEpochMilli());

@@ -16,7 +16,11 @@ import org.treeplan.protocol.run.TreeSettings;
 /**
  * A run and the summary of its latest committed round, as JSON.
  *
- * @param state {@code joining}, {@code optimizing}, {@code final} or {@code abandoned}
+ * @param state {@code joining}, {@code optimizing}, {@code final}, {@code abandoned}, or {@code
+ *     discarded} for a dry run or an unmet {@code onlyIfMet} that has ended
+ * @param openedBy a credential's name or {@code (schedule)}; null for a run of an earlier release
+ * @param assessment of a dry run or an {@code onlyIfMet}, once its search has stopped
+ * @param revisedCount the homes that have begun to wait since the run became final
  * @param amends the id of the run whose result this one starts from
  * @param amendedLoad the latest round against the result of {@code amends}, over the whole horizon
  * @param frozenSlotCount the first slots, which the run does not change and leaves out of its cost,
@@ -48,6 +52,12 @@ public record RunView(
     String id,
     int revision,
     String state,
+    @Nullable String openedBy,
+    boolean dryRun,
+    boolean onlyIfMet,
+    boolean rolling,
+    OpenRunBody.@Nullable Reduction reduce,
+    @Nullable AssessmentView assessment,
     LocalDate date,
     ZoneId timeZone,
     OffsetDateTime dayStart,
@@ -69,6 +79,7 @@ public record RunView(
     int joinedCount,
     int waitingCount,
     int offsetCount,
+    int revisedCount,
     @Nullable Integer latestRound,
     @Nullable Long baselinePeakWatts,
     @Nullable Long peakBeforeWatts,
@@ -138,19 +149,29 @@ public record RunView(
     return state.equals("final");
   }
 
+  /** Returns whether this is a dry run or an unmet {@code onlyIfMet} that has ended. */
+  @JsonIgnore
+  public boolean isDiscarded() {
+    return state.equals("discarded");
+  }
+
+  /** Returns whether this run has ended without a round. */
   @JsonIgnore
   public boolean isAbandoned() {
-    return state.equals("abandoned");
+    return state.equals("abandoned") || isDiscarded();
   }
 
   /** Returns whether this run is abandoned, but leaves the earlier result of its date in force. */
   @JsonIgnore
   public boolean isCancelled() {
-    return hasWarning(RunWarnings.CANCELLED_CODE);
+    return isDiscarded() || hasWarning(RunWarnings.CANCELLED_CODE);
   }
 
   /** Only the warning covers a node that has gained or lost homes. */
   public boolean meetsLimits() {
+    if (isDiscarded()) {
+      return dryRun && assessment != null && assessment.meetsLimits();
+    }
     return limitViolations.isEmpty()
         && nodes.stream().noneMatch(NodeView::exceeded)
         && !hasWarning(GridWarnings.NOT_MET);

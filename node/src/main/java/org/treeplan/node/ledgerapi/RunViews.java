@@ -23,10 +23,12 @@ import org.treeplan.protocol.attendance.AgentStatus;
 import org.treeplan.protocol.attendance.RunAttendance;
 import org.treeplan.protocol.ledger.LedgerState;
 import org.treeplan.protocol.registry.Registry;
+import org.treeplan.protocol.run.Assessment;
 import org.treeplan.protocol.run.Round;
 import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunStatus;
+import org.treeplan.protocol.run.RunTerms;
 import org.treeplan.protocol.run.TreeHealth;
 
 /** Converts the ledger's runs and rounds to their JSON types. */
@@ -107,14 +109,28 @@ final class RunViews {
             : new int[run.runGrid().grid().getZoneCount()];
     int offsetCount = Arrays.stream(zoneWaitingCounts).sum();
     List<NodeView> nodes = NodeView.listNodes(run, zoneWaitingCounts, access);
-    Optional<RunStatus> amended =
-        request.findBase().map(base -> state.getRun(state.getRunId(base)));
+    Optional<RunStatus> amended = state.findBase(run);
+    RunTerms terms = request.terms();
+    boolean isCancelled = state.isCancelled(run.id());
+    Optional<Assessment> assessment = state.findAssessment(run.id());
     Optional<BaselineView> defaults =
         latest.map(round -> new Baselines(state, access).createTotalBaseline(run));
     return new RunView(
         run.id(),
         state.computeRunRevision(run.id()),
-        run.phase().name().toLowerCase(Locale.ROOT),
+        isCancelled && terms.isConditional()
+            ? "discarded"
+            : run.phase().name().toLowerCase(Locale.ROOT),
+        terms.openedBy().isEmpty() ? null : terms.openedBy(),
+        terms.isDryRun(),
+        terms.condition() == RunTerms.Condition.LIMITS_MET,
+        terms.isRolling(),
+        terms
+            .reduction()
+            .filter(asked -> asked.nodeId().stream().allMatch(access::canList))
+            .map(asked -> describeReduction(request, asked))
+            .orElse(null),
+        assessment.flatMap(figures -> AssessmentView.create(run, figures, access)).orElse(null),
         LocalDate.parse(request.date()),
         zone,
         toDateTime(request.dayStartMillis(), zone),
@@ -138,6 +154,7 @@ final class RunViews {
         run.joinedCount(),
         run.waitingCount(),
         offsetCount,
+        Arrays.stream(state.countRevisedAgents(run.id())).sum(),
         latest.map(Round::number).orElse(null),
         baselinePeak,
         defaults.map(BaselineView::peakWatts).orElse(null),
@@ -157,7 +174,10 @@ final class RunViews {
         latest.flatMap(round -> findBoundWaitingCount(run, round)).orElse(null),
         request.findBase().isPresent()
             ? null
-            : computeGap(computeCost(request, baseline), computeCost(request, latest), bound),
+            : computeGap(
+                assessment.map(Assessment::peakBeforeWatts).orElse(computeCost(request, baseline)),
+                computeCost(request, latest),
+                bound),
         violations,
         run.findStopReport()
             .map(report -> report.reason().name().toLowerCase(Locale.ROOT))
@@ -169,8 +189,8 @@ final class RunViews {
         listLimits(limits.upperWatts()),
         replacement.orElse(null),
         countStatuses(attendance),
-        state.isCancelled(run.id())
-            ? List.of(RunWarnings.createCancellation(run))
+        isCancelled
+            ? RunWarnings.listCancellations(run, assessment)
             : RunWarnings.listWarnings(
                 run,
                 attendance,
@@ -186,6 +206,16 @@ final class RunViews {
         run.runGrid().coverage().foreignHomeCount(),
         access.filterNodeIds(run.runGrid().omittedNodeIds()),
         access.filterNodeIds(run.runGrid().listUncheckedNodeIds()));
+  }
+
+  private static OpenRunBody.Reduction describeReduction(
+      RunRequest request, RunTerms.Reduction reduction) {
+    ZoneId zone = ZoneId.of(request.timeZone());
+    return new OpenRunBody.Reduction(
+        reduction.watts(),
+        toDateTime(request.getSlotStartMillis(reduction.firstSlot()), zone).toLocalTime(),
+        toDateTime(request.getSlotStartMillis(reduction.endSlot()), zone).toLocalTime(),
+        reduction.nodeId().orElse(null));
   }
 
   /** The baseline ends at midnight, so round 0 stands for the default plans in the lookahead. */

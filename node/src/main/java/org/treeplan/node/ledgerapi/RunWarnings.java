@@ -13,8 +13,10 @@ import org.treeplan.core.cost.Limits;
 import org.treeplan.protocol.attendance.AgentCondition;
 import org.treeplan.protocol.attendance.AgentStatus;
 import org.treeplan.protocol.attendance.RunAttendance;
+import org.treeplan.protocol.run.Assessment;
 import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.run.RunStatus;
+import org.treeplan.protocol.run.RunTerms;
 
 /** Finds what is wrong with a run, and the operator's next step. The most severe comes first. */
 final class RunWarnings {
@@ -69,7 +71,30 @@ final class RunWarnings {
     return finder.warnings;
   }
 
-  static Warning createCancellation(RunStatus run) {
+  static List<Warning> listCancellations(RunStatus run, Optional<Assessment> assessment) {
+    RunTerms terms = run.request().terms();
+    if (!terms.isConditional()) {
+      return List.of(createCancellation(run));
+    }
+    if (assessment.filter(figures -> terms.isDryRun() || !figures.meetsLimits()).isEmpty()) {
+      return List.of(
+          new Warning(
+              "no_assessment",
+              "This run ended before its search did, and has changed nothing.",
+              "Check that the homes are online with plans, and repeat it with a later cutoff.",
+              null));
+    }
+    return terms.isDryRun()
+        ? List.of()
+        : List.of(
+            new Warning(
+                "condition_not_met",
+                "This run did not meet every limit, and has changed nothing.",
+                "Ask for less, or omit --only-if-met to get as near as possible.",
+                null));
+  }
+
+  private static Warning createCancellation(RunStatus run) {
     return new Warning(
         CANCELLED_CODE,
         "This fresh run was cancelled before its first round, by a run for the next day or because no plans were counted by its cutoff.",

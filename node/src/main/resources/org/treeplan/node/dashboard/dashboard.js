@@ -51,9 +51,10 @@ async function fetchReferences(run) {
 
 async function fetchOverview() {
   const [{ runs }, { runs: currentRuns }, schedule, { versions }] = await Promise.all(
-    [`runs?limit=${session.runLimit}`, "current-runs", "schedule", "versions"].map(fetchJson));
+    [`runs?limit=${session.runLimit}&rolling=${session.showsRolling ? "all" : "current"}`, "current-runs", "schedule", "versions"].map(fetchJson));
   const selectedId = location.hash.slice(1);
-  const run = selectedId ? await fetchJson(getRunPath(selectedId)) : runs[0];
+  const newest = runs.find((other) => !other.dry_run && other.state !== "discarded") ?? runs[0];
+  const run = selectedId ? await fetchJson(getRunPath(selectedId)) : newest;
   const [rounds, references] = await Promise.all([fetchRounds(run), fetchReferences(run)]);
   return { runs, currentRuns, schedule, versions, run, rounds, references };
 }
@@ -69,7 +70,7 @@ function renderOverview({ runs, currentRuns, schedule, versions, run, rounds, re
     renderCurrentRuns(currentRuns, run);
     renderRun(run, rounds, createLiveDisplay(run, references));
     renderHealth(run);
-    renderHistory(runs, run, session.runLimit);
+    renderHistory(runs, run, session);
     refreshHomes();
     refreshSavings();
     refreshDelivery();
@@ -84,6 +85,7 @@ function createLiveDisplay(run, references) {
   const subtitle = [
     `Run ${run.id}`,
     run.amends && `amendment of ${run.amends}`,
+    run.opened_by && `opened by ${run.opened_by}`,
     run.frozen_slot_count > 0 && `frozen until ${formatSlot(run.frozen_slot_count)}`,
     run.gate_closure && run.gate_closure !== run.start_at && `gate closure ${formatClockTime(Date.parse(run.gate_closure), run.time_zone)}`,
     `minimizes ${run.cost}`,
@@ -167,6 +169,10 @@ const ACTIONS = {
   signOut: () => signOut(""),
   showMoreRuns: () => {
     session.runLimit *= 2;
+    pollLedger();
+  },
+  toggleRolling: () => {
+    session.showsRolling = !session.showsRolling;
     pollLedger();
   },
   showHomes,

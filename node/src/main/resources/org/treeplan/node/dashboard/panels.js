@@ -20,6 +20,7 @@ function renderHealth(run) {
     ["Joined", formatNumber(run.joined_count)],
     ["Joined, but offline", formatNumber(tree.offline_count)],
     ["Waiting", formatNumber(run.offset_count)],
+    ...(run.revised_count > 0 ? [["Waiting since then", formatNumber(run.revised_count)]] : []),
     ["At the standard profile", formatNumber(run.agent_count - run.joined_count)],
   ]);
   renderRows("tree", tree.root_agent_id === null ? [["No report from a root"]] : [
@@ -37,6 +38,7 @@ function renderSchedule({ schedule, next_run: next, time_zone: timeZone, problem
     ["Starts", formatTime(next.start_at, timeZone)],
     ["Gate closure", formatTime(next.gate_closure, timeZone)],
     ["Cutoff", formatTime(next.cutoff, timeZone)],
+    ...(schedule.amend_every ? [["Amends every", schedule.amend_every.replace("PT", "").toLowerCase().replace("h", " h ").replace("m", " min ").replace("s", " s")]] : []),
     ...(schedule.options?.burden_weight ? [["Burden weight", String(schedule.options.burden_weight)]] : []),
     ...(problem ? [["Cannot open", problem]] : []),
   ] : [["Not set", createElement("code", {}, "treeplan schedule set")]]);
@@ -53,16 +55,19 @@ function renderCurrentRuns(runs, selected) {
     createElement("span", {}, createRunLink(run, selected), " ", ...createRunBadges(run)))]);
 }
 
-function renderHistory(runs, selected, runLimit) {
+function renderHistory(runs, selected, { runLimit, showsRolling }) {
   renderRows("runs", runs.map((run) => [
     createRunLink(run, selected),
     createElement("span", {}, ...createRunBadges(run)),
-    `${formatNumber(run.joined_count)} of ${formatNumber(run.agent_count)}`,
+    run.state === "discarded" ? MISSING : `${formatNumber(run.joined_count)} of ${formatNumber(run.agent_count)}`,
     formatPower(run.peak_before_watts),
     formatPower(run.peak_watts),
     formatSavedShare(run.peak_before_watts, run.peak_watts),
     formatPercent(run.certified_gap, 2),
+    run.opened_by ?? MISSING,
   ]));
+  getElement("rolling-runs").hidden = !runs.some((run) => run.rolling);
+  updateChildren("rolling-runs", [`${showsRolling ? "Hide" : "Show"} replaced rolling amendments`]);
   getElement("more-runs").hidden = runs.length < runLimit;
 }
 

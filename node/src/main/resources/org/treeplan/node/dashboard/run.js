@@ -102,16 +102,39 @@ function describeLookahead(run, { baseline, formatPower }) {
 }
 
 /** Returns what an amendment means for the run that it amends. */
-function listAmendmentNotes({ amends, state, lifted_limit_slots: slots }, { formatSlot }) {
+function listAmendmentNotes({ amends, state, lifted_limit_slots: slots, reduce, dry_run: isDryRun }, { formatSlot, formatPower }) {
   const isUnfinished = ["joining", "optimizing"].includes(state);
   return [
-    amends && isUnfinished && `Homes and exports follow run ${amends} until this amendment is final.`,
+    reduce && `Asked for ${formatPower(reduce.watts)} less${reduce.node_id ? ` at node ${reduce.node_id}` : ""}`
+      + ` from ${reduce.from.slice(0, 5)} to ${reduce.to.slice(0, 5)}.`,
+    amends && isUnfinished && !isDryRun && `Homes and exports follow run ${amends} until this amendment is final.`,
     slots.length > 0 && `This run's limits replace those of run ${amends}, which were stricter in `
       + `${formatCount(slots.length, "slot")} between ${formatSlot(slots[0])} and ${formatSlot(slots.at(-1) + 1)}.`,
   ].filter(Boolean);
 }
 
+/** A run that has changed nothing has only its root's rounded figures. */
+function listAssessmentTiles({ assessment: figures, reduce, dry_run: isDryRun }, { formatPower }) {
+  const outcome = [isDryRun ? "Dry run" : "Only if met", "No change", "homes and exports keep the earlier result"];
+  if (!figures) return [outcome];
+  const unmet = figures.unmet_limits.slice(0, 3).map((limit) =>
+    `${limit.node_id ?? "the total"} by about ${formatPower(limit.shortfall_watts)}${limit.infeasible ? " (infeasible)" : ""}`);
+  const others = figures.unmet_limits.length > 3 ? ` and ${formatNumber(figures.unmet_limits.length - 3)} more` : "";
+  const waiting = describeWaitingHomes(figures.waiting_count);
+  return [
+    outcome,
+    figures.meets_limits ? ["Limits", "Can be met", `in all unfrozen slots${waiting}`]
+      : ["Limits", "Not met", `${unmet.join(", ") || "by less than 5 kW"}${others}${waiting}`, "problem"],
+    ...(reduce ? [["Reduction", formatPower(figures.min_reduction_watts),
+      `at least, in every slot; ${formatPower(figures.mean_reduction_watts)} on average`]] : []),
+    ["Rebound", formatPower(figures.rebound_watts), "at most, in another slot"],
+    ["Peak", formatPower(figures.peak_watts), `${formatPower(figures.peak_before_watts)} before`],
+    ["Homes moved", formatNumber(figures.moved_count), "at most"],
+  ];
+}
+
 function listTiles(run, rounds, display) {
+  if (run.state === "discarded") return listAssessmentTiles(run, display);
   const latest = rounds.at(-1);
   const peaks = [run.peak_before_watts, run.peak_watts];
   const hasLookahead = run.lookahead_peak_watts !== null;
@@ -139,8 +162,9 @@ function createTile([label, value, detail, className = ""]) {
     createElement("p", {}, detail));
 }
 
-function createRunBadges({ state, amends, replaced_by: replacement, warnings = [] }) {
-  const kind = amends ? [createBadge("amendment"), " "] : [];
+function createRunBadges({ state, amends, rolling, dry_run: isDryRun, replaced_by: replacement, warnings = [] }) {
+  const name = (isDryRun && "dry_run") || (rolling && "rolling") || (amends && "amendment");
+  const kind = name ? [createBadge(name), " "] : [];
   if (replacement) return [...kind, createBadge("replaced")];
   const text = formatCount(warnings.length, "warning");
   const warningBadge = createElement("span", { className: "badge warning" }, text);

@@ -37,6 +37,7 @@ paths:
       parameters:
         - {name: date, in: query, schema: {type: string, format: date}}
         - {name: limit, in: query, schema: {type: integer, minimum: 0}}
+        - {name: rolling, in: query, description: "`current` omits the rolling amendments that have been replaced.", schema: {enum: [all, current], default: all}}
       responses:
         "200":
           description: The runs.
@@ -815,6 +816,40 @@ components:
           maximum: 1440
           default: 5
           description: Slots that begin before the cutoff plus this time are frozen.
+        only_if_met: {type: boolean, default: false, description: "The run has rounds only from the first that meets every limit in the unfrozen slots. Without one, it ends `discarded` and changes nothing."}
+        dry_run: {type: boolean, default: false, description: "The run has no round, and ends `discarded` with an `assessment` once its search has stopped. A date allows 100 discarded runs."}
+        rolling: {type: boolean, default: false, description: "The amendment counts the waiting homes, and ends as soon as the limits are met. 409 without a result."}
+        reduce: {$ref: "#/components/schemas/Reduction"}
+    Reduction:
+      type: object
+      description: A cap below the date's result, in addition to the other limits. Later amendments keep it. 409 without a result, and 400 if the period has a frozen slot.
+      required: [watts, from, to]
+      properties:
+        watts: {type: integer, format: int64, minimum: 1}
+        from: {type: string, examples: ["19:00"]}
+        to: {type: string, examples: ["21:00"], description: "On the next day, unless it is after `from`."}
+        node_id: {type: [string, "null"], description: "An enforced grid node; by default all homes."}
+    Assessment:
+      type: object
+      description: What the best selection achieves against the amended result or the default plans, at the node of `reduce` if it has one. Powers are multiples of 5,000 W.
+      properties:
+        meets_limits: {type: boolean}
+        peak_before_watts: {type: integer, format: int64, description: "Of the unfrozen slots, rounded up like `peak_watts`."}
+        peak_watts: {type: integer, format: int64}
+        min_reduction_watts: {type: [integer, "null"], format: int64, description: "The least fall in a slot of `reduce`, rounded down."}
+        mean_reduction_watts: {type: [integer, "null"], format: int64}
+        rebound_watts: {type: integer, format: int64, description: "The largest rise in another slot, rounded up."}
+        moved_count: {type: integer, description: No more homes than this move.}
+        waiting_count: {type: integer}
+        unmet_limits:
+          type: array
+          description: May omit a limit that is missed by less than 5,000 W.
+          items:
+            type: object
+            properties:
+              node_id: {type: [string, "null"]}
+              shortfall_watts: {type: integer, format: int64}
+              infeasible: {type: boolean, description: No selection of the connected homes meets it.}
     Schedule:
       type: object
       description: Ascending local times on the day before each delivery day. Curves span 24 wall-clock hours.
@@ -824,6 +859,7 @@ components:
         start_at: {type: string, examples: ["14:30"]}
         gate_closure: {type: [string, "null"], examples: ["14:45"], description: "From `start_at` and before `cutoff`. By default halfway between them, or for an amendment the start."}
         cutoff: {type: string, examples: ["15:00"]}
+        amend_every: {type: [string, "null"], examples: [PT15M], description: "From PT1M to PT24H. This often, a `rolling` amendment opens for the result of today and of tomorrow, if `min_movers` homes of a zone wait or a limit is exceeded."}
         options: {oneOf: [{$ref: "#/components/schemas/RunOptions"}, {type: "null"}]}
     Round:
       type: object
@@ -876,7 +912,14 @@ components:
       properties:
         id: {type: string}
         revision: {type: integer, description: "Counts the runs of the date from 1. A result has a higher one than the result that it replaces."}
-        state: {enum: [joining, optimizing, final, abandoned]}
+        state: {enum: [joining, optimizing, final, abandoned, discarded], description: "Only a `dry_run` or an `only_if_met` can be `discarded`."}
+        opened_by: {type: [string, "null"], description: "The name of a credential, or `(schedule)`. Null for a run of an earlier release."}
+        dry_run: {type: boolean}
+        only_if_met: {type: boolean}
+        rolling: {type: boolean}
+        reduce: {oneOf: [{$ref: "#/components/schemas/Reduction"}, {type: "null"}]}
+        assessment: {oneOf: [{$ref: "#/components/schemas/Assessment"}, {type: "null"}]}
+        revised_count: {type: integer, description: "The homes that have begun to wait since the run became final. It is the only field of a result that follows the homes."}
         date: {type: string, format: date}
         time_zone: {type: string}
         day_start: {type: string, format: date-time}

@@ -116,9 +116,7 @@ record Assessor(RunSpec spec, RoundProposal before) {
 
   private long[] selectWatts(RoundProposal round) {
     Grid grid = spec.getGrid();
-    List<String> ids = grid.nodes().stream().map(Grid.Node::id).toList();
-    int node =
-        findReduction().flatMap(RunTerms.Reduction::nodeId).map(ids::indexOf).orElse(Grid.NO_NODE);
+    int node = spec.request().terms().findReducedNode(grid);
     return node == Grid.NO_NODE
         ? round.total()
         : grid.computeNodeTotals(round.listZoneTotals()).get(node);

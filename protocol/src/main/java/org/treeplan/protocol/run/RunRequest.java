@@ -245,6 +245,14 @@ public record RunRequest(
         amendment);
   }
 
+  /**
+   * Returns a request for the delivery day. The curves of {@code other} may cover the lookahead.
+   */
+  public RunRequest withObjective(Objective other) {
+    RunRequest revised = withSearch(search.withObjective(other), startAtMillis);
+    return lookahead.map(known -> revised.withLookahead(known.slotCount(), other)).orElse(revised);
+  }
+
   /** Adds the slots of the lookahead, if there is one, or removes them. */
   public RunRequest withLookaheadIncluded(boolean isIncluded) {
     if (lookahead.isEmpty() || isIncluded == includesLookahead()) {

@@ -2,6 +2,7 @@ package org.treeplan.protocol.run;
 
 import java.util.List;
 import java.util.Optional;
+import org.treeplan.core.grid.Grid;
 
 /**
  * Who has asked for a run, and under which condition it becomes the result of its date.
@@ -52,6 +53,12 @@ public record RunTerms(
 
   public RunTerms withCaps(Optional<Reduction> other, List<NodeCap> caps) {
     return new RunTerms(condition, openedBy, isRolling, other, caps);
+  }
+
+  /** Returns the index in {@code grid} of the reduction's node, or {@link Grid#NO_NODE}. */
+  public int findReducedNode(Grid grid) {
+    List<String> ids = grid.nodes().stream().map(Grid.Node::id).toList();
+    return reduction.flatMap(Reduction::nodeId).map(ids::indexOf).orElse(Grid.NO_NODE);
   }
 
   public boolean isConditional() {

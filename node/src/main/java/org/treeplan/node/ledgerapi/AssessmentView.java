@@ -1,0 +1,69 @@
+package org.treeplan.node.ledgerapi;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.treeplan.core.grid.Grid;
+import org.treeplan.protocol.run.Assessment;
+import org.treeplan.protocol.run.RunStatus;
+import org.treeplan.protocol.run.RunTerms;
+import org.treeplan.protocol.run.Shortfall;
+
+/**
+ * An {@link Assessment} as JSON. Its powers are those of the reduction's node, if it has one.
+ *
+ * @param minReductionWatts null without a reduction, like {@code meanReductionWatts}
+ * @param movedCount no more homes than this move
+ */
+public record AssessmentView(
+    boolean meetsLimits,
+    long peakBeforeWatts,
+    long peakWatts,
+    @Nullable Long minReductionWatts,
+    @Nullable Long meanReductionWatts,
+    long reboundWatts,
+    int movedCount,
+    int waitingCount,
+    List<UnmetLimit> unmetLimits) {
+  /**
+   * A limit that the best selection misses.
+   *
+   * @param nodeId null for the limits on the total
+   * @param infeasible whether no selection of the connected homes meets it
+   */
+  public record UnmetLimit(@Nullable String nodeId, long shortfallWatts, boolean infeasible) {}
+
+  /** Returns empty if the caller may not read the total that the figures are about. */
+  static Optional<AssessmentView> create(RunStatus run, Assessment figures, NodeAccess access) {
+    Optional<RunTerms.Reduction> reduction = run.request().terms().reduction();
+    Grid grid = run.runGrid().grid();
+    IntPredicate canRead = node -> node == Grid.NO_NODE || access.canReadTotal(run.runGrid(), node);
+    if (!canRead.test(run.request().terms().findReducedNode(grid))) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new AssessmentView(
+            figures.meetsLimits(),
+            figures.peakBeforeWatts(),
+            figures.peakWatts(),
+            reduction.map(unused -> figures.minReductionWatts()).orElse(null),
+            reduction.map(unused -> figures.meanReductionWatts()).orElse(null),
+            figures.reboundWatts(),
+            figures.movedCount(),
+            figures.waitingCount(),
+            figures.shortfalls().stream()
+                .filter(unmet -> canRead.test(unmet.nodeIndex()))
+                .map(unmet -> describeLimit(grid, unmet, figures))
+                .toList()));
+  }
+
+  private static UnmetLimit describeLimit(Grid grid, Shortfall unmet, Assessment figures) {
+    int node = unmet.nodeIndex();
+    return new UnmetLimit(
+        node == Grid.NO_NODE ? null : grid.nodes().get(node).id(),
+        unmet.watts(),
+        IntStream.of(figures.infeasibleNodes()).anyMatch(other -> other == node));
+  }
+}

@@ -1,0 +1,100 @@
+package org.treeplan.node.ledgerapi;
+
+import static org.treeplan.protocol.runtime.RefusedException.Reason.CONFLICT;
+import static org.treeplan.protocol.runtime.RefusedException.Reason.INVALID;
+
+import java.time.LocalDate;
+import java.time.ZoneId;
+import java.time.ZonedDateTime;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.treeplan.core.cost.Limits;
+import org.treeplan.core.cost.Objective;
+import org.treeplan.protocol.run.Assessment;
+import org.treeplan.protocol.run.NodeCap;
+import org.treeplan.protocol.run.Round;
+import org.treeplan.protocol.run.RunGrid;
+import org.treeplan.protocol.run.RunRequest;
+import org.treeplan.protocol.run.RunStatus;
+import org.treeplan.protocol.run.RunTerms;
+
+/** Adds a cap below {@code result} to the limits of {@code request}, which amends it. */
+record Reductions(RunStatus result, RunRequest request) {
+  RunRequest applyReduction(OpenRunBody.Reduction asked) {
+    RunTerms.Reduction reduction = findSlots(asked);
+    Round round = result.latestRound().orElseThrow();
+    List<NodeCap> caps = new ArrayList<>(request.terms().nodeCaps());
+    reduction.nodeId().ifPresent(id -> caps.add(createNodeCap(id, reduction, round)));
+    return (reduction.nodeId().isPresent() ? request : capTotal(reduction, round.total()))
+        .withTerms(request.terms().withCaps(Optional.of(reduction), caps));
+  }
+
+  private RunTerms.Reduction findSlots(OpenRunBody.Reduction asked) {
+    LocalDate date = LocalDate.parse(request.date());
+    ZoneId zone = ZoneId.of(request.timeZone());
+    LocalDate endDate = asked.to().isAfter(asked.from()) ? date : date.plusDays(1);
+    int firstSlot = (int) Math.floor(computeSlot(ZonedDateTime.of(date, asked.from(), zone)));
+    int endSlot = (int) Math.ceil(computeSlot(ZonedDateTime.of(endDate, asked.to(), zone)));
+    int firstFreeSlot =
+        Math.max(request.getFrozenSlotCount(), result.request().getFrozenSlotCount());
+    int endFreeSlot = result.request().getFreeze().endSlot();
+    INVALID.require(
+        firstSlot >= firstFreeSlot && endSlot <= endFreeSlot && firstSlot < endSlot,
+        "reduce is from %s to %s, but a run of %s with this cutoff can change only the slots%s",
+        asked.from(),
+        asked.to(),
+        date,
+        SlotRanges.describePeriod(request, firstFreeSlot, endFreeSlot));
+    return new RunTerms.Reduction(
+        Optional.ofNullable(asked.nodeId()), firstSlot, endSlot, asked.watts());
+  }
+
+  private double computeSlot(ZonedDateTime time) {
+    return (time.toInstant().toEpochMilli() - request.dayStartMillis())
+        / (1000.0 * request.slotSeconds());
+  }
+
+  private RunRequest capTotal(RunTerms.Reduction reduction, long[] total) {
+    Objective objective = request.withLookaheadIncluded(true).search().objective();
+    long[] upperWatts = new long[request.withLookaheadIncluded(true).getSlotCount()];
+    Arrays.setAll(
+        upperWatts,
+        slot ->
+            Math.min(
+                objective.limits().getUpperWatts(slot),
+                reduction.containsSlot(slot)
+                    ? total[slot] - reduction.watts()
+                    : Objective.MAX_CURVE_VALUE));
+    return RunRequests.refuseInvalid(
+        () ->
+            request.withObjective(
+                objective.withLimits(new Limits(objective.limits().lowerWatts(), upperWatts))));
+  }
+
+  /** Every home gets a run's limits, so those of a small node must not give its exact total. */
+  private NodeCap createNodeCap(String id, RunTerms.Reduction reduction, Round round) {
+    RunGrid grid = result.runGrid();
+    int node =
+        grid.findExactNodes().stream()
+            .filter(index -> grid.grid().nodes().get(index).id().equals(id))
+            .findAny()
+            .orElse(-1);
+    CONFLICT.require(
+        node >= 0,
+        "run %s does not enforce node %s; 'treeplan grid show' lists the nodes",
+        result.id(),
+        id);
+    long[] total = grid.grid().computeNodeTotals(round.listZoneTotals()).get(node);
+    long stepWatts = grid.coverage().restrictedNodes().get(node) ? Assessment.STEP_WATTS : 1;
+    return new NodeCap(
+        id,
+        reduction.firstSlot(),
+        IntStream.range(reduction.firstSlot(), reduction.endSlot())
+            .mapToLong(
+                slot -> Math.floorDiv(total[slot] - reduction.watts(), stepWatts) * stepWatts)
+            .toArray());
+  }
+}
