@@ -26,9 +26,23 @@ import org.treeplan.core.devices.Task;
  */
 public record DayTasks(
     DeliveryDay day, List<String> setpointNames, List<Task> tasks, int[] baseWatts) {
-  /** Reads the energy that a device has been told to draw in a period. */
+  /**
+   * The part of a window, at its start or its end, that an adjacent date's explicit plans control.
+   */
+  public record ExplicitPeriod(Instant start, Instant end, long wattMinutes) {}
+
+  /** Reads the home's instructions. */
   public interface Deliveries {
+    /** Returns the energy that {@code device} has been told to draw in a period. */
     long sumWattMinutes(Device device, Instant from, Instant to);
+
+    /**
+     * Empty unless explicit plans run {@code device} in the period, or replace its runs there.
+     *
+     * @param isEvent whether an event asks for the period, which a mere replacement does not cancel
+     */
+    Optional<ExplicitPeriod> findExplicitPeriod(
+        Device device, Instant from, Instant to, boolean isEvent);
   }
 
   /** {@code now} is the whole minute from which plans can change. */
@@ -45,7 +59,12 @@ public record DayTasks(
     int midnight = toMinute(day, new Horizon(day, 0).getEnd());
     for (Device device : home.devices()) {
       if (device.description() instanceof HeatPump pump) {
-        int start = Math.max(0, toMinute(day, device.describedAt()));
+        Instant first =
+            deliveries
+                .findExplicitPeriod(device, day.getStart(), toInstant(day, midnight), false)
+                .map(ExplicitPeriod::end)
+                .orElse(day.getStart());
+        int start = Math.max(toMinute(day, first), toMinute(day, device.describedAt()));
         if (start < midnight && pump.months().contains(day.date().getMonthValue())) {
           tasks.add(
               new PausableTask(
@@ -121,6 +140,21 @@ public record DayTasks(
       start = toMinute(day, nightEnd);
       wattMinutes = start < end ? computeRest(device, session, nightEnd, now, deliveries) : 0;
     }
+    Optional<ExplicitPeriod> explicit =
+        start < end
+            ? deliveries.findExplicitPeriod(
+                device, toInstant(day, start), toInstant(day, end), session.event() != null)
+            : Optional.empty();
+    if (explicit.isPresent()) {
+      ExplicitPeriod period = explicit.get();
+      boolean hasRun = description instanceof Appliance && period.wattMinutes() > 0;
+      wattMinutes = hasRun ? 0 : wattMinutes - period.wattMinutes();
+      if (toMinute(day, period.start()) <= start) {
+        start = toMinute(day, period.end().plusSeconds(59));
+      } else {
+        end = toMinute(day, period.start());
+      }
+    }
     if (wattMinutes <= 0
         || start >= end
         || LocalDate.ofInstant(session.start(), day.timeZone()).isAfter(day.date())) {
@@ -159,6 +193,10 @@ public record DayTasks(
 
   private static Horizon createHorizon(DeliveryDay day) {
     return Horizon.ofHours(day, Horizon.DEFAULT_LOOKAHEAD_HOURS);
+  }
+
+  private static Instant toInstant(DeliveryDay day, int minute) {
+    return day.getStart().plusSeconds(60L * minute);
   }
 
   private static int toMinute(DeliveryDay day, Instant time) {

@@ -87,19 +87,38 @@ public record Device(
               .formatted(name));
     }
     Optional<Session> current =
-        findSession(now, zone).filter(session -> isAffectedBy(event, session, now, zone));
-    Optional<Session> added =
+        findSession(now, zone)
+            .filter(session -> isAffectedBy(event, session, now, zone))
+            .map(this::joinRest);
+    List<Session> added =
         switch (event.type()) {
-          case PLUGGED_IN -> createPluggedSession(event, now, zone, current);
-          case CHARGE_NOW ->
-              Optional.of(createImmediateSession(event, now, zone, current, dispatches));
+          case PLUGGED_IN -> createPluggedSession(event, now, zone, current).stream().toList();
+          case CHARGE_NOW -> createImmediateSessions(event, now, zone, current, dispatches);
           case FINISHED, SKIP ->
-              Optional.of(
+              List.of(
                   new Session(now, requireCurrentSession(event, current).end(), 0, event.type()));
           case UNPLUGGED ->
-              Optional.of(new Session(now, now.plusSeconds(60), 0, DeviceEvent.Type.UNPLUGGED));
+              List.of(new Session(now, now.plusSeconds(60), 0, DeviceEvent.Type.UNPLUGGED));
         };
-    return added.map(session -> addSession(session, now)).orElse(this);
+    return added.isEmpty() ? this : addSessions(added, now);
+  }
+
+  /** Returns an immediate charge together with the rest of the session that it has split. */
+  private Session joinRest(Session current) {
+    return eventSessions.stream()
+        .filter(
+            rest ->
+                current.event() == DeviceEvent.Type.CHARGE_NOW
+                    && rest.start().isAfter(current.start()))
+        .findFirst()
+        .map(
+            rest ->
+                new Session(
+                    current.start(),
+                    rest.end(),
+                    current.wattMinutes() + rest.wattMinutes(),
+                    rest.event()))
+        .orElse(current);
   }
 
   /**
@@ -121,16 +140,28 @@ public record Device(
   /** Returns the device with {@code other}, which also applies to the latest event's session. */
   Device withDescription(DeviceDescription other, Instant now, ZoneId zone) {
     var changed = new Device(name, number, other, now, List.of());
+    var adapted = new ArrayList<Session>();
+    for (Session session : eventSessions) {
+      // An immediate charge that now takes longer postpones the rest of its session.
+      Instant free = adapted.isEmpty() ? Instant.MIN : adapted.get(adapted.size() - 1).end();
+      adapted.add(
+          session.end().isAfter(now)
+              ? changed.adaptSession(session, now, zone).withEarliestStart(free)
+              : session);
+    }
+    return new Device(name, number, other, now, List.copyOf(adapted));
+  }
+
+  /** Returns the device with the events of {@code other}, which may have an older description. */
+  Device withEventsOf(Device other, Instant now, ZoneId zone) {
     return new Device(
         name,
         number,
-        other,
-        now,
-        eventSessions.stream()
-            .map(
-                session ->
-                    session.end().isAfter(now) ? changed.adaptSession(session, now, zone) : session)
-            .toList());
+        description,
+        describedAt,
+        description.equals(other.description)
+            ? other.eventSessions
+            : other.withDescription(description, now, zone).eventSessions);
   }
 
   /** An immediate run gets the time that it needs, and a plug-in what it has not stated. */
@@ -187,7 +218,8 @@ public record Device(
             event.departure() == null && stated.orElseThrow().followsDescribedEnd()));
   }
 
-  private Session createImmediateSession(
+  /** Energy that the current session lacks beyond the stated one is still due by its end. */
+  private List<Session> createImmediateSessions(
       DeviceEvent event,
       Instant now,
       ZoneId zone,
@@ -212,21 +244,34 @@ public record Device(
     } else {
       wattMinutes = requireSession(findRegularSession(now, zone), "energy_kwh").wattMinutes();
     }
-    return new Session(
-            now, current.map(Session::end).orElse(now), wattMinutes, DeviceEvent.Type.CHARGE_NOW)
-        .withTimeFor(description.computeMaxWatts());
+    int maxWatts = description.computeMaxWatts();
+    Session immediate =
+        new Session(now, now, wattMinutes, DeviceEvent.Type.CHARGE_NOW).withTimeFor(maxWatts);
+    Optional<Session> longer = current.filter(session -> session.end().isAfter(immediate.end()));
+    long rest = lacking - maxWatts * Duration.between(now, immediate.end()).toMinutes();
+    if (longer.isEmpty() || rest <= 0) {
+      return List.of(longer.map(session -> immediate.withEnd(session.end())).orElse(immediate));
+    }
+    return List.of(
+        immediate,
+        new Session(
+            Collections.max(List.of(immediate.end(), longer.get().start())),
+            longer.get().end(),
+            rest,
+            DeviceEvent.Type.PLUGGED_IN));
   }
 
-  private Device addSession(Session added, Instant now) {
+  private Device addSessions(List<Session> added, Instant now) {
     Stream<Session> earlier =
         eventSessions.stream()
-            .skip(Math.max(0, eventSessions.size() + 1 - MAX_EVENT_COUNT))
+            .skip(Math.max(0, eventSessions.size() + added.size() - MAX_EVENT_COUNT))
             .filter(
-                session -> session.start().isBefore(now) && !session.start().equals(added.start()))
+                session ->
+                    session.start().isBefore(now) && !session.start().equals(added.get(0).start()))
             .filter(session -> session.end().isAfter(now.minus(EVENT_RETENTION)))
             .map(session -> session.end().isAfter(now) ? session.withEnd(now) : session);
     return new Device(
-        name, number, description, describedAt, Stream.concat(earlier, Stream.of(added)).toList());
+        name, number, description, describedAt, Stream.concat(earlier, added.stream()).toList());
   }
 
   private Optional<Session> findRegularSession(Instant now, ZoneId zone) {

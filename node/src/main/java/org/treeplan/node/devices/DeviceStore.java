@@ -1,13 +1,13 @@
 package org.treeplan.node.devices;
 
-import com.fasterxml.jackson.annotation.JsonProperty;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.time.ZoneId;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -24,11 +24,8 @@ import org.treeplan.protocol.runtime.RefusedException;
 public final class DeviceStore {
   private static final Logger LOG = LoggerFactory.getLogger(DeviceStore.class);
 
-  /** {@code changedMillis} rises with each change. */
-  private record Entry(long changedMillis, @JsonProperty(required = true) HomeDevices home) {}
-
   private final Path directory;
-  private final Map<Integer, Entry> entries = new ConcurrentHashMap<>();
+  private final Map<Integer, StoredDevices> entries = new ConcurrentHashMap<>();
   private final Set<Integer> damagedAgents = ConcurrentHashMap.newKeySet();
 
   public DeviceStore(Path directory) throws IOException {
@@ -44,7 +41,7 @@ public final class DeviceStore {
 
   /** Empty if the agent has never described a device, or its file is lost. */
   public Optional<HomeDevices> findDevices(int agent) {
-    return Optional.ofNullable(entries.get(agent)).map(Entry::home);
+    return Optional.ofNullable(entries.get(agent)).map(StoredDevices::home);
   }
 
   /** Returns the numbers of the agents that have a file. */
@@ -59,11 +56,9 @@ public final class DeviceStore {
 
   /** Returns once {@code devices} are on disk. */
   public void storeDevices(int agent, HomeDevices devices, long nowMillis) throws IOException {
-    Optional<Entry> stored = Optional.ofNullable(entries.get(agent));
-    if (!stored.map(Entry::home).equals(Optional.of(devices))) {
-      writeEntry(
-          agent,
-          new Entry(Math.max(nowMillis, stored.map(Entry::changedMillis).orElse(0L) + 1), devices));
+    StoredDevices stored = entries.getOrDefault(agent, StoredDevices.EMPTY);
+    if (!stored.home().equals(devices)) {
+      writeEntry(agent, stored.withHome(devices, nowMillis));
     }
   }
 
@@ -73,7 +68,9 @@ public final class DeviceStore {
    */
   public void storeDerivedChange(int agent, HomeDevices devices) throws IOException {
     writeEntry(
-        agent, new Entry(Objects.requireNonNull(entries.get(agent)).changedMillis(), devices));
+        agent,
+        new StoredDevices(
+            devices, entries.getOrDefault(agent, StoredDevices.EMPTY).changedMillisByPart()));
   }
 
   /** Returns the content of the agent's file for its backup, or nothing. */
@@ -83,24 +80,24 @@ public final class DeviceStore {
         .orElse(new byte[0]);
   }
 
-  /** Stores a result of {@link #exportDevices} if it is newer than the agent's file. */
-  public void restoreDevices(int agent, byte[] json) throws IOException {
+  /** Merges a result of {@link #exportDevices} into the agent's file. */
+  public void restoreDevices(int agent, byte[] json, Instant now, ZoneId zone) throws IOException {
     if (json.length > 0) {
-      Entry restored = Json.parse(json, Entry.class);
-      Entry stored = entries.get(agent);
-      if (stored == null || stored.changedMillis() < restored.changedMillis()) {
-        writeEntry(agent, restored);
+      StoredDevices stored = entries.getOrDefault(agent, StoredDevices.EMPTY);
+      StoredDevices merged = stored.mergeWith(Json.parse(json, StoredDevices.class), now, zone);
+      if (!merged.equals(stored)) {
+        writeEntry(agent, merged);
       }
     }
   }
 
-  private void writeEntry(int agent, Entry entry) throws IOException {
+  private void writeEntry(int agent, StoredDevices entry) throws IOException {
     DurableFiles.writeAtomically(directory.resolve(agent + ".json"), encodeEntry(entry));
     entries.put(agent, entry);
     damagedAgents.remove(agent);
   }
 
-  private static byte[] encodeEntry(Entry entry) {
+  private static byte[] encodeEntry(StoredDevices entry) {
     return Json.format(entry).getBytes(StandardCharsets.UTF_8);
   }
 
@@ -109,7 +106,7 @@ public final class DeviceStore {
     if (name.matches("[0-9]{1,9}\\.json")) {
       int agent = Integer.parseInt(name.substring(0, name.indexOf('.')));
       try {
-        entries.put(agent, Json.parse(Files.readAllBytes(file), Entry.class));
+        entries.put(agent, Json.parse(Files.readAllBytes(file), StoredDevices.class));
       } catch (RefusedException e) {
         LOG.error("Ignoring {}; describe the devices again: {}", file, e.getMessage());
         damagedAgents.add(agent);

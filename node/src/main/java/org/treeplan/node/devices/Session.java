@@ -68,6 +68,16 @@ public record Session(
         start, other, wattMinutes, event, followsDescribedEnergy, followsDescribedEnd);
   }
 
+  Session withEarliestStart(Instant earliest) {
+    return new Session(
+        Collections.max(List.of(start, earliest)),
+        Collections.max(List.of(end, earliest)),
+        wattMinutes,
+        event,
+        followsDescribedEnergy,
+        followsDescribedEnd);
+  }
+
   /** Returns this plug-in with the values of {@code regular} that its event has not stated. */
   Session withRegularSession(Session regular, Instant now) {
     return new Session(

@@ -78,12 +78,18 @@ public final class DeviceControl {
         });
   }
 
-  void putDevice(AgentConfig agent, String name, DeviceDescription description) throws IOException {
+  /** Adds or changes a device. Only the backup can tell which setpoint names are free. */
+  public void putDevice(AgentConfig agent, String name, DeviceDescription description)
+      throws IOException {
     changeDevices(
         agent,
         home -> {
           HomeDevices changed =
               home.withDescription(name, description, planner.getRevisionStart(), getZone());
+          Reason.UNAVAILABLE.require(
+              changed.nextNumber() == home.nextNumber() || schedule.host().hasReadBackups(),
+              "this host has not reached the ledger since it started, so it may not know all of the home's devices; add %s once it is connected",
+              name);
           changed.requirePowerLimit(
               schedule.createDay(schedule.getToday()), agent.powerLimitWatts());
           return changed;

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
-import java.time.ZoneId;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -146,14 +145,6 @@ record DevicePlanner(
     return dates;
   }
 
-  private long sumWattMinutes(AgentConfig agent, Device device, Instant from, Instant to) {
-    ZoneId zone = schedule.cluster().timeZone();
-    Collection<Slot> slots =
-        schedule.listSlots(agent, LocalDate.ofInstant(from, zone), LocalDate.ofInstant(to, zone));
-    return Dispatch.sumWattMinutes(
-        listDispatches(slots, device.findSetpointName().orElseThrow()), from, to);
-  }
-
   /**
    * Returns the home's descriptions. A date that is about to get its first plans gets a forecast
    * from the readings. That is stored, so that later readings revise no plan which a run counts.
@@ -182,8 +173,7 @@ record DevicePlanner(
       AgentConfig agent, HomeDevices home, DeliveryDay day, Instant now) {
     LocalDate date = day.date();
     DayTasks tasks =
-        DayTasks.create(
-            home, day, now, (device, from, to) -> sumWattMinutes(agent, device, from, to));
+        DayTasks.create(home, day, now, new DeviceDeliveries(schedule, agent, day, now));
     int nowMinute = tasks.toIndex(now);
     if (nowMinute == tasks.baseWatts().length || hasExplicitPlans(agent, date)) {
       return Optional.empty();
@@ -205,15 +195,13 @@ record DevicePlanner(
                 .map(name -> tasks.toSchedule(listDispatches(slots, name)))
                 .toArray(int[][]::new),
             nowMinute);
-    // Explicit plans may replace the runs of an adjacent date.
+
     boolean isCurrent =
         version
                 .filter(stored -> !stored.isRestored())
                 .filter(stored -> stored.getTerms().source().taskDigest() == tasks.computeDigest())
                 .isPresent()
-            && (generator.areTasksCompleted()
-                || hasExplicitPlans(agent, date.minusDays(1))
-                || hasExplicitPlans(agent, date.plusDays(1)));
+            && generator.areTasksCompleted();
     return isCurrent ? Optional.empty() : Optional.of(new Draft(tasks, generator));
   }
 

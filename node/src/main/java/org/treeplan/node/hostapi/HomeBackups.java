@@ -75,7 +75,7 @@ final class HomeBackups {
   void restoreBackup(AgentConfig agent, DeliveryDay day, HomeBackup backup) throws IOException {
     String date = day.date().toString();
     synchronized (store.getLock(agent.number())) {
-      devices.restoreDevices(agent.number(), backup.devices());
+      devices.restoreDevices(agent.number(), backup.devices(), schedule.getNow(), day.timeZone());
       ServedPlan record = schedule.getServedPlan(agent, day);
       if (backup.numberMillis() <= record.backupMillis()) {
         return;

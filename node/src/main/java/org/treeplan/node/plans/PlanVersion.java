@@ -137,6 +137,16 @@ public final class PlanVersion {
     return served.splice(Math.min(second, served.getEndSecond()), plan);
   }
 
+  /** Returns a candidate's setpoint {@code name} without the runs that the previous date owns. */
+  public StepSeries getOwnSeries(int planIndex, String name) {
+    PlanCurve stated = submitted.getStatedSetpoints(planIndex);
+    int startSecond = submitted.getAnnotation(planIndex).startSecond();
+    return terms
+        .carryOver()
+        .map(carryOver -> carryOver.getOwnSeries(stated, name, startSecond))
+        .orElse(stated.getSeries(name));
+  }
+
   /** Generated plans name every device that exists, so any other that never runs is deleted. */
   public PlanCurve omitDeletedDevices(int planIndex, PlanCurve instruction) {
     return terms.source().taskDigest() == 0

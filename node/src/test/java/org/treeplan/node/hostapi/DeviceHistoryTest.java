@@ -22,10 +22,10 @@ import org.treeplan.node.http.Json;
 
 /**
  * Seeded histories of a home with described devices, some with a clock change. They mix runs,
- * amendments, restores, opt-outs, restarts, wrong clocks, lost and old disks and the car's events.
- * After each step, no elapsed setpoint has changed, the power is the profile plus the setpoints,
- * and each device gets what it needs, at a power that it can take. Minutes count from the first
- * midnight.
+ * amendments, restores, opt-outs, restarts, wrong clocks, lost and old disks, the car's events, and
+ * added and deleted devices. After each step, no elapsed setpoint has changed, the power is the
+ * profile plus the setpoints, and each device gets what it needs, at a power that it can take.
+ * Minutes count from the first midnight.
  */
 class DeviceHistoryTest extends HomeRoutesFixture {
   private static final int DAY_COUNT = 3;
@@ -72,6 +72,8 @@ class DeviceHistoryTest extends HomeRoutesFixture {
     // The night of the day before has a backup too.
     getLedger(first.minusDays(1)).openRun().countPlan(0).finishRun();
     setMinute(0);
+    api.checkTime();
+    checkInvariants();
     while (minute < getMinute(DAY_COUNT, 0)) {
       api.checkTime();
       applyEvent();
@@ -144,6 +146,7 @@ class DeviceHistoryTest extends HomeRoutesFixture {
       case 5 -> restartWithClockError();
       case 9, 10 -> replaceDisk();
       case 6, 7, 8 -> sendCarEvent();
+      case 11 -> changeAnotherDevice();
       default -> {
         // A running host plans each new day in its first slot.
         setMinute(Math.min(minute + random.nextInt(1, 400), getMinute(getToday() + 1, 0)));
@@ -202,30 +205,87 @@ class DeviceHistoryTest extends HomeRoutesFixture {
     oldDisk = Optional.of(copy);
   }
 
+  /** Revises all plans. Its energy is below the tolerance of {@link #checkPower}. */
+  private void changeAnotherDevice() throws IOException {
+    boolean isDeleted = fetchStatus("DELETE", "devices/washer", "") == 200;
+    recordEvent(isDeleted ? "the washer is deleted" : "a washer is added");
+    if (!isDeleted) {
+      putDevice(
+          "washer",
+          Map.of(
+              "type",
+              "shiftable",
+              "power_watts",
+              1,
+              "duration",
+              "PT1M",
+              "from",
+              "06:00",
+              "until",
+              "05:00"));
+    }
+  }
+
   private void sendCarEvent() throws IOException {
     int start = minute + 1;
     int kwh = random.nextInt(1, 40);
-    int minutes = (kwh * 60_000 + MAX_CAR_WATTS - 1) / MAX_CAR_WATTS;
-    int departure = start + minutes + random.nextInt(600);
-    int kind = random.nextInt(3);
-    Map<String, Object> event =
-        List.<Map<String, Object>>of(
-                Map.of("type", "unplugged"),
-                Map.of("type", "charge_now", "energy_kwh", kwh),
-                Map.of("type", "plugged_in", "energy_kwh", kwh, "departure", toInstant(departure)))
-            .get(kind);
+    int immediateEnd = start + (kwh * 60_000 + MAX_CAR_WATTS - 1) / MAX_CAR_WATTS;
+    int departure = immediateEnd + random.nextInt(random.nextInt(4) == 0 ? 30 * 60 : 600);
+    Optional<Need> current =
+        needs.stream().filter(need -> need.start <= start && start < need.end).findFirst();
+    long lacking =
+        current
+            .map(need -> need.wattMinutes - sumWatts(setpoints[0], need.start, start))
+            .orElse(0L);
+    int end = current.map(Need::end).orElse(start);
+    switch (random.nextInt(5)) {
+      case 0 -> {
+        postEvent(Map.of("type", "unplugged"));
+        replaceNeeds(new Need(start, start + 1, 0));
+      }
+      case 1 -> {
+        postEvent(Map.of("type", "charge_now", "energy_kwh", kwh));
+        long energy = Math.min(lacking, (long) MAX_CAR_WATTS * (end - start));
+        replaceNeeds(new Need(start, Math.max(end, immediateEnd), Math.max(energy, kwh * 60_000L)));
+        checkInvariants();
+        assertThat(Arrays.copyOfRange(setpoints[0], start, immediateEnd))
+            .as("%s", history)
+            .containsOnly(MAX_CAR_WATTS);
+      }
+      case 2 -> {
+        if (current.isPresent()) {
+          postEvent(Map.of("type", "finished"));
+          replaceNeeds(new Need(start, end, 0));
+        }
+      }
+      default -> {
+        postEvent(
+            Map.of("type", "plugged_in", "energy_kwh", kwh, "departure", toInstant(departure)));
+        replaceNeeds(new Need(start, departure, kwh * 60_000L));
+        if (random.nextBoolean()) {
+          checkInvariants();
+          storeBackups();
+          setMinute(
+              Math.min(minute + random.nextInt(departure - start), getMinute(getToday() + 1, 0)));
+          api.checkTime();
+          int laterDeparture = departure + random.nextInt(300);
+          postEvent(Map.of("type", "plugged_in", "departure", toInstant(laterDeparture)));
+          replaceNeeds(new Need(start, laterDeparture, kwh * 60_000L));
+        }
+      }
+    }
+  }
+
+  private void postEvent(Map<String, Object> event) throws IOException {
     recordEvent(event.toString());
-    var session = sendRequest("POST", "devices/car/events", Json.format(event)).get("session");
-    int end = toMinute(Instant.parse(session.get("end").asText()));
-    var added =
-        new Need(
-            start,
-            List.of(start + 1, start + minutes, departure).get(kind),
-            kind == 0 ? 0 : kwh * 60_000L);
-    needs.removeIf(need -> need.end > start && need.start < end);
+    sendRequest("POST", "devices/car/events", Json.format(event));
+  }
+
+  /** An event restores the regular sessions that only its predecessor has replaced. */
+  private void replaceNeeds(Need added) {
+    needs.removeIf(need -> need.end > added.start);
     needs.add(added);
-    // An event restores the regular sessions that only its predecessor has replaced.
-    addRegularNeeds(end);
+    addRegularNeeds(added.end);
   }
 
   private void addRegularNeeds(int firstMinute) {
@@ -279,7 +339,8 @@ class DeviceHistoryTest extends HomeRoutesFixture {
                 .filter(value -> value != 0 && (value < MIN_CAR_WATTS || value > MAX_CAR_WATTS)))
         .as("the car's power after %s", history)
         .isEmpty();
-    for (Need need : needs.stream().filter(each -> each.start < end).toList()) {
+    for (Need need :
+        needs.stream().filter(each -> each.start < end && each.end <= end + 11 * 60).toList()) {
       assertThat(sumWatts(car, need.start, need.end))
           .as("the energy of %s after %s", need, history)
           .isBetween(need.wattMinutes, need.wattMinutes + MAX_CAR_WATTS);

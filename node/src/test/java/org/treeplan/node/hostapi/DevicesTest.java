@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.within;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -299,7 +300,81 @@ class DevicesTest extends HomeRoutesFixture {
 
     setHour(28);
     postEvent("{'type':'charge_now','energy_kwh':10}");
-    assertThat(sumKwh(28, 30)).isBetween(10.0, 10.13);
+    assertThat(sumKwh(28, 29.4)).isBetween(10.0, 10.13);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"-1,''", "1,?overlap=replace"})
+  void aSessionCountsWhatTheExplicitPlansOfYesterdayDeliver(int hour, String query)
+      throws IOException {
+    setHour(hour);
+    putDevice("car", CAR.replace("18:00", "01:00").replace("22.2", "8"));
+    submitPlans(
+        200, TODAY, query, planCharge(TODAY, Math.max(0, hour), PlanBuilder.DEVICE, 27, 28));
+    setHour(12);
+    api.checkTime();
+
+    putDevice("boiler", BOILER);
+
+    assertThat(listDispatches(0, 24, 36)).containsExactly(createDispatch(27, 29, CAR_WATTS));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aSessionCountsWhatTheExplicitPlansOfTomorrowDeliver(int hourCount) throws IOException {
+    setHour(12);
+    putDevice("car", CAR.replace("18:00", "22:00").replace("22.2", "8"));
+    commitPlan(1);
+    submitPlans(
+        200,
+        TOMORROW,
+        "?overlap=replace",
+        planTomorrow().addLoad(PlanBuilder.DEVICE, 5, 5 + hourCount, CAR_WATTS));
+
+    putDevice("boiler", BOILER);
+
+    assertThat(sumKwh(22, 31)).isBetween(8.0, 8.13);
+    assertThat(listDispatches(0, 24, 31))
+        .containsExactly(createDispatch(29, 29 + hourCount, CAR_WATTS));
+  }
+
+  @Test
+  void aShortImmediateChargeKeepsTheRestOfTheSession() throws IOException {
+    setHour(15);
+    putDevice("car", CAR);
+    postEvent("{'type':'plugged_in'}");
+
+    postEvent("{'type':'charge_now','energy_kwh':3}");
+    assertThat(sumKwh(15, 18)).isBetween(3.0, 3.13);
+    assertThat(sumKwh(15, 31)).isBetween(22.2, 22.33);
+
+    postEvent("{'type':'charge_now'}");
+    assertThat(sumKwh(15, 18.1)).isBetween(22.2, 22.33);
+    assertThat(sumKwh(18.1, 31)).isZero();
+  }
+
+  @Test
+  void changesOnAnOldDiskAreMergedWithTheBackup() throws IOException {
+    selectNight();
+    putDevice("washer", BOILER);
+    Path oldDisk = copyDisk();
+    putDevice("car", CAR.replace("22.2", "40"));
+    putDevice("boiler", BOILER);
+    sendRequest("DELETE", "devices/washer", "");
+    storeBackups();
+    setHour(17);
+    replaceDisk(oldDisk);
+
+    assertThat(sendRefused(503, "PUT", "devices/dryer", BOILER)).contains("once it is connected");
+    postEvent("{'type':'plugged_in'}");
+    readBackups();
+    api.checkTime();
+
+    assertThat(sendRequest("GET", "devices", "").findValuesAsText("name"))
+        .containsExactly("car", "boiler");
+    assertThat(sendRequest("GET", "devices/car", "").at("/session/event").asText())
+        .isEqualTo("plugged_in");
+    assertThat(sumKwh(17, 31)).isBetween(40.0, 40.13);
   }
 
   @Test

@@ -39,7 +39,7 @@ class MqttCommandsTest extends HomeRoutesFixture {
         "{'type':'plugged_in','energy_kwh':11.1}",
         "{'type':'plugged_in','departure':'2027-02-03T05:00:00Z'}",
         CHARGE_NOW,
-        "{'type':'charge_now','energy_kwh':3}",
+        "{'type':'charge_now','energy_kwh':9}",
         "{'type':'finished'}"
       })
   void aRepeatedCommandChangesNothingAfterARestart(String command) throws IOException {
