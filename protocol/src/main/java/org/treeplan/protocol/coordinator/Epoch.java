@@ -389,9 +389,11 @@ final class Epoch {
             run.seenTotals.getHistoryId(),
             run.seenTotals.getCount());
     IntPredicate isPolled =
-        order.kind() == IterationKind.UPDATE
-            ? updates.planUpdate(poll.iteration(), hasRounds)
-            : members;
+        switch (order.kind()) {
+ case UPDATE -> updates.planUpdate(poll.iteration(), hasRounds);
+ case DRY_RUN -> layout.selectDryRunMembers();
+ default -> members;
+};
     IterationContext context =
         new IterationContext(
             run,

@@ -1,4 +1,5 @@
 package org.treeplan.protocol.coordinator;
+import java.util.Arrays;
 
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -53,6 +54,9 @@ final class Layout {
   private final List<List<Seat>> seats;
   private final int[] seatCountsByAgent;
   private final int[] replacementCounts;
+
+  /** The members whose reply to a dry run their present holders have verified. */
+  private final BitSet verifiedAgents = new BitSet();
 
   private int openingCount;
 
@@ -131,6 +135,20 @@ final class Layout {
     return agents;
   }
 
+  /**
+   * Returns whom a dry run polls. Of the members that an earlier one has verified, it needs only the
+   * role candidates, and enough of each cohort to test its holders.
+   */
+  IntPredicate selectDryRunMembers() {
+    BitSet candidates = selectRoleCandidates();
+    return agent -> !verifiedAgents.get(agent) || !run.attendance.isSettled(agent) || candidates.get(agent)
+       || memberIndexes[agent] < 2 * run.spec.getMinMovers(run.zones.getZone(agent));
+  }
+
+  void recordVerifiedMembers(int[] agents) {
+    Arrays.stream(agents).forEach(verifiedAgents::set);
+  }
+
   int getMemberIndex(int agent) {
     return memberIndexes[agent];
   }
@@ -174,6 +192,7 @@ final class Layout {
       if (keyId != seat.keyId) {
         seat.keyId = keyId;
         seat.deliveredKeyIds = new int[members[cohort].length];
+Arrays.stream(members[cohort]).forEach(verifiedAgents::clear);
       }
       // A holder of members that have not joined gets few tasks, so its answers as a member count
       // too.
