@@ -172,6 +172,11 @@ public final class Transport<M> implements Network<M>, AutoCloseable {
     return context.metrics().sentBytes.sum() + context.metrics().receivedBytes.sum();
   }
 
+  /** Like {@link #getTransferredBytes}, for the messages. */
+  public long getTransferredMessageCount() {
+    return context.metrics().sentMessages.sum() + context.metrics().receivedMessages.sum();
+  }
+
   /** Reports each sent message with its encoded length. Call it before {@link #start}. */
   public void setSendObserver(ObjIntConsumer<M> observer) {
     sendObserver = observer;

@@ -390,10 +390,10 @@ final class Epoch {
             run.seenTotals.getCount());
     IntPredicate isPolled =
         switch (order.kind()) {
- case UPDATE -> updates.planUpdate(poll.iteration(), hasRounds);
- case DRY_RUN -> layout.selectDryRunMembers();
- default -> members;
-};
+          case UPDATE -> updates.planUpdate(poll.iteration(), hasRounds);
+          case DRY_RUN -> layout.selectDryRunMembers();
+          default -> members;
+        };
     IterationContext context =
         new IterationContext(
             run,

@@ -242,8 +242,10 @@ final class Iteration {
       run.updateOpeners.set(pool.collector().agent());
     }
     for (CheckedSum checked : pool.cohorts()) {
-if (getKind() == IterationKind.DRY_RUN) { context.layout().recordVerifiedMembers(checked.sum().agents()); }
-for (int row = 0; row < checked.sum().agents().length; row++) {
+      if (getKind() == IterationKind.DRY_RUN) {
+        context.layout().recordVerifiedMembers(checked.sum().agents());
+      }
+      for (int row = 0; row < checked.sum().agents().length; row++) {
         lateReplyCount += context.getReplyAge(checked.sum(), row) > 0 ? 1 : 0;
       }
     }

@@ -1,7 +1,7 @@
 package org.treeplan.protocol.coordinator;
-import java.util.Arrays;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -136,13 +136,16 @@ final class Layout {
   }
 
   /**
-   * Returns whom a dry run polls. Of the members that an earlier one has verified, it needs only the
-   * role candidates, and enough of each cohort to test its holders.
+   * Returns whom a dry run polls. Of the members that an earlier one has verified, it needs only
+   * the role candidates, and enough of each cohort to test its holders.
    */
   IntPredicate selectDryRunMembers() {
     BitSet candidates = selectRoleCandidates();
-    return agent -> !verifiedAgents.get(agent) || !run.attendance.isSettled(agent) || candidates.get(agent)
-       || memberIndexes[agent] < 2 * run.spec.getMinMovers(run.zones.getZone(agent));
+    return agent ->
+        !verifiedAgents.get(agent)
+            || !run.attendance.isSettled(agent)
+            || candidates.get(agent)
+            || memberIndexes[agent] < 2 * run.spec.getMinMovers(run.zones.getZone(agent));
   }
 
   void recordVerifiedMembers(int[] agents) {
@@ -192,7 +195,7 @@ final class Layout {
       if (keyId != seat.keyId) {
         seat.keyId = keyId;
         seat.deliveredKeyIds = new int[members[cohort].length];
-Arrays.stream(members[cohort]).forEach(verifiedAgents::clear);
+        Arrays.stream(members[cohort]).forEach(verifiedAgents::clear);
       }
       // A holder of members that have not joined gets few tasks, so its answers as a member count
       // too.

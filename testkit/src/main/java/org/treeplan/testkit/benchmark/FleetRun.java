@@ -113,6 +113,9 @@ final class FleetRun implements FaultSchedule {
     figures.put(
         "polls_per_home",
         homes.stream().mapToInt(home -> home.answerMillis().length).average().orElseThrow());
+    figures.put(
+        "messages_per_home",
+        homes.stream().mapToLong(HomeActivity::messageCount).average().orElseThrow());
     figures.putAll(fetchUsageFigures(cluster, run.getOpenTime(), origin.plusMillis(storedMillis)));
     double[] homeBytes = homes.stream().mapToDouble(HomeActivity::byteCount).sorted().toArray();
     figures.put("operator_traffic_mb", operatorByteCount / 1e6);

@@ -45,6 +45,7 @@ final class FleetHome {
 
   private long originMillis = System.currentTimeMillis();
   private long originByteCount;
+  private long originMessageCount;
   private int[] answerMillis = new int[8];
   private int answerCount;
   private int backupMillis = -1;
@@ -128,6 +129,7 @@ final class FleetHome {
     synchronized (activityLock) {
       originMillis = nowMillis;
       originByteCount = countBytes();
+      originMessageCount = countMessages();
       answerCount = 0;
       backupMillis = -1;
     }
@@ -151,12 +153,19 @@ final class FleetHome {
           Arrays.copyOf(answerMillis, answerCount),
           backupMillis,
           (int) (storedMillis - originMillis),
-          countBytes() - originByteCount);
+          countBytes() - originByteCount,
+          countMessages() - originMessageCount);
     }
   }
 
   private long countBytes() {
     return findHost().map(running -> running.getTransport().getTransferredBytes()).orElse(0L);
+  }
+
+  private long countMessages() {
+    return findHost()
+        .map(running -> running.getTransport().getTransferredMessageCount())
+        .orElse(0L);
   }
 
   private void recordMessage(Message message) {

@@ -7,6 +7,7 @@ package org.treeplan.testkit.fleet;
  * @param backupMillis when it first sent its backup, or -1
  * @param storedMillis when it wrote the final round
  * @param byteCount sent and received, without TLS and TCP overhead
+ * @param messageCount sent and received
  */
 public record HomeActivity(
-    int[] answerMillis, int backupMillis, int storedMillis, long byteCount) {}
+    int[] answerMillis, int backupMillis, int storedMillis, long byteCount, long messageCount) {}
