@@ -12,6 +12,7 @@ import java.util.Optional;
 import org.treeplan.core.grid.Grid;
 import org.treeplan.core.grid.SlotLimits;
 import org.treeplan.protocol.grid.GridDefinition;
+import org.treeplan.protocol.grid.NodeInputs;
 import org.treeplan.protocol.registry.AgentTable;
 import org.treeplan.protocol.registry.ApiCredential;
 
@@ -26,7 +27,7 @@ final class RecordMapper {
           Grid.Node.class,
           Map.of("slots", SlotLimits.NONE),
           GridDefinition.class,
-          Map.of("minNodeMovers", 0),
+          Map.of("minNodeMovers", 0, "inputs", NodeInputs.NONE),
           ApiCredential.class,
           Map.of("nodeIds", List.of()),
           AgentTable.class,

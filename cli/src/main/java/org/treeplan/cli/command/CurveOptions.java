@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.core.cost.Objective;
@@ -28,10 +29,9 @@ import picocli.CommandLine.Spec;
 
 /** The options that name the files of prices, a target and limits, and say how to read them. */
 final class CurveOptions {
-  private static final String COLUMN_DESCRIPTION =
-      "Part of its column's header, if it has several.";
-  private static final String ROWS_LABEL = "COLUMN=VALUE";
-  private static final String ROWS_DESCRIPTION = "Read only its rows with this cell. Repeatable.";
+  static final String COLUMN_DESCRIPTION = "Part of its column's header, if it has several.";
+  static final String ROWS_LABEL = "COLUMN=VALUE";
+  static final String ROWS_DESCRIPTION = "Read only its rows with this cell. Repeatable.";
 
   @Spec private CommandSpec spec = CommandSpec.create();
 
@@ -126,6 +126,15 @@ final class CurveOptions {
       Optional<SeriesUnit> defaultUnit,
       CurveAligner aligner)
       throws IOException {
+    applyTo(options, createReader(requestedUnit, defaultUnit, aligner, UnaryOperator.identity()));
+  }
+
+  /** {@code expandName} rewrites the names of the files, the columns and the rows. */
+  CurveReader createReader(
+      Optional<SeriesUnit> requestedUnit,
+      Optional<SeriesUnit> defaultUnit,
+      CurveAligner aligner,
+      UnaryOperator<String> expandName) {
     var notation =
         new Notation(
             Optional.ofNullable(timeZone),
@@ -134,8 +143,11 @@ final class CurveOptions {
             Optional.ofNullable(stepBoundary),
             ignoresTitle,
             appliesAllRows);
-    var reader =
-        new CurveReader(notation, requestedUnit, defaultUnit, aligner, spec.commandLine().getErr());
+    return new CurveReader(
+        notation, requestedUnit, defaultUnit, aligner, expandName, spec.commandLine().getErr());
+  }
+
+  void applyTo(DailyInputs options, CurveReader reader) throws IOException {
     options.prices =
         reader.readPrices(
             priceFile, createSelection("--prices", priceFile, priceColumn, priceRows));
@@ -156,7 +168,7 @@ final class CurveOptions {
             Resampling.MINIMUM);
   }
 
-  private static CurveSelection createSelection(
+  static CurveSelection createSelection(
       String option, @Nullable Path file, @Nullable String column, Map<String, String> rows) {
     if (file == null && (column != null || !rows.isEmpty())) {
       throw new IllegalArgumentException(
@@ -165,11 +177,12 @@ final class CurveOptions {
     return new CurveSelection(Optional.ofNullable(column), rows);
   }
 
-  private record CurveReader(
+  record CurveReader(
       Notation notation,
       Optional<SeriesUnit> requestedUnit,
       Optional<SeriesUnit> defaultUnit,
       CurveAligner aligner,
+      UnaryOperator<String> expandName,
       PrintWriter errorOutput) {
 
     double @Nullable [] readPrices(@Nullable Path file, CurveSelection selection)
@@ -189,11 +202,18 @@ final class CurveOptions {
               file,
               text ->
                   Curve.parseWatts(
-                      text, notation, selection, requestedUnit, defaultUnit, resampling));
+                      text,
+                      notation,
+                      expandSelection(selection),
+                      requestedUnit,
+                      defaultUnit,
+                      resampling));
       return Arrays.stream(watts).mapToLong(CurveReader::roundWatts).toArray();
     }
 
-    private double[] readValues(Path file, Function<String, Curve> parseCurve) throws IOException {
+    private double[] readValues(Path pattern, Function<String, Curve> parseCurve)
+        throws IOException {
+      Path file = Path.of(expandName.apply(pattern.toString()));
       String text = InputText.readFile(file);
       return InputErrors.parseAt(
           file.toString(),
@@ -208,6 +228,12 @@ final class CurveOptions {
                 .forEach(note -> errorOutput.printf("treeplan: %s: %s%n", file, note));
             return values;
           });
+    }
+
+    private CurveSelection expandSelection(CurveSelection selection) {
+      Map<String, String> rows = new LinkedHashMap<>(selection.rowValues());
+      rows.replaceAll((column, value) -> expandName.apply(value));
+      return new CurveSelection(selection.columnName().map(expandName), rows);
     }
 
     /** An infinite limit becomes the largest that the ledger accepts, which no total reaches. */

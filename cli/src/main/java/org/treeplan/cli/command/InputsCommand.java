@@ -1,14 +1,21 @@
 package org.treeplan.cli.command;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.time.LocalDate;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.cli.client.ClientOptions;
 import org.treeplan.core.calendar.DeliveryDay;
+import org.treeplan.node.http.Json;
 import org.treeplan.node.ledgerapi.DailyInputs;
+import org.treeplan.node.ledgerapi.NodeInputsBody;
+import org.treeplan.node.series.InputErrors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -17,7 +24,8 @@ import picocli.CommandLine.Spec;
 
 @Command(
     name = "inputs",
-    description = "Set the prices, target and limits of one date, until its run starts.")
+    description =
+        "Set the prices, target and limits of one date, for all homes or for nodes of the grid.")
 public final class InputsCommand {
   @Spec private CommandSpec spec = CommandSpec.create();
 
@@ -36,6 +44,19 @@ public final class InputsCommand {
         throws IOException, InterruptedException {
       return client.createClient().sendJson(method, "/v1/inputs/" + date, body, JsonNode.class);
     }
+
+    /** Changes the inputs of nodes, or without {@code change} reads all. */
+    List<NodeInputsBody.Node> requestNodes(@Nullable NodeInputsBody change)
+        throws IOException, InterruptedException {
+      return client
+          .createClient()
+          .sendJson(
+              change == null ? "GET" : "PATCH",
+              "/v1/inputs/" + date + "/nodes",
+              change,
+              NodeInputsBody.class)
+          .nodes();
+    }
   }
 
   @Command(name = "set", description = "Set the given inputs and keep the date's other ones.")
@@ -52,11 +73,25 @@ public final class InputsCommand {
               paramLabel = "UNIT",
               description = "W, kW or MW: the unit of a target or limit whose header names none.")
           @Nullable String unit,
-      @Mixin CurveOptions curves)
+      @Mixin CurveOptions curves,
+      @Mixin NodeCurveOptions nodeCurves)
       throws IOException, InterruptedException {
     DeliveryDay day =
         ScheduleCommand.sendRequest(options.client.createClient(), "GET", null)
             .createDay(options.date);
+    Optional<NodeInputsBody> nodes =
+        nodeCurves.readNodes(
+            curves, cost, CostOptions.parseUnit(unit), new CurveAligner.ForDay(day));
+    if (nodes.isPresent()) {
+      List<String> ids =
+          options.requestNodes(nodes.get()).stream().map(NodeInputsBody.Node::nodeId).toList();
+      spec.commandLine()
+          .getOut()
+          .printf(
+              "Set the inputs of %s at %s. If its run has started, apply them with 'treeplan run --date %s'.%n",
+              options.date, InputErrors.quoteItems(ids), options.date);
+      return;
+    }
     DailyInputs inputs = new DailyInputs();
     inputs.cost = cost;
     curves.applyTo(
@@ -70,12 +105,49 @@ public final class InputsCommand {
   }
 
   @Command(name = "show", description = "Print the date's inputs as JSON, in watts per slot.")
-  void showInputs(@Mixin DateOptions options) throws IOException, InterruptedException {
-    spec.commandLine().getOut().println(options.sendRequest("GET", null));
+  void showInputs(
+      @Mixin DateOptions options,
+      @Option(
+              names = "--node",
+              paramLabel = "ID",
+              description = "Print only the inputs of this node. Repeatable.")
+          @Nullable Set<String> nodeIds)
+      throws IOException, InterruptedException {
+    List<NodeInputsBody.Node> nodes =
+        options.requestNodes(null).stream()
+            .filter(node -> nodeIds == null || nodeIds.contains(node.nodeId()))
+            .toList();
+    ObjectNode inputs =
+        nodeIds == null
+            ? (ObjectNode) options.sendRequest("GET", null)
+            : Json.MAPPER.createObjectNode();
+    if (!nodes.isEmpty()) {
+      inputs.set("nodes", Json.MAPPER.valueToTree(nodes));
+    }
+    spec.commandLine().getOut().println(inputs);
   }
 
   @Command(name = "clear", description = "Return the date to the schedule's settings.")
-  void clearInputs(@Mixin DateOptions options) throws IOException, InterruptedException {
-    options.sendRequest("DELETE", null);
+  void clearInputs(
+      @Mixin DateOptions options,
+      @Option(
+              names = "--node",
+              paramLabel = "ID",
+              description = "Clear only the inputs of this node. Repeatable.")
+          @Nullable Set<String> nodeIds)
+      throws IOException, InterruptedException {
+    if (nodeIds == null) {
+      options.sendRequest("DELETE", null);
+    }
+    Stream<String> clearedIds =
+        nodeIds == null
+            ? options.requestNodes(null).stream().map(NodeInputsBody.Node::nodeId)
+            : nodeIds.stream();
+    long[] empty = {};
+    List<NodeInputsBody.Node> nodes =
+        clearedIds.map(id -> new NodeInputsBody.Node(id, empty, empty, empty)).toList();
+    if (!nodes.isEmpty()) {
+      options.requestNodes(new NodeInputsBody(nodes));
+    }
   }
 }

@@ -40,7 +40,11 @@ public record HomeEnrollment(
             "POST",
             "/v1/enrollments",
             new JoinRequest(
-                keys.tlsPublicKey(), AgentIdentity.derivePublicKey(secret), null, fallbackWatts),
+                keys.tlsPublicKey(),
+                AgentIdentity.derivePublicKey(secret),
+                null,
+                fallbackWatts,
+                minMoversFloor),
             JoinResponse.class);
     keys.toCredentials(authority, response.certificate()).write(configDirectory);
     AgentConfig agent =

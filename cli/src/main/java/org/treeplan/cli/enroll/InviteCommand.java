@@ -15,6 +15,7 @@ import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.apache.commons.csv.CSVFormat;
@@ -30,6 +31,7 @@ import org.treeplan.node.enrollment.EnrollmentToken;
 import org.treeplan.node.http.CsvText;
 import org.treeplan.node.http.Resources;
 import org.treeplan.node.storage.DurableFiles;
+import org.treeplan.protocol.run.TreeSettings;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -71,6 +73,15 @@ final class InviteCommand implements Callable<Integer> {
       description =
           "Put each token into a letter that leads the household to its page; with --csv, in a further column.")
   private boolean includesLetter;
+
+  @Option(
+      names = "--min-movers",
+      paramLabel = "N",
+      description =
+          "Propose this privacy floor, such as the grid's --min-node-movers. The household can change it (default: "
+              + TreeSettings.DEFAULT_MIN_MOVERS
+              + ").")
+  private @Nullable Integer proposedFloor;
 
   @Mixin private final ValidityOption validity = new ValidityOption();
   @Mixin private final ClientOptions options = new ClientOptions();
@@ -117,7 +128,7 @@ final class InviteCommand implements Callable<Integer> {
             tokenCount[0], file, agents.size() - tokenCount[0]);
   }
 
-  private static String formatLetter(IssuedToken token) {
+  private String formatLetter(IssuedToken token) {
     return String.format(
         Locale.ROOT,
         LETTER_TEMPLATE,
@@ -125,7 +136,8 @@ final class InviteCommand implements Callable<Integer> {
         DateTimeFormatter.ISO_LOCAL_DATE.withZone(ZoneOffset.UTC).format(token.expiresAt()),
         token.token(),
         JoinCommand.DEFAULT_API_PORT,
-        EnrollmentToken.DEFAULT_VALID_DAYS);
+        EnrollmentToken.DEFAULT_VALID_DAYS,
+        Objects.requireNonNullElse(proposedFloor, TreeSettings.DEFAULT_MIN_MOVERS));
   }
 
   /** Writes each batch as it arrives, and returns the number of tokens. */
@@ -165,7 +177,9 @@ final class InviteCommand implements Callable<Integer> {
     return client
         .sendJson(
             "POST",
-            "/v1/invitations" + validity.toQuery(),
+            "/v1/invitations"
+                + validity.toQuery()
+                + (proposedFloor == null ? "" : "&min_movers=" + proposedFloor),
             new InviteRequest(agents),
             InviteResponse.class)
         .invitations();

@@ -97,7 +97,7 @@ final class JoinCommand implements Callable<Integer> {
       names = "--min-movers",
       paramLabel = "N",
       description =
-          "Refuse runs that open sums of fewer changes (default: "
+          "Refuse runs that open sums of fewer changes (default: what the invitation proposes, or "
               + TreeSettings.DEFAULT_MIN_MOVERS
               + ").")
   private @Nullable Integer minMoversFloor;
@@ -142,7 +142,7 @@ final class JoinCommand implements Callable<Integer> {
             : Optional.of(ConfigBackup.read(backupDirectory));
     ApiClient ledger =
         ApiClient.createForLedger(token.authority(), token.replicas(), token.secret());
-    HomeEnrollment enrollment = createEnrollment(backup, ledger);
+    HomeEnrollment enrollment = createEnrollment(backup, ledger, token);
 
     // These precede host.json, after which a repeated command writes nothing.
     if (backup.isPresent()) {
@@ -165,7 +165,8 @@ final class JoinCommand implements Callable<Integer> {
             .isPresent();
   }
 
-  private HomeEnrollment createEnrollment(Optional<ConfigBackup> backup, ApiClient ledger)
+  private HomeEnrollment createEnrollment(
+      Optional<ConfigBackup> backup, ApiClient ledger, EnrollmentToken token)
       throws IOException, InterruptedException {
     Optional<AgentConfig> restored = backup.map(ConfigBackup::getAgent);
     int powerLimit =
@@ -177,7 +178,9 @@ final class JoinCommand implements Callable<Integer> {
     int floor =
         Objects.requireNonNullElse(
             minMoversFloor,
-            restored.map(AgentConfig::minMoversFloor).orElse(TreeSettings.DEFAULT_MIN_MOVERS));
+            restored
+                .map(AgentConfig::minMoversFloor)
+                .orElse(token.proposedFloor().orElse(TreeSettings.DEFAULT_MIN_MOVERS)));
     Arguments.requirePositive("--power-limit-watts", powerLimit);
     Arguments.requireAtLeast("--min-movers", floor, TreeSettings.MIN_ENROLLED_FLOOR);
 
@@ -201,6 +204,11 @@ final class JoinCommand implements Callable<Integer> {
     PrintWriter output = spec.commandLine().getOut();
     AgentConfig agent = config.agents().get(0);
     output.printf("Enrolled %s as agent number %d.%n", agent.id(), agent.number());
+    if (agent.minMoversFloor() != TreeSettings.DEFAULT_MIN_MOVERS) {
+      output.printf(
+          "Its changes are hidden among those of at least %d homes, instead of the usual %d. Its page explains and changes that.%n",
+          agent.minMoversFloor(), TreeSettings.DEFAULT_MIN_MOVERS);
+    }
     backup.ifPresent(
         restored ->
             output.printf(

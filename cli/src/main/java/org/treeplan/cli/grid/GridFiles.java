@@ -129,7 +129,7 @@ public final class GridFiles {
     List<Column> periods = columns.stream().filter(column -> column.statesPeriod(rows)).toList();
     if (!periods.isEmpty()) {
       throw InputErrors.createError(
-          "the columns %s state a period, but a node's limits hold at all times; remove them, or limit the total of all homes with 'treeplan inputs set'"
+          "the columns %s state a period, but these limits hold at all times; remove them, and set limits by date and time with 'treeplan inputs set --node'"
               .formatted(Column.quoteHeaders(periods)));
     }
   }

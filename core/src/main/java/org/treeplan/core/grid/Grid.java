@@ -47,17 +47,22 @@ public record Grid(List<Node> nodes, List<Integer> zoneNodes) {
 
     /** Returns the highest total of the node's zones that meets the import limit. */
     public long getUpperWatts(int slot) {
-      return getImportLimitWatts(slot) - getOtherLoadWatts(slot);
+      return subtractOtherLoad(getImportLimitWatts(slot), slot);
     }
 
-    /** Returns the lowest total of the node's zones that meets the export limit. */
+    /** Returns the lowest total that meets the export limit, which yields to the import limit. */
     public long getLowerWatts(int slot) {
-      return -getExportLimitWatts(slot) - getOtherLoadWatts(slot);
+      return Math.min(subtractOtherLoad(-getExportLimitWatts(slot), slot), getUpperWatts(slot));
     }
 
     /** Returns {@code watts} minus the nearest total that meets both limits. */
     public long computeShortfallWatts(int slot, long watts) {
       return watts - Math.max(getLowerWatts(slot), Math.min(watts, getUpperWatts(slot)));
+    }
+
+    private long subtractOtherLoad(long limitWatts, int slot) {
+      long maxWatts = Objective.MAX_CURVE_VALUE;
+      return Math.max(-maxWatts, Math.min(limitWatts - getOtherLoadWatts(slot), maxWatts));
     }
 
     public Node withParent(int index) {

@@ -38,6 +38,10 @@ public record AgentConfig(
     return new AgentConfig(id, number, secret, apiToken, watts, minMoversFloor, acceptsExposure);
   }
 
+  public AgentConfig withMinMoversFloor(int floor) {
+    return new AgentConfig(id, number, secret, apiToken, powerLimitWatts, floor, acceptsExposure);
+  }
+
   public AgentIdentity toIdentity() {
     return new AgentIdentity(number, secret, minMoversFloor, powerLimitWatts, acceptsExposure);
   }

@@ -88,6 +88,7 @@ public final class Pages {
             "devices.js",
             "device-form.js",
             "meter.js",
+            "privacy.js",
             "household.js"),
         Map.of());
   }

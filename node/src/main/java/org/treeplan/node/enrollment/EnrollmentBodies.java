@@ -44,8 +44,15 @@ public final class EnrollmentBodies {
   public record InviteResponse(List<IssuedToken> invitations) {}
 
   public record JoinRequest(
-      byte[] tlsPublicKey, byte[] agentPublicKey, @Nullable Endpoint address, int[] fallbackWatts) {
+      byte[] tlsPublicKey,
+      byte[] agentPublicKey,
+      @Nullable Endpoint address,
+      int[] fallbackWatts,
+      @Nullable Integer minMovers) {
     public JoinRequest {
+      if (minMovers != null) {
+        Arguments.requirePositive("min_movers", minMovers);
+      }
       fallbackWatts = Objects.requireNonNullElse(fallbackWatts, new int[0]);
       Arguments.requirePresent("agent_public_key", agentPublicKey);
       requireTlsKey("tls_public_key", tlsPublicKey);

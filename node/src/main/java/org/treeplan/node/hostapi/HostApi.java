@@ -38,6 +38,7 @@ public final class HostApi implements HttpApi {
   private final HostAccess access;
   private final HostHealth health;
   private final SignInRoute signIn;
+  private final PrivacyFloors floors;
   private final PlanningViews planning;
   private final HomePlans homePlans;
   private final PlanRoutes plans;
@@ -49,7 +50,13 @@ public final class HostApi implements HttpApi {
   private final HomeMeters meters;
   private final MeterRoutes meterRoutes;
 
-  public HostApi(HostConfig config, HostQueries host, HomePlans homePlans, SignInRoute signIn) {
+  public HostApi(
+      HostConfig config,
+      HostQueries host,
+      HomePlans homePlans,
+      SignInRoute signIn,
+      PrivacyFloors floors) {
+    this.floors = floors;
     this.host = host;
     this.signIn = signIn;
     this.homePlans = homePlans;
@@ -73,7 +80,7 @@ public final class HostApi implements HttpApi {
             schedule,
             writes,
             parser);
-    planning = new PlanningViews(schedule);
+    planning = new PlanningViews(schedule, floors);
     agents = config.agents();
     meters = new HomeMeters(schedule, homePlans.getMeters());
     meterRoutes = new MeterRoutes(schedule, meters, access);
@@ -101,6 +108,7 @@ public final class HostApi implements HttpApi {
   public void registerRoutes(RoutesConfig routes) {
     devices.registerRoutes(routes, access, health);
     meterRoutes.registerRoutes(routes);
+    floors.registerRoutes(routes, access);
     routes.get("/", context -> Pages.sendPage(context, Pages.renderHousehold()));
     routes.post("/v1/sign-in", signIn::signIn);
     routes.get(

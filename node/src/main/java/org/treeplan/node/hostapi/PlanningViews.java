@@ -15,7 +15,7 @@ import org.treeplan.protocol.member.AgentIdentity;
 import org.treeplan.protocol.run.RunRequest;
 
 /** Describes the runs of a date for the household's page, with or without plans for it. */
-record PlanningViews(HomeSchedule schedule) {
+record PlanningViews(HomeSchedule schedule, PrivacyFloors floors) {
   /**
    * The number of dates, back from tomorrow, that are searched for a run whose times may repeat.
    */
@@ -73,7 +73,7 @@ record PlanningViews(HomeSchedule schedule) {
   }
 
   private @Nullable String findExclusion(AgentConfig agent, OpenRun run) {
-    AgentIdentity identity = agent.toIdentity();
+    AgentIdentity identity = agent.withMinMoversFloor(floors.getFloor(agent)).toIdentity();
     if (run.policy().roster().findIndex(agent.number()) < 0) {
       return "enrolled_later";
     }

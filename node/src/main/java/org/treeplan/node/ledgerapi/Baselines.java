@@ -11,7 +11,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.treeplan.core.grid.Grid;
-import org.treeplan.core.grid.SlotLimits;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.protocol.ledger.LedgerState;
 import org.treeplan.protocol.run.Conversion;
@@ -67,7 +66,7 @@ record Baselines(LedgerState state, NodeAccess access) {
             .map(
                 node ->
                     RoundView.NodeTotal.create(
-                        node.getKey(), node.getValue(), SlotLimits.NONE, request))
+                        new Grid.Node(node.getKey(), Grid.NO_NODE, 0, 0), node.getValue(), request))
             .toList());
   }
 

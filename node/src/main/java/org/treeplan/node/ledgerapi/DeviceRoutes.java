@@ -5,6 +5,7 @@ import io.javalin.http.Context;
 import java.time.InstantSource;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -23,6 +24,7 @@ import org.treeplan.protocol.ledger.Ledger;
 import org.treeplan.protocol.ledger.LedgerState;
 import org.treeplan.protocol.ledger.RedemptionQueue;
 import org.treeplan.protocol.registry.AgentRecord;
+import org.treeplan.protocol.registry.AgentTable;
 import org.treeplan.protocol.registry.FallbackCurve;
 import org.treeplan.protocol.registry.Fingerprints;
 import org.treeplan.protocol.registry.Registry;
@@ -75,7 +77,8 @@ final class DeviceRoutes {
             Optional.ofNullable(request.address()).map(Endpoint::toString),
             Fingerprints.hashBytes(request.tlsPublicKey()),
             request.agentPublicKey(),
-            request.fallbackWatts());
+            request.fallbackWatts(),
+            Objects.requireNonNullElse(request.minMovers(), AgentTable.UNKNOWN_FLOOR));
     return checkRedemption(command)
         .thenCompose(
             isNeeded ->

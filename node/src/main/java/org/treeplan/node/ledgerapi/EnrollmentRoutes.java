@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -37,6 +38,7 @@ import org.treeplan.protocol.registry.Invitation;
 import org.treeplan.protocol.registry.Registry;
 import org.treeplan.protocol.registry.RegistryCommand;
 import org.treeplan.protocol.registry.ReplicaRecord;
+import org.treeplan.protocol.run.TreeSettings;
 import org.treeplan.protocol.runtime.RefusedException;
 import org.treeplan.protocol.runtime.RefusedException.Reason;
 
@@ -152,6 +154,7 @@ final class EnrollmentRoutes {
       Function<Registry, List<Invitee>> selectInvitees,
       boolean replacesDevice) {
     long expiresAtMillis = parseExpiry(context).toEpochMilli();
+    OptionalInt proposedFloor = parseProposedFloor(context);
     WriteRequest write = access.createWrite(context);
     byte[] seed = authority.deriveSecret(write.deriveSecret("invitation"));
     Map<String, String> hashesById = new LinkedHashMap<>();
@@ -173,7 +176,8 @@ final class EnrollmentRoutes {
         .thenCompose(
             done -> access.readRegistry(registry -> listInvitations(registry, hashesById.values())))
         .thenApplyAsync(
-            invitations -> createTokens(invitations, seed), Requests.getExecutor(context));
+            invitations -> createTokens(invitations, seed, proposedFloor),
+            Requests.getExecutor(context));
   }
 
   private static List<Invitation> listInvitations(
@@ -183,9 +187,11 @@ final class EnrollmentRoutes {
         .toList();
   }
 
-  private List<IssuedToken> createTokens(List<Invitation> invitations, byte[] seed) {
+  private List<IssuedToken> createTokens(
+      List<Invitation> invitations, byte[] seed, OptionalInt proposedFloor) {
     UnaryOperator<String> encoder =
-        EnrollmentToken.createEncoder(cluster.get().listApiAddresses(), authority.getCertificate());
+        EnrollmentToken.createEncoder(
+            cluster.get().listApiAddresses(), authority.getCertificate(), proposedFloor);
     return invitations.stream()
         .map(
             invitation ->
@@ -222,6 +228,19 @@ final class EnrollmentRoutes {
         .orElseThrow(
             () ->
                 new RefusedException(Reason.NOT_FOUND, "agent '" + agentId + "' is not enrolled"));
+  }
+
+  private static OptionalInt parseProposedFloor(Context context) {
+    if (context.queryParam("min_movers") == null) {
+      return OptionalInt.empty();
+    }
+    int floor = Requests.parseQueryInt(context, "min_movers", 0);
+    Reason.INVALID.require(
+        floor >= TreeSettings.MIN_ENROLLED_FLOOR,
+        "min_movers is %d, expected at least %d",
+        floor,
+        TreeSettings.MIN_ENROLLED_FLOOR);
+    return OptionalInt.of(floor);
   }
 
   private Instant parseExpiry(Context context) {

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.treeplan.core.grid.Grid;
 import org.treeplan.node.http.Json;
@@ -21,6 +22,7 @@ import org.treeplan.protocol.registry.ApiCredential.Role;
 import org.treeplan.protocol.registry.Registry;
 import org.treeplan.protocol.run.JoinPeriod;
 import org.treeplan.protocol.run.RunPhase;
+import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.TreeSettings;
 
 /** The routes of the grid. One ledger entry stores it and reopens the joining runs with it. */
@@ -95,17 +97,23 @@ record GridRoutes(Ledger ledger, InstantSource clock) {
   }
 
   private Command.Reconfigure createUpdate(LedgerState state, GridDefinition grid) {
-    if (grid.equals(state.getGrid())
+    if (grid.withInputs(state.getGrid().inputs()).equals(state.getGrid())
         || (grid.nodes().isEmpty() && state.getGrid().nodes().isEmpty())) {
       return new Command.Reconfigure(state.getRevision(), List.of(), List.of());
     }
     return new Command.Reconfigure(
         state.getRevision(),
         List.of(),
-        state.listRuns().stream()
-            .filter(run -> run.phase() == RunPhase.JOINING)
-            .map(run -> JoinPeriod.prepareReopening(run.request(), clock.instant()))
-            .toList(),
+        listReopenings(state, clock, run -> true),
         Optional.of(grid));
+  }
+
+  /** Returns the requests that replace the joining runs which pass {@code filter}. */
+  static List<RunRequest> listReopenings(
+      LedgerState state, InstantSource clock, Predicate<RunRequest> filter) {
+    return state.listRuns().stream()
+        .filter(run -> run.phase() == RunPhase.JOINING && filter.test(run.request()))
+        .map(run -> JoinPeriod.prepareReopening(run.request(), clock.instant()))
+        .toList();
   }
 }

@@ -68,15 +68,21 @@ record InputRoutes(
         (state, date) -> RunRequests.refuseInvalid(() -> createUpdate(state, date, change)));
   }
 
-  private CompletableFuture<DailyInputs> commitChange(
-      Context context, BiFunction<LedgerState, LocalDate, Command.Reconfigure> createCommand) {
+  /** Returns the path's date, or refuses one whose inputs cannot be changed. */
+  static LocalDate parseChangedDate(Context context, ClusterConfig cluster, InstantSource clock) {
     LocalDate date = parseDate(context);
-    LocalDate today = getToday();
+    LocalDate today = LocalDate.ofInstant(clock.instant(), cluster.timeZone());
     if (date.isBefore(today) || date.isAfter(today.plusYears(1))) {
       throw new RefusedException(
           Reason.INVALID,
           "date is %s, expected %s to %s".formatted(date, today, today.plusYears(1)));
     }
+    return date;
+  }
+
+  private CompletableFuture<DailyInputs> commitChange(
+      Context context, BiFunction<LedgerState, LocalDate, Command.Reconfigure> createCommand) {
+    LocalDate date = parseChangedDate(context, cluster, clock);
     return new WriteRequest(ledger, context)
         .commitSettings(state -> createCommand.apply(state, date))
         .thenCompose(done -> ledger.read(state -> StoredSettings.getInputs(state, date)));
@@ -170,9 +176,5 @@ record InputRoutes(
                   runs.get(runs.size() - 1).id(), Warning.formatRepeatCommand(date.toString())));
     }
     return joining;
-  }
-
-  private LocalDate getToday() {
-    return LocalDate.ofInstant(clock.instant(), cluster.timeZone());
   }
 }

@@ -104,6 +104,7 @@ public final class LedgerApi implements HttpApi, Closeable {
     new DeliveryRoutes(ledger, clock).registerRoutes(routes);
     new InputRoutes(ledger, scheduler, cluster, clock).registerRoutes(routes);
     new GridRoutes(ledger, clock).registerRoutes(routes);
+    new NodeInputRoutes(ledger, cluster, clock).registerRoutes(routes);
     enrollmentRoutes.registerRoutes(routes);
     replicaRoutes.registerRoutes(routes);
     routes.get(

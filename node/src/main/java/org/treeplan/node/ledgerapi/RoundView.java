@@ -6,10 +6,12 @@ import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Function;
+import java.util.function.BiFunction;
+import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.core.cost.Limits;
-import org.treeplan.core.grid.SlotLimits;
+import org.treeplan.core.grid.Grid;
 import org.treeplan.protocol.run.RunRequest;
 
 /**
@@ -59,16 +61,19 @@ public record RoundView(
       @JsonInclude(JsonInclude.Include.NON_NULL) long @Nullable [] importLimitsWatts,
       @JsonInclude(JsonInclude.Include.NON_NULL) long @Nullable [] exportLimitsWatts) {
     /** Splits {@code watts} into the delivery day and the lookahead of {@code request}. */
-    static NodeTotal create(String nodeId, long[] watts, SlotLimits slots, RunRequest request) {
-      Function<long[], long @Nullable []> crop =
-          curve -> curve.length == 0 ? null : Arrays.copyOf(curve, request.getSlotCount());
+    static NodeTotal create(Grid.Node node, long[] watts, RunRequest request) {
+      BiFunction<long[], IntToLongFunction, long @Nullable []> listWatts =
+          (curve, getWatts) ->
+              curve.length == 0
+                  ? null
+                  : IntStream.range(0, request.getSlotCount()).mapToLong(getWatts).toArray();
       return new NodeTotal(
-          nodeId,
+          node.id(),
           Arrays.copyOf(watts, request.getDaySlotCount()),
           Arrays.copyOfRange(watts, request.getDaySlotCount(), request.getSlotCount()),
-          crop.apply(slots.otherLoadWatts()),
-          crop.apply(slots.importWatts()),
-          crop.apply(slots.exportWatts()));
+          listWatts.apply(node.slots().otherLoadWatts(), node::getOtherLoadWatts),
+          listWatts.apply(node.slots().importWatts(), node::getImportLimitWatts),
+          listWatts.apply(node.slots().exportWatts(), node::getExportLimitWatts));
     }
   }
 

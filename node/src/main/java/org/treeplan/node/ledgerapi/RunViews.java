@@ -46,10 +46,7 @@ final class RunViews {
             .mapToObj(
                 node ->
                     RoundView.NodeTotal.create(
-                        grid.nodes().get(node).id(),
-                        totals.get(node),
-                        grid.nodes().get(node).slots(),
-                        run.request()))
+                        grid.nodes().get(node), totals.get(node), run.request()))
             .toList());
   }
 

@@ -18,6 +18,7 @@ import org.treeplan.node.fault.AgentTrafficMeter;
 import org.treeplan.node.fault.LinkFaultInjector;
 import org.treeplan.node.hostapi.HomePlans;
 import org.treeplan.node.hostapi.HostApi;
+import org.treeplan.node.hostapi.PrivacyFloors;
 import org.treeplan.node.hostapi.SignInRoute;
 import org.treeplan.node.plans.MeterStore;
 import org.treeplan.node.plans.PlanStore;
@@ -111,7 +112,11 @@ public final class HostRuntime {
             config.agents().stream().map(AgentConfig::toIdentity).toList());
     api =
         new HostApi(
-            config, node, homePlans, new SignInRoute(config.choosePageToken(), dataDirectory));
+            config,
+            node,
+            homePlans,
+            new SignInRoute(config.choosePageToken(), dataDirectory),
+            new PrivacyFloors(configDirectory, node::setMinMoversFloor));
     node.watchGateways(directory.getKnownGateways(), directory::replaceGateways);
     meters.setListener((date, agent) -> node.notifyReadings(agent, date));
     transport.setSendObserver(trafficMeter::recordMessage);

@@ -50,8 +50,9 @@ async function fetchOverview() {
   const isValid = /^\d{4}-\d\d-\d\d$/.test(requestedDate) && Date.parse(requestedDate) > 0;
   const date = isValid ? addDays(requestedDate, 0) : addDays(today, 1);
   const planning = await fetchJson(`${getAgentPath(agentId)}/planning/${date}`);
-  const [{ devices }, meter, day, currentDay, schedule, nextSchedule] = await Promise.all([
+  const [{ devices }, privacy, meter, day, currentDay, schedule, nextSchedule] = await Promise.all([
     fetchJson(`${getAgentPath(agentId)}/devices`),
+    fetchJson(`${getAgentPath(agentId)}/privacy`),
     fetchMeter(agentId, date),
     fetchDay(agentId, date),
     date > today ? fetchDay(agentId, today) : undefined,
@@ -66,7 +67,7 @@ async function fetchOverview() {
   const history = session.overview?.historyKey === historyKey
     ? session.overview.history
     : (await fetchJson(`${getAgentPath(agentId)}/days`)).days.filter((past) => past.date < today);
-  return { status, agentId, today, date, planning, devices, meter, day, currentDay, slots, isOptedOut, historyKey, history };
+  return { status, agentId, today, date, planning, devices, privacy, meter, day, currentDay, slots, isOptedOut, historyKey, history };
 }
 
 /** Names the failed choices that the displayed day does not show. */
@@ -138,6 +139,7 @@ function renderOverview(overview) {
   renderMeter(overview);
   renderOptOut(overview);
   renderHistory(overview);
+  renderPrivacy(overview);
   if (hasSignedIn) getElement("title").focus({ preventScroll: true });
 }
 
@@ -239,6 +241,8 @@ document.addEventListener("change", ({ target }) => {
     Object.assign(session, { agentId: target.value, comparedIndex: undefined });
     closeDeviceForm();
     pollHost();
+  } else if (target.id === "floor") {
+    setFloor(Number(target.value));
   } else if (target.name === "compared") {
     session.comparedIndex = Number(target.value);
     renderOverview(session.overview);

@@ -6,7 +6,7 @@ const REFUSALS = {
 };
 const EXCLUSIONS = {
   enrolled_later: "Your home enrolled after this planning opened, and takes part from the next one.",
-  min_movers: "Your home stays out of this planning, because it hides you among fewer homes than your host requires. Ask the cooperative about its setting min_movers.",
+  min_movers: "Your home stays out of this planning, because it hides you among fewer homes than your host requires. See Privacy below, or ask the cooperative about its setting min_movers.",
   too_few_homes: "Your home stays out of this planning, because too few homes are enrolled to keep your plans private.",
   exposure: "Your home stays out of this planning, because its plans are too large to hide among the others. Ask your installer about the setting accepts_exposure.",
 };

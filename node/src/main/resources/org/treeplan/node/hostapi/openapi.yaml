@@ -363,6 +363,28 @@ paths:
             text/csv:
               schema: {type: string}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/agents/{agent}/privacy:
+    parameters: [{$ref: "#/components/parameters/Agent"}]
+    get:
+      operationId: getPrivacy
+      summary: Read the agent's privacy floor
+      responses:
+        "200":
+          description: The floor.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Privacy"}}}
+        default: {$ref: "#/components/responses/Problem"}
+    put:
+      operationId: setPrivacy
+      summary: Change the floor
+      description: The agent applies it at once. Runs that open later put the agent into a zone that meets it.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Privacy"}}}
+      responses:
+        "200":
+          description: The floor is stored in host.json.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Privacy"}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/agents/{agent}/opt-out/{date}:
     get:
       operationId: getOptOut
@@ -777,6 +799,11 @@ components:
         deviation_kwh: {type: number, description: "The differences between meter and plan, without their signs."}
         planned_shift_kwh: {type: number, description: By how much the plan is below the default plan.}
         delivered_shift_kwh: {type: number, description: The part of that by which the meter is below the default plan too.}
+    Privacy:
+      type: object
+      required: [min_movers]
+      properties:
+        min_movers: {type: integer, minimum: 2, maximum: 1000, description: The agent sends no reply in a zone whose sums may have fewer changes.}
     OptOut:
       type: object
       properties:

@@ -271,6 +271,29 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Inputs"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/inputs/{date}/nodes:
+    parameters:
+      - {name: date, in: path, required: true, schema: {type: string, format: date}}
+    get:
+      operationId: getNodeInputs
+      summary: Get the limits and the other load of the grid's nodes on one delivery day
+      responses:
+        "200":
+          description: The nodes that have inputs.
+          content: {application/json: {schema: {$ref: "#/components/schemas/NodeInputs"}}}
+        default: {$ref: "#/components/responses/Problem"}
+    patch:
+      operationId: setNodeInputs
+      summary: Set the given curves of the given nodes and keep the others (operator only)
+      description: Applies to every run that has not started, including later amendments. An empty curve is removed.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/NodeInputs"}}}
+      responses:
+        "200":
+          description: The stored inputs of the given nodes.
+          content: {application/json: {schema: {$ref: "#/components/schemas/NodeInputs"}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/grid:
     get:
       operationId: getGrid
@@ -453,7 +476,9 @@ paths:
     post:
       operationId: inviteAgents
       summary: Issue one-time enrollment tokens (operator only)
-      parameters: [{$ref: "#/components/parameters/ValidDays"}]
+      parameters:
+        - $ref: "#/components/parameters/ValidDays"
+        - {name: min_movers, in: query, description: The privacy floor that the tokens propose., schema: {type: integer, minimum: 2}}
       requestBody:
         required: true
         content:
@@ -500,6 +525,7 @@ paths:
                 agent_public_key: {type: string, contentEncoding: base64, description: X25519.}
                 address: {type: [string, "null"], description: "host:port, or null to dial out only."}
                 fallback_watts: {type: array, items: {type: integer}, description: The mean power in each of 24 local hours. It replaces the standard profile.}
+                min_movers: {type: integer, default: 32, description: The home's privacy floor.}
       responses:
         "200":
           description: The device's identity.
@@ -1034,6 +1060,21 @@ components:
         version: {type: [string, "null"], description: "Of the host's software: the current one while it is connected, otherwise the last known."}
         missed_days: {type: integer, description: "Consecutive delivery days without a plan, up to this run. An unfinished run counts only if the home has reported no plans."}
         reason: {type: string}
+    NodeInputs:
+      type: object
+      required: [nodes]
+      properties:
+        nodes:
+          type: array
+          items:
+            type: object
+            description: Each curve covers the day, and may go on into its lookahead.
+            required: [node_id]
+            properties:
+              node_id: {type: string}
+              upper_limit_watts: {$ref: "#/components/schemas/Watts", description: "Replaces the import limit, except where it is 1e15."}
+              lower_limit_watts: {$ref: "#/components/schemas/Watts", description: "Replaces the negated export limit, except where it is -1e15."}
+              other_load_watts: {$ref: "#/components/schemas/Watts", description: Counts against the limits beside the homes' total.}
     Node:
       type: object
       required: [node_id, import_limit_watts, export_limit_watts]

@@ -97,7 +97,13 @@ abstract class HomeRoutesFixture {
             rounds,
             new DeviceStore(directory.resolve("devices")),
             new MeterStore(directory.resolve("meter"), store));
-    api = new HostApi(config, host, homePlans, new SignInRoute("", directory));
+    api =
+        new HostApi(
+            config,
+            host,
+            homePlans,
+            new SignInRoute("", directory),
+            new PrivacyFloors(directory, (agent, floor) -> {}));
     routes.setApi(api);
   }
 

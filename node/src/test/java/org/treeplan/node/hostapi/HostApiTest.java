@@ -209,7 +209,8 @@ class HostApiTest {
                     rounds,
                     new DeviceStore(directory.resolve("devices")),
                     new MeterStore(directory.resolve("meter"), store)),
-                new SignInRoute("", directory)));
+                new SignInRoute("", directory),
+                new PrivacyFloors(directory, (agent, floor) -> {})));
   }
 
   @AfterEach

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.OptionalInt;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -95,7 +96,10 @@ class SignInRouteTest {
 
   private static String createToken(String secret) {
     return new EnrollmentToken(
-            secret, List.of(ADDRESS), CertificateAuthority.create().getCertificate())
+            secret,
+            List.of(ADDRESS),
+            CertificateAuthority.create().getCertificate(),
+            OptionalInt.of(5))
         .encode();
   }
 }

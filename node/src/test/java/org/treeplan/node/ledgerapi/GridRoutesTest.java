@@ -13,10 +13,12 @@ import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.treeplan.core.cost.Objective;
 import org.treeplan.node.http.Json;
 import org.treeplan.node.http.Requests;
 import org.treeplan.protocol.attendance.AgentCondition;
@@ -287,6 +289,79 @@ class GridRoutesTest {
         replica.sendRequest("PUT", PATH, "{'nodes': [], 'min_node_movers': 4}"),
         400,
         "min_node_movers");
+  }
+
+  @Test
+  void appliesDatedLimitsAndOtherLoadToAJoiningRun() throws IOException {
+    readSuccess(putGrid(createNode("feeder", null, HIGH_LIMIT_WATTS, 0, 1000)));
+    openRun();
+    long[] upperWatts = createCurve(Objective.MAX_CURVE_VALUE);
+    upperWatts[70] = 1000;
+    long[] otherWatts = createCurve(0);
+    otherWatts[71] = HIGH_LIMIT_WATTS;
+    readSuccess(
+        patchInputs("2027-01-12", new NodeInputsBody.Node("feeder", upperWatts, null, null)));
+    readSuccess(putGrid(createNode("feeder", null, HIGH_LIMIT_WATTS, 0, 1001)));
+    readSuccess(
+        patchInputs("2027-01-12", new NodeInputsBody.Node("feeder", null, null, otherWatts)));
+    readSuccess(
+        patchInputs(
+            "2027-01-13", new NodeInputsBody.Node("feeder", createCurve(8_000_000), null, null)));
+    replica.restartFromSnapshot();
+    replica.includeLookahead();
+    replica.advanceClock(CUTOFF);
+
+    JsonNode node = replica.getJson(RUN_PATH + "/rounds/latest").at("/nodes/0");
+    List<NodeView.Violation> violations =
+        Json.MAPPER
+            .convertValue(replica.getJson(RUN_PATH), RunView.class)
+            .nodes()
+            .get(0)
+            .violations();
+    assertThat(violations)
+        .containsExactly(
+            new NodeView.Violation(70, node.at("/total_watts/70").asLong() - 1000, 1000),
+            new NodeView.Violation(71, node.at("/total_watts/71").asLong(), HIGH_LIMIT_WATTS));
+    assertThat(node.at("/import_limits_watts/96").asLong())
+        .as("from the next date")
+        .isEqualTo(8_000_000);
+  }
+
+  @Test
+  void refusesInvalidNodeInputsAndKeepsTheStoredOnes() {
+    String date = "2027-01-12";
+    readSuccess(putGrid(createNode("a", null, 1, 0, 1000)));
+    JsonNode stored =
+        readSuccess(patchInputs(date, new NodeInputsBody.Node("a", createCurve(5), null, null)));
+
+    assertProblem(
+        patchInputs(date, new NodeInputsBody.Node("b", createCurve(5), null, null)),
+        400,
+        "no node \"b\"");
+    assertProblem(
+        patchInputs(date, new NodeInputsBody.Node("a", null, createCurve(6), null)),
+        400,
+        "in slot 0");
+    assertProblem(
+        patchInputs(date, new NodeInputsBody.Node("a", null, null, new long[95])),
+        400,
+        "slot count of other_load_watts");
+    assertProblem(
+        patchInputs("2027-01-10", new NodeInputsBody.Node("a", null, null, null)), 400, "date is");
+    assertThat(replica.getJson("/v1/inputs/" + date + "/nodes")).isEqualTo(stored);
+    assertThat(
+            readSuccess(patchInputs(date, new NodeInputsBody.Node("a", new long[0], null, null)))
+                .get("nodes"))
+        .isEmpty();
+  }
+
+  private HttpResponse<String> patchInputs(String date, NodeInputsBody.Node node) {
+    return replica.sendRequest(
+        "PATCH", "/v1/inputs/" + date + "/nodes", Json.format(new NodeInputsBody(List.of(node))));
+  }
+
+  private static long[] createCurve(long watts) {
+    return LongStream.generate(() -> watts).limit(96).toArray();
   }
 
   private void runWithSmallZones() {

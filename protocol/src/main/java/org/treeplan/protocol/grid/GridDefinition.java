@@ -2,7 +2,9 @@ package org.treeplan.protocol.grid;
 
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.treeplan.core.grid.Grid;
+import org.treeplan.protocol.run.RunRequest;
 
 /**
  * The operator's whole grid, including the nodes that are too small to be enforced.
@@ -11,8 +13,10 @@ import org.treeplan.core.grid.Grid;
  * @param minHomeCount the smallest group of homes whose total may follow from published totals
  * @param minNodeMovers the {@code min_movers} of a zone with fewer homes, whose total only the
  *     operator reads; 0 if there are no such zones
+ * @param inputs outlast a change of the nodes
  */
-public record GridDefinition(List<Entry> nodes, int minHomeCount, int minNodeMovers) {
+public record GridDefinition(
+    List<Entry> nodes, int minHomeCount, int minNodeMovers, NodeInputs inputs) {
   /**
    * With fewer movers, combinations of totals isolate single homes (journal/1820-small-zones.md).
    */
@@ -36,6 +40,25 @@ public record GridDefinition(List<Entry> nodes, int minHomeCount, int minNodeMov
     this(nodes, minHomeCount, 0);
   }
 
+  public GridDefinition(List<Entry> nodes, int minHomeCount, int minNodeMovers) {
+    this(nodes, minHomeCount, minNodeMovers, NodeInputs.NONE);
+  }
+
+  public GridDefinition withInputs(NodeInputs other) {
+    return new GridDefinition(nodes, minHomeCount, minNodeMovers, other);
+  }
+
+  /** Returns the grid of one run, whose nodes have the curves of its date. */
+  public GridDefinition resolveInputs(RunRequest request) {
+    List<Grid.Node> resolved = inputs.applyTo(listNodes(), request);
+    return new GridDefinition(
+        IntStream.range(0, nodes.size())
+            .mapToObj(node -> new Entry(resolved.get(node), nodes.get(node).agentIds()))
+            .toList(),
+        minHomeCount,
+        minNodeMovers);
+  }
+
   public GridDefinition withoutAgents(Set<String> agentIds) {
     if (agentIds.isEmpty()) {
       return this;
@@ -49,7 +72,8 @@ public record GridDefinition(List<Entry> nodes, int minHomeCount, int minNodeMov
                         entry.agentIds().stream().filter(id -> !agentIds.contains(id)).toList()))
             .toList(),
         minHomeCount,
-        minNodeMovers);
+        minNodeMovers,
+        inputs);
   }
 
   public List<Grid.Node> listNodes() {

@@ -77,6 +77,7 @@ public final class HostNode implements HostQueries {
 
   private final Uplink uplink;
   private final SecretCheck secretCheck;
+  private final FloorReporter floors;
   private final Executor background;
   private final SelectionService selections;
   private final RoundSynchronizer synchronizer;
@@ -116,7 +117,8 @@ public final class HostNode implements HostQueries {
     identitiesByNumber =
         identities.stream()
             .collect(Collectors.toMap(AgentIdentity::getNumber, identity -> identity));
-    secretCheck = new SecretCheck(environment, ledger, background, identitiesByNumber);
+    floors = new FloorReporter(scheduler, ledger, host, identities);
+    secretCheck = new SecretCheck(environment, ledger, background, identitiesByNumber, floors);
     var backups = new BackupService(environment, ledger, identitiesByNumber, this::invalidatePlans);
     selections = new SelectionService(environment, ledger, backups, identitiesByNumber.keySet());
     synchronizer =
@@ -203,6 +205,16 @@ public final class HostNode implements HostQueries {
                 .filter(run -> run.getSpec().request().isDelivery())
                 .filter(run -> run.getSpec().request().date().equals(date))
                 .forEach(run -> run.notifyPlans(agent)));
+  }
+
+  /** Changes an agent's privacy floor, also in the unfinished runs. */
+  public void setMinMoversFloor(int agent, int floor) {
+    Objects.requireNonNull(identitiesByNumber.get(agent)).setMinMoversFloor(floor);
+    scheduler.execute(
+        () -> {
+          runs.values().forEach(run -> run.notifyPlans(agent));
+          floors.reportFloor();
+        });
   }
 
   private void invalidatePlans(String date, int agent) {

@@ -206,10 +206,9 @@ final class HostedRun {
             .count();
     if (refusalCount > 0) {
       LOG.warn(
-          "{} agents refuse run {}: its min_movers of {} is below their floor",
+          "{} agents refuse run {}: the min_movers of their zone is below their floor",
           refusalCount,
-          run.spec().id(),
-          settings.minMovers());
+          run.spec().id());
     } else if (!identities.isEmpty() && !run.rosterPolicy().protectsAgent(firstIndex)) {
       LOG.warn(
           "This home refuses run {}: its {} enrolled homes are fewer than twice min_movers, {}, so the operator could read their plans",

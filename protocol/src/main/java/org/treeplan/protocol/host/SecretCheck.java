@@ -29,6 +29,7 @@ final class SecretCheck {
   private final HostEnvironment environment;
   private final LedgerClient ledger;
   private final Executor background;
+  private final FloorReporter floors;
   private final Map<Integer, AgentIdentity> identities;
   private final Map<Integer, Long> ownKeyPrefixes = new ConcurrentHashMap<>();
   private final List<Runnable> waitingActions = new ArrayList<>();
@@ -41,7 +42,9 @@ final class SecretCheck {
       HostEnvironment environment,
       LedgerClient ledger,
       Executor background,
-      Map<Integer, AgentIdentity> identities) {
+      Map<Integer, AgentIdentity> identities,
+      FloorReporter floors) {
+    this.floors = floors;
     this.environment = environment;
     this.ledger = ledger;
     this.background = background;
@@ -57,6 +60,9 @@ final class SecretCheck {
             .whenComplete(
                 (agents, failure) -> {
                   if (failure == null) {
+                    agents.stream()
+                        .findFirst()
+                        .ifPresent(agent -> floors.compareFloor(agent.minMoversFloor()));
                     removedAgents =
                         agents.stream()
                             .filter(Reply.PublicAgent::isRemoved)

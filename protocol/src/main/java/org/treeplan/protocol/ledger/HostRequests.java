@@ -70,6 +70,9 @@ final class HostRequests {
     if (request instanceof Query query) {
       return readState(query, () -> answerQuery(host, query));
     }
+    if (request instanceof Command.StoreFloor floor && floor.host() == host) {
+      return environment.ledger().execute(floor);
+    }
     if (!(request instanceof Command.StoreBackups store)
         || store.backups().stream()
             .anyMatch(backup -> backup.ciphertext().length > MAX_BACKUP_BYTES)) {
@@ -213,7 +216,11 @@ final class HostRequests {
                             new Reply.PublicAgent(
                                 agent.number(),
                                 agent.publicKey(),
-                                state.readRegistry(registry -> registry.isRemoved(agent.number()))))
+                                state.readRegistry(registry -> registry.isRemoved(agent.number())),
+                                agent.host() == host
+                                    ? state.readRegistry(
+                                        registry -> registry.getMinMoversFloor(agent.number()))
+                                    : 0))
                     .toList());
           }
 

@@ -508,6 +508,8 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
     } else if (command instanceof Command.MarkRestored) {
       writeOutcomes = new WriteOutcomes();
       runs.markRestored(nowMillis);
+    } else if (command instanceof Command.StoreFloor store) {
+      registry.setFloor(store.host(), store.minMovers());
     } else if (command instanceof Command.StoreBackups store) {
       RunRecord run = runs.getByKey(store.run());
       if (runs.acceptsBackups(run, nowMillis)) {
@@ -563,7 +565,13 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
         change.runRevision(),
         getRevision(),
         getRunRevision());
-    RunAdmission admission = createAdmission(nowMillis).withGrid(change.grid().orElse(grid));
+    RunAdmission admission =
+        createAdmission(nowMillis)
+            .withGrid(
+                change
+                    .grid()
+                    .orElse(grid)
+                    .withInputs(grid.inputs().applyChanges(change.nodeInputs())));
     change.requests().forEach(admission::validateRequest);
     grid = admission.grid();
     change.requests().forEach(new RunLifecycle(admission)::openRun);

@@ -72,6 +72,7 @@ record RunAdmission(
         "%s has had %d dry or rejected runs, which is the limit",
         request.date(),
         MAX_CANCELLED_RUN_COUNT);
+    grid.inputs().requireSlotsOf(request);
     createPolicy(createRoster(request), request.tree()).validate();
     INVALID.require(
         !request.search().isClassic() || grid.nodes().isEmpty(),
@@ -203,7 +204,9 @@ record RunAdmission(
 
   GridPlanner createGridPlanner(Roster roster, TreeSettings tree, Optional<RunRequest> request) {
     return new GridPlanner(
-        grid, createPolicy(roster, tree), new RegisteredHomes(registry, request));
+        request.map(grid::resolveInputs).orElse(grid),
+        createPolicy(roster, tree),
+        new RegisteredHomes(registry, request));
   }
 
   boolean includesEnrolledHomes(RunSpec spec) {

@@ -24,7 +24,7 @@ public final class AgentIdentity {
 
   private final int number;
   private final byte[] secret;
-  private final int minMoversFloor;
+  private volatile int minMoversFloor;
   private final int powerLimitWatts;
 
   private final boolean acceptsExposure;
@@ -62,6 +62,14 @@ public final class AgentIdentity {
 
   public int getNumber() {
     return number;
+  }
+
+  public int getMinMoversFloor() {
+    return minMoversFloor;
+  }
+
+  public void setMinMoversFloor(int floor) {
+    minMoversFloor = floor;
   }
 
   /** Returns whether this agent's zone in {@code spec}, whose roster has it, meets its floor. */

@@ -7,6 +7,7 @@ import org.treeplan.core.optimize.Certificate;
 import org.treeplan.core.search.StopReport;
 import org.treeplan.protocol.attendance.AttendanceUpdate;
 import org.treeplan.protocol.grid.GridDefinition;
+import org.treeplan.protocol.grid.NodeInput;
 import org.treeplan.protocol.registry.RegistryCommand;
 import org.treeplan.protocol.run.Assessment;
 import org.treeplan.protocol.run.RunRequest;
@@ -15,10 +16,13 @@ import org.treeplan.protocol.token.TokenUpdate;
 
 /**
  * An entry of the replicated log. Applying one a second time changes nothing. A host may send only
- * {@link StoreBackups}.
+ * {@link StoreBackups} and {@link StoreFloor}.
  */
 public sealed interface Command extends Request {
   record OpenRun(RunRequest request) implements Command {}
+
+  /** States the lowest {@code min_movers} that all agents of {@code host} accept. */
+  record StoreFloor(int host, int minMovers) implements Command {}
 
   /**
    * One attempt at an operator's request. If {@code id} has an outcome, it only returns that.
@@ -54,6 +58,7 @@ public sealed interface Command extends Request {
       List<PutSetting> settings,
       List<RunRequest> requests,
       Optional<GridDefinition> grid,
+      List<NodeInput> nodeInputs,
       long runRevision)
       implements Change {
     public Reconfigure(
@@ -61,7 +66,7 @@ public sealed interface Command extends Request {
         List<PutSetting> settings,
         List<RunRequest> requests,
         Optional<GridDefinition> grid) {
-      this(revision, settings, requests, grid, 0);
+      this(revision, settings, requests, grid, List.of(), 0);
     }
 
     public Reconfigure(long revision, List<PutSetting> settings, List<RunRequest> requests) {
@@ -69,7 +74,11 @@ public sealed interface Command extends Request {
     }
 
     public Reconfigure withRunRevision(long expected) {
-      return new Reconfigure(revision, settings, requests, grid, expected);
+      return new Reconfigure(revision, settings, requests, grid, nodeInputs, expected);
+    }
+
+    public Reconfigure withNodeInputs(List<NodeInput> changes) {
+      return new Reconfigure(revision, settings, requests, grid, changes, runRevision);
     }
   }
 

@@ -109,8 +109,8 @@ public sealed interface Reply {
 
   record Agents(List<PublicAgent> agents) implements Reply {}
 
-  /** The public part of an enrollment. */
-  record PublicAgent(int number, byte[] publicKey, boolean isRemoved) {}
+  /** The public part of an enrollment. Only the agent's own host gets {@code minMoversFloor}. */
+  record PublicAgent(int number, byte[] publicKey, boolean isRemoved, int minMoversFloor) {}
 
   record Hosts(List<HostRecord> hosts, int firstEnrolledHost) implements Reply {}
 

@@ -278,6 +278,15 @@ public final class Registry {
     return floor == AgentTable.UNKNOWN_FLOOR ? TreeSettings.DEFAULT_MIN_MOVERS : floor;
   }
 
+  public void setFloor(int host, int minMovers) {
+    Reason.NOT_FOUND.require(findHost(host).isPresent(), "host number %d is not enrolled", host);
+    Reason.INVALID.require(minMovers > 0, "the floor is %d, expected at least 1", minMovers);
+    HostEntry entry = hosts.getEntry(host);
+    hosts.replaceEntry(
+        new HostEntry(entry.host(), entry.firstAgent(), entry.agents().withFloor(minMovers)));
+    indexAgents(hosts.getEntry(host));
+  }
+
   public int[] getFallbackWatts(int number) {
     return agentsWithFallback.get(number)
         ? hosts.getEntry(hostsByAgent[number]).agents().fallbackWatts()
@@ -461,7 +470,8 @@ public final class Registry {
         AgentTable.of(
                 List.of(
                     new AgentTable.Row(agentId, command.publicKey(), invitation.dailyWattHours())))
-            .withFallback(command.fallbackWatts());
+            .withFallback(command.fallbackWatts())
+            .withFloor(command.minMoversFloor());
     Optional<AgentRecord> previous = findAgent(agentId);
     if (previous.isPresent() && Arrays.equals(previous.get().publicKey(), command.publicKey())) {
       HostEntry entry = hosts.getEntry(previous.get().host());

@@ -23,8 +23,18 @@ public sealed interface RegistryCommand {
       Optional<String> address,
       String keyFingerprint,
       byte[] publicKey,
-      int[] fallbackWatts)
-      implements RegistryCommand {}
+      int[] fallbackWatts,
+      int minMoversFloor)
+      implements RegistryCommand {
+    public Redeem(
+        String tokenHash,
+        Optional<String> address,
+        String keyFingerprint,
+        byte[] publicKey,
+        int[] fallbackWatts) {
+      this(tokenHash, address, keyFingerprint, publicKey, fallbackWatts, AgentTable.UNKNOWN_FLOOR);
+    }
+  }
 
   /** Excludes an agent from later rosters, and revokes its host if that has no other agent. */
   record RemoveAgent(int agent) implements RegistryCommand {}

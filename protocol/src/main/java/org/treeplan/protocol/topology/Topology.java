@@ -50,8 +50,10 @@ public final class Topology {
       int size, int minCohortCount, int minMovers, int rosterSize, TreeSettings settings) {
     int minCohortSize =
         settings.toOpeningPolicy().isPrivate() ? rosterSize / TARGET_COHORT_COUNT : 0;
-    int cohortCount =
-        Math.max(minCohortCount, size / Math.max(minCohortSize, settings.cohortSize()));
+    // A small zone can have a higher min_movers than the tree.
+    int cohortSize =
+        Math.max(settings.cohortSize(), minMovers > settings.minMovers() ? minMovers : 0);
+    int cohortCount = Math.max(minCohortCount, size / Math.max(minCohortSize, cohortSize));
     if (size / cohortCount < minMovers) {
       throw new RefusedException(
           RefusedException.Reason.INVALID,

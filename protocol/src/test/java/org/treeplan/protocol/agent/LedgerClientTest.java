@@ -98,7 +98,7 @@ class LedgerClientTest {
       assertThat(page).hasSize(expectedSize);
       List<Reply.PublicAgent> agents =
           Arrays.stream(page)
-              .mapToObj(agent -> new Reply.PublicAgent(agent, new byte[0], false))
+              .mapToObj(agent -> new Reply.PublicAgent(agent, new byte[0], false, 0))
               .toList();
       client.receive(-1, new Call.LedgerResponse(request.id(), new Reply.Agents(agents)));
     }

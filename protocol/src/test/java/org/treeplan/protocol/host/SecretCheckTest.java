@@ -2,6 +2,7 @@ package org.treeplan.protocol.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -11,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.treeplan.protocol.agent.LedgerClient;
 import org.treeplan.protocol.member.AgentIdentity;
 import org.treeplan.protocol.message.Call;
+import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.Reply;
 import org.treeplan.protocol.runtime.ManualScheduler;
 
@@ -39,7 +41,8 @@ class SecretCheckTest {
                     agent ->
                         new AgentIdentity(
                             agent, new byte[AgentIdentity.SECRET_BYTES], 1, 10_000, true))
-                .collect(Collectors.toMap(AgentIdentity::getNumber, identity -> identity)));
+                .collect(Collectors.toMap(AgentIdentity::getNumber, identity -> identity)),
+            new FloorReporter(scheduler, ledger, 0, List.of()));
     check.compareRevocationHash(1);
     answerLookups(true);
     assertThat(check.isRemoved(0)).isTrue();
@@ -54,8 +57,26 @@ class SecretCheckTest {
     var reply =
         new Reply.Agents(
             List.of(
-                new Reply.PublicAgent(0, new byte[32], isFirstRemoved),
-                new Reply.PublicAgent(1, new byte[32], false)));
+                new Reply.PublicAgent(0, new byte[32], isFirstRemoved, 1),
+                new Reply.PublicAgent(1, new byte[32], false, 1)));
     requests.forEach(request -> ledger.receive(-1, new Call.LedgerResponse(request.id(), reply)));
+  }
+
+  @Test
+  void reportsEachChangedFloorInOrder() {
+    var identity = new AgentIdentity(0, new byte[AgentIdentity.SECRET_BYTES], 5, 10_000, true);
+    var reporter = new FloorReporter(scheduler, ledger, 7, List.of(identity));
+    reporter.compareFloor(5);
+    assertThat(requests).isEmpty();
+
+    reporter.compareFloor(32);
+    identity.setMinMoversFloor(8);
+    reporter.reportFloor();
+    ledger.receive(-1, new Call.LedgerResponse(requests.get(0).id(), new Reply.Done()));
+    scheduler.runFor(Duration.ofMillis(1));
+
+    assertThat(requests)
+        .extracting(Call.LedgerRequest::request)
+        .containsExactly(new Command.StoreFloor(7, 5), new Command.StoreFloor(7, 8));
   }
 }

@@ -69,7 +69,7 @@ final class FleetEnrollment {
         new HomeEnrollment(
             Endpoint.createLoopback(HostConfig.DEFAULT_PORT + 1),
             agent.powerLimitWatts(),
-            TreeSettings.DEFAULT_MIN_MOVERS,
+            token.proposedFloor().orElse(TreeSettings.DEFAULT_MIN_MOVERS),
             true,
             new int[0],
             Optional.empty());

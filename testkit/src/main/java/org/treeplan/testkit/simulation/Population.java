@@ -83,7 +83,7 @@ public final class Population {
         name,
         shape.isBehindNat(host) ? Optional.empty() : Optional.of(name + ".invalid:7400"),
         Fingerprints.hashToken(name),
-        AgentTable.of(agents));
+        AgentTable.of(agents).withFloor(1));
   }
 
   public static String formatAgentId(int agent) {

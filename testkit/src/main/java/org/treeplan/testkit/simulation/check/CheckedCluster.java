@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -19,6 +20,7 @@ import org.treeplan.core.calendar.StandardProfile;
 import org.treeplan.core.optimize.SearchSettings;
 import org.treeplan.core.search.StopReason;
 import org.treeplan.protocol.grid.GridDefinition;
+import org.treeplan.protocol.ledger.Ledger;
 import org.treeplan.protocol.ledger.LedgerState;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.Message;
@@ -47,6 +49,8 @@ public final class CheckedCluster {
   private final ConditionChecker conditions;
   private final CRC32C messageChecksum = new CRC32C();
   private Optional<GridDefinition> grid = Optional.empty();
+  private Optional<RunRequest> firstRequest = Optional.empty();
+  private final List<Command.StoreFloor> floors = new ArrayList<>();
   private int requestCount;
   private int restoreCount;
   private String lastRefusal = "none";
@@ -187,9 +191,19 @@ public final class CheckedCluster {
     grid = Optional.of(definition);
   }
 
+  /** Has the ledger store the floor of {@code host} with the grid, as an enrollment would. */
+  public void storeFloor(int host, int floor) {
+    floors.add(new Command.StoreFloor(host, floor));
+  }
+
+  public RunRequest getFirstRequest() {
+    return firstRequest.orElseThrow();
+  }
+
   /** Sends {@code request} after {@code delayNanos}, and repeats it until its run is open. */
   public void openRun(RunRequest request, long delayNanos) {
     requestCount++;
+    firstRequest = firstRequest.or(() -> Optional.of(request));
     simulation
         .getHosts()
         .forEach(host -> host.recordElapsedSlots(request.date(), request.getFrozenSlotCount()));
@@ -298,14 +312,19 @@ public final class CheckedCluster {
     int restoresBefore = restoreCount;
     LedgerState state = simulation.getLog().getCommittedState();
     boolean awaitsGrid = grid.filter(definition -> !definition.equals(state.getGrid())).isPresent();
+    Ledger replica = replicas.get(simulation.getRandom().nextInt(replicas.size())).getLedger();
+    if (awaitsGrid) {
+      floors.forEach(
+          floor -> {
+            var unused = replica.execute(floor);
+          });
+    }
     CompletableFuture<Reply> outcome =
-        replicas
-            .get(simulation.getRandom().nextInt(replicas.size()))
-            .getLedger()
-            .execute(
-                awaitsGrid
-                    ? new Command.Reconfigure(state.getRevision(), List.of(), List.of(), grid)
-                    : new Command.OpenRun(request));
+        replica.execute(
+            awaitsGrid
+                ? new Command.Reconfigure(state.getRevision(), List.of(), List.of(), grid)
+                    .withNodeInputs(grid.orElseThrow().inputs().entries())
+                : new Command.OpenRun(request));
     simulation
         .getEvents()
         .schedule(

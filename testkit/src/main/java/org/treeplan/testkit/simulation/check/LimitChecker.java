@@ -123,8 +123,8 @@ public final class LimitChecker {
               agent ->
                   Arrays.stream(grid.grid().findPath(grid.getZone(agent)))
                       .anyMatch(other -> other == nodeIndex),
-              slot -> -node.exportLimitWatts(),
-              slot -> node.importLimitWatts()));
+              slot -> -node.getExportLimitWatts(slot) - node.getOtherLoadWatts(slot),
+              slot -> node.getImportLimitWatts(slot) - node.getOtherLoadWatts(slot)));
     }
     return limits;
   }

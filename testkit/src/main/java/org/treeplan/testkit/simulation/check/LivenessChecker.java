@@ -157,7 +157,9 @@ public final class LivenessChecker implements Observer {
     List<PlanSet> stored = disk.getVersions(agent, run.getRequest().date());
     return !simulation.getDeviceFaults().isFaulty(agent)
         && simulation.getAgentFaults().getDelayNanos(agent) != AgentFaults.OFFLINE
-        && !simulation.getPopulation().mayRefuse(agent, run.getRequest().tree().minMovers())
+        && !simulation
+            .getPopulation()
+            .mayRefuse(agent, run.getSpec().getMinMovers(run.getGrid().getZone(agent)))
         && !stored.isEmpty()
         && simulation.getHost(agent).isRunning()
         && (!disk.isDamaged()

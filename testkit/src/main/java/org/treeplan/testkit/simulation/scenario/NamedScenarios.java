@@ -7,6 +7,7 @@ import static org.treeplan.testkit.simulation.EventQueue.SECOND;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
 import java.util.random.RandomGenerator;
@@ -177,9 +178,10 @@ public final class NamedScenarios {
 
   public static Scenario createScenario(Name name, long seed, int agentCount) {
     Scenario scenario = createWithoutGrid(name, seed, agentCount);
-    if (name == Name.GRID
-        || name == Name.RANDOM_GRID
-        || (name == Name.RANDOM_DATE && seed % 3 == 0)) {
+    boolean hasRandomGrid = name == Name.RANDOM_GRID || (name == Name.RANDOM_DATE && seed % 3 == 0);
+    if (hasRandomGrid && seed % 5 % 3 == 1) {
+      new RandomSmallZones(scenario.cluster(), new SplittableRandom(seed * 31)).setGrid();
+    } else if (hasRandomGrid || name == Name.GRID) {
       scenario
           .cluster()
           .setGrid(StressGrid.createDefinition(scenario.cluster().getSimulation(), GRID_HEADROOM));
