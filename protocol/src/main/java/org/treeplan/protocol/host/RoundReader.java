@@ -41,7 +41,8 @@ public final class RoundReader {
     return round
         .findToken(agent)
         .filter(token -> token.isJoined() && round.archive().isEmpty())
-        .flatMap(token -> createResolver(identity).resolveToken(token));
+        .flatMap(token -> createResolver(identity).resolveToken(token))
+.map(match -> round.isDayOnly(agent) ? match : match.excludeUncountedNight(slots));
   }
 
   private TokenResolver createResolver(AgentIdentity identity) {

@@ -188,8 +188,8 @@ public final class QueryChecker implements Observer {
                               run.isCounted(agent, round, plans.getWatts(selection.planIndex())))),
           Invariant.LINEARIZABLE,
           () ->
-              "agent %s names plan %s, which differs from its counted values in round %s"
-                  .formatted(agent, selection.planIndex(), round));
+              "agent %s names plan %s, %s, but round %s of run %s counts %s"
+.formatted(agent, selection.planIndex(), Arrays.toString(selection.plans().map(plans -> plans.getWatts(selection.planIndex())).orElse(selection.watts())), round, run.getId(), Arrays.toString(run.getWatts(round, agent))));
     }
   }
 
