@@ -375,7 +375,8 @@ final class Epoch {
               grant.grant().createPlacement(run.rosterPolicy),
               new Message.LayoutState(layout.getNumber() + 1, 0, new int[0]));
     }
-    if (order.voidsLateReplies()) {
+    updates.recordOrder(order);
+if (order.voidsLateReplies()) {
       run.replyValidity.voidReplies();
     }
     Poll poll =

@@ -1,5 +1,7 @@
 package org.treeplan.protocol.coordinator;
 
+import org.treeplan.protocol.message.IterationKind;
+import org.treeplan.protocol.message.Order;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -39,7 +41,8 @@ final class UpdatePlanner {
   /** The members that the last attempt has lacked. The next is planned without them if possible. */
   private BitSet missedAgents = new BitSet();
 
-  private int attemptCount;
+  private boolean hasNearedGate;
+private int attemptCount;
   private long firstAttemptNanos;
   private long lastAttemptNanos;
 
@@ -47,7 +50,17 @@ final class UpdatePlanner {
     this.run = run;
   }
 
-  /** Returns the size of an update that {@code iteration} could open. */
+  /**
+ * The first roll call near gate closure polls every member. A home that has lost power stays connected until a poll finds it silent, and many such homes must postpone the gate.
+ */
+void recordOrder(Order order) {
+if (order.kind() == IterationKind.UPDATE_ROLL_CALL && order.waitNanos() == 0 && !hasNearedGate) {
+hasNearedGate = true;
+run.attendance.unsettleAll();
+}
+}
+
+/** Returns the size of an update that {@code iteration} could open. */
   int countMembers(long iteration) {
     return selectMembers(iteration, run.waitingMembers.selectCandidates()).stream()
         .mapToInt(zone -> zone.getMembers().length)
