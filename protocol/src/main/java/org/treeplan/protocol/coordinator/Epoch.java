@@ -376,7 +376,7 @@ final class Epoch {
               new Message.LayoutState(layout.getNumber() + 1, 0, new int[0]));
     }
     updates.recordOrder(order);
-if (order.voidsLateReplies()) {
+    if (order.voidsLateReplies()) {
       run.replyValidity.voidReplies();
     }
     Poll poll =

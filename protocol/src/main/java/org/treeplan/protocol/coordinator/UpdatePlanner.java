@@ -1,7 +1,5 @@
 package org.treeplan.protocol.coordinator;
 
-import org.treeplan.protocol.message.IterationKind;
-import org.treeplan.protocol.message.Order;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -13,6 +11,8 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.treeplan.protocol.crypto.SplitMix;
+import org.treeplan.protocol.message.IterationKind;
+import org.treeplan.protocol.message.Order;
 import org.treeplan.protocol.privacy.Reserve;
 import org.treeplan.protocol.privacy.UpdateSelection;
 import org.treeplan.protocol.timing.Timeouts;
@@ -42,7 +42,7 @@ final class UpdatePlanner {
   private BitSet missedAgents = new BitSet();
 
   private boolean hasNearedGate;
-private int attemptCount;
+  private int attemptCount;
   private long firstAttemptNanos;
   private long lastAttemptNanos;
 
@@ -51,16 +51,19 @@ private int attemptCount;
   }
 
   /**
- * The first roll call near gate closure polls every member. A home that has lost power stays connected until a poll finds it silent, and many such homes must postpone the gate.
- */
-void recordOrder(Order order) {
-if (order.kind() == IterationKind.UPDATE_ROLL_CALL && order.waitNanos() == 0 && !hasNearedGate) {
-hasNearedGate = true;
-run.attendance.unsettleAll();
-}
-}
+   * The first roll call near gate closure polls every member. A home that has lost power stays
+   * connected until a poll finds it silent, and many such homes must postpone the gate.
+   */
+  void recordOrder(Order order) {
+    if (order.kind() == IterationKind.UPDATE_ROLL_CALL
+        && order.waitNanos() == 0
+        && !hasNearedGate) {
+      hasNearedGate = true;
+      run.attendance.unsettleAll();
+    }
+  }
 
-/** Returns the size of an update that {@code iteration} could open. */
+  /** Returns the size of an update that {@code iteration} could open. */
   int countMembers(long iteration) {
     return selectMembers(iteration, run.waitingMembers.selectCandidates()).stream()
         .mapToInt(zone -> zone.getMembers().length)

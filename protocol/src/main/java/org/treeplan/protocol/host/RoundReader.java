@@ -42,7 +42,7 @@ public final class RoundReader {
         .findToken(agent)
         .filter(token -> token.isJoined() && round.archive().isEmpty())
         .flatMap(token -> createResolver(identity).resolveToken(token))
-.map(match -> round.isDayOnly(agent) ? match : match.excludeUncountedNight(slots));
+        .map(match -> round.isDayOnly(agent) ? match : match.excludeUncountedNight(slots));
   }
 
   private TokenResolver createResolver(AgentIdentity identity) {

@@ -23,14 +23,19 @@ public final class TokenResolver {
     }
 
     /**
- * Returns this match in a zone that counts the lookahead. If a short plan is lost, a later long one can have its values until midnight, but that candidate's night is not counted.
- */
-public Match excludeUncountedNight(RunSlots slots) {
-return plans.filter(set -> slots.countOwnSlots(set, false) > getCounted().ownSlotCount()).isPresent()
-? new Match(new ResolvedPlan(getCounted(), plan.planIndex(), new int[0]), Optional.empty()) : this;
-}
+     * Returns this match in a zone that counts the lookahead. If a short plan is lost, a later long
+     * one can have its values until midnight, but that candidate's night is not counted.
+     */
+    public Match excludeUncountedNight(RunSlots slots) {
+      return plans
+              .filter(set -> slots.countOwnSlots(set, false) > getCounted().ownSlotCount())
+              .isPresent()
+          ? new Match(
+              new ResolvedPlan(getCounted(), plan.planIndex(), new int[0]), Optional.empty())
+          : this;
+    }
 
-/** {@code computeProfile} returns the agent's standard profile in the horizon. */
+    /** {@code computeProfile} returns the agent's standard profile in the horizon. */
     public Selection toSelection(int agent, Supplier<int[]> computeProfile) {
       CountedPlan counted = plan.counted();
       int[] countedWatts = counted.watts().clone();

@@ -188,6 +188,7 @@ public final class SimulatedField {
             .getLedger()
             .getLocalState()
             .getRun(run.getId());
+    figures.put("reported_waiting", status.waitingCount());
     figures.put("iterations", status.health().iterationCount());
     figures.put("rounds", rounds.size());
     figures.put("zones", run.getGrid().grid().getZoneCount());

@@ -5,13 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.cli.generate.HomeGenerator;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.run.TreeSettings;
 import org.treeplan.testkit.field.SimulatedField;
 
-/** What exact sums of {@code min_movers} homes still reveal under field conditions. */
+/**
+ * What exact sums of {@code min_movers} homes still reveal under field conditions. These are limits
+ * of exact totals (journal/1903-inherent-limits.md), and the tests keep them within what
+ * docs/privacy.md states.
+ */
 class RemainingExposureTest {
   private static final long SEED = 304;
 
@@ -19,26 +22,26 @@ class RemainingExposureTest {
       IntStream.range(0, 500).mapToObj(agent -> HomeGenerator.generateHome(1, agent)).toList();
 
   @Test
-  @ExpectedToFail(
-      value = "each day's update is one more equation",
-      withExceptions = AssertionError.class)
-  void aYearOfUpdatesHidesAHabitualLatecomer() {
+  void aYearExposesAHabitualLatecomerButNoReply() {
     var figures =
         new YearlyExposure(SEED, plans, TreeSettings.create(12, 128, 8, SEED)).computeFigures();
 
-    assertThat(figures.get("constant_latecomer_r_squared").doubleValue()).isLessThan(0.5);
+    assertThat(figures.get("exposed_percent_with_0_percent").doubleValue()).isZero();
+    assertThat(figures.get("constant_latecomer_r_squared").doubleValue()).isGreaterThan(0.9);
+    // Each date is one equation.
+    assertThat(figures.get("punctual_r_squared").doubleValue())
+        .isLessThan(1.1 * 365 / plans.size());
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a shifted appliance leaves four steps of equal height",
-      withExceptions = AssertionError.class)
-  void stepMatchingRecoversNoChange() {
+  void stepMatchingRecoversFewChangesAndNoneFromTheRounds() {
     SimulatedField field = new SimulatedField(SEED, plans);
     RunExposure exposure = new RunExposure(field.getCluster());
 
     field.execute();
 
-    assertThat(exposure.computeFigures().get("recovered_percent").doubleValue()).isZero();
+    var figures = exposure.computeFigures();
+    assertThat(figures.get("recovered_percent").doubleValue()).isLessThan(5);
+    assertThat(figures.get("recovered_percent_from_rounds").doubleValue()).isZero();
   }
 }

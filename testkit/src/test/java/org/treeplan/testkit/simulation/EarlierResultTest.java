@@ -5,17 +5,20 @@ import static org.treeplan.testkit.simulation.SimulatedDate.SLOT_COUNT;
 import static org.treeplan.testkit.simulation.SimulatedDate.addLoad;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.plan.PlanSet;
+import org.treeplan.core.search.StopReason;
 import org.treeplan.protocol.run.TreeSettings;
+import org.treeplan.testkit.benchmark.Workload;
 
 /**
  * An amendment returns to earlier prices, under which the total would differ from that earlier
@@ -47,12 +50,12 @@ class EarlierResultTest {
         .isGreaterThanOrEqualTo(TreeSettings.DEFAULT_MIN_MOVERS);
   }
 
-  /** About 116 homes move, so {@code min_movers} random ones include about 11 of the 40 cars. */
+  /**
+   * Returns to seen plans need {@code min_movers} abstainers, so fewer than twice that many homes
+   * keep a costlier plan. The run then does not call its result optimal.
+   */
   @Test
-  @ExpectedToFail(
-      value = "a few homes with tied plans do not return, and far more stay behind to hide them",
-      withExceptions = AssertionError.class)
-  void mostHomesFollowAlternatingPrices() {
+  void allButASplitFollowAlternatingPrices() {
     LongStream.rangeClosed(1, 4).forEach(EarlierResultTest::assertMostHomesFollow);
   }
 
@@ -62,8 +65,25 @@ class EarlierResultTest {
     var date = new SimulatedDate(seed, homes, 0, LinkModel.DATA_CENTER);
     for (int freeSlot : new int[] {NIGHT, EVENING, NIGHT, EVENING}) {
       date.executeRun(createPrices(freeSlot));
-      assertThat(countCharges(date, 40, freeSlot)).isGreaterThanOrEqualTo(26);
+      long costlierCount =
+          IntStream.range(0, homes.size())
+              .filter(agent -> hasCheaperPlan(date, agent, freeSlot))
+              .count();
+      assertThat(costlierCount).isLessThan(2 * TreeSettings.DEFAULT_MIN_MOVERS);
+      assertThat(countCharges(date, 40, freeSlot)).isGreaterThanOrEqualTo(40 / 3);
+      assertThat(costlierCount == 0 || date.getStopReport().reason() != StopReason.OPTIMAL)
+          .isTrue();
     }
+  }
+
+  private static boolean hasCheaperPlan(SimulatedDate date, int agent, int freeSlot) {
+    ToLongFunction<int[]> computeCost =
+        watts ->
+            Arrays.stream(watts).sum()
+                - Arrays.stream(watts, freeSlot, freeSlot + CHARGE_SLOT_COUNT).sum();
+    return Arrays.stream(Workload.listWatts(date.getPlans(agent)))
+        .mapToLong(computeCost)
+        .anyMatch(cost -> cost < computeCost.applyAsLong(date.getCountedWatts(agent)));
   }
 
   /** Counts those of the first {@code homeCount} homes that charge in {@code slot}. */

@@ -63,20 +63,20 @@ class ReserveTest {
   }
 
   /** Their connections stay open, and no roll call has a reason to poll them. */
-@Test
-void homesThatLosePowerAfterRoundZeroPostponeTheGate() {
-var date = SimulatedDate.createEnrolled(WorkloadRun.generateHomes(150), 1);
-startRun(date, 30);
-date.simulation.getEvents().runFor(5 * SECOND);
-date.simulation.getHosts().subList(100, 130).forEach(host -> host.crashFor(50 * SECOND));
+  @Test
+  void homesThatLosePowerAfterRoundZeroPostponeTheGate() {
+    var date = SimulatedDate.createEnrolled(WorkloadRun.generateHomes(150), 1);
+    startRun(date, 30);
+    date.simulation.getEvents().runFor(5 * SECOND);
+    date.simulation.getHosts().subList(100, 130).forEach(host -> host.crashFor(50 * SECOND));
 
-date.simulation.getEvents().runFor(49 * SECOND);
-assertThat(date.cluster.getLatestRun().getRounds()).hasSize(1);
+    date.simulation.getEvents().runFor(49 * SECOND);
+    assertThat(date.cluster.getLatestRun().getRounds()).hasSize(1);
 
-date.waitUntil(() -> date.cluster.getLatestRun().getRounds().size() > 1);
-}
+    date.waitUntil(() -> date.cluster.getLatestRun().getRounds().size() > 1);
+  }
 
-/** The mutation shifts the second date's reserve by one home. */
+  /** The mutation shifts the second date's reserve by one home. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aRepeatedDateHasTheSameRoundZero(boolean isMutated) {

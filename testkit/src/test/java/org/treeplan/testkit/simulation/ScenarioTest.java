@@ -61,7 +61,7 @@ class ScenarioTest {
     "RANDOM_DATE, 500103",
     "RANDOM_ENROLLED, 610090",
     "RANDOM_ENROLLED, 810106",
-"RANDOM_DATE, 4200",
+    "RANDOM_DATE, 4200",
     "RANDOM_GRID, 720327"
   })
   void invariantsHoldInSeedsThatOnceFailed(Name name, long seed) {

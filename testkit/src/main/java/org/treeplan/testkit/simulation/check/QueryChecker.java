@@ -189,7 +189,17 @@ public final class QueryChecker implements Observer {
           Invariant.LINEARIZABLE,
           () ->
               "agent %s names plan %s, %s, but round %s of run %s counts %s"
-.formatted(agent, selection.planIndex(), Arrays.toString(selection.plans().map(plans -> plans.getWatts(selection.planIndex())).orElse(selection.watts())), round, run.getId(), Arrays.toString(run.getWatts(round, agent))));
+                  .formatted(
+                      agent,
+                      selection.planIndex(),
+                      Arrays.toString(
+                          selection
+                              .plans()
+                              .map(plans -> plans.getWatts(selection.planIndex()))
+                              .orElse(selection.watts())),
+                      round,
+                      run.getId(),
+                      Arrays.toString(run.getWatts(round, agent))));
     }
   }
 
