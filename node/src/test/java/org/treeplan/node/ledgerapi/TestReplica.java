@@ -1,5 +1,7 @@
 package org.treeplan.node.ledgerapi;
 
+import java.util.Map;
+import java.util.HashMap;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -73,7 +75,8 @@ final class TestReplica implements ReplicatedLog, AutoCloseable {
 
   TestServer server;
   private volatile Instant now = Instant.parse("2027-01-11T09:00:00+01:00");
-  private Ledger ledger;
+  private final Map<String, Long> runKeys = new HashMap<>();
+ private Ledger ledger;
   private LedgerApi api;
 
   TestReplica() {
@@ -127,8 +130,8 @@ final class TestReplica implements ReplicatedLog, AutoCloseable {
   /** Sets the clock, then lets the ledger apply its deadlines and the schedule open its run. */
   void advanceClock(String instant) {
     now = Instant.parse(instant);
-    createNode().checkRuns();
-    api.confirmFinalRun();
+    ledger.getLocalState().listUnfinishedSpecs().forEach(spec -> runKeys.put(spec.id(), spec.key()));
+ createNode().checkRuns(); api.confirmFinalRun();
     api.runPeriodicTasks();
   }
 
@@ -212,6 +215,14 @@ final class TestReplica implements ReplicatedLog, AutoCloseable {
                 Optional.of(report),
                 new BitSet()))
         .join();
+  }
+
+  /** Stores backups in the run {@code runId} which say that the first {@code count} agents wait. */
+  void reportRevisions(String runId, int count) {
+    long key = runKeys.get(runId);
+    List<Command.Backup> backups =
+        IntStream.range(0, count).mapToObj(agent -> new Command.Backup(agent, new byte[1], true)).toList();
+    ledger.execute(new Command.StoreBackups(key, backups)).join();
   }
 
   /** Commits observations for the oldest unfinished run. */

@@ -249,8 +249,7 @@ public record RunRequest(
    * Returns a request for the delivery day. The curves of {@code other} may cover the lookahead.
    */
   public RunRequest withObjective(Objective other) {
-    RunRequest revised = withSearch(search.withObjective(other), startAtMillis);
-    return lookahead.map(known -> revised.withLookahead(known.slotCount(), other)).orElse(revised);
+    return lookahead.map(known -> withLookahead(known.slotCount(), other)).orElseGet(() -> withSearch(search.withObjective(other), startAtMillis));
   }
 
   /** Adds the slots of the lookahead, if there is one, or removes them. */

@@ -72,6 +72,13 @@ final class BenchmarkOptions {
   int cutoffSeconds = 300;
 
   @Option(
+      names = "--amendments",
+      paramLabel = "N",
+      description =
+          "Quarter hours until 21:00 in the evening scenario, from 16 to 84 (default: ${DEFAULT-VALUE}).")
+  int amendmentCount = 16;
+
+  @Option(
       names = "--data-dir",
       paramLabel = "DIR",
       description = "Keep each cluster's data and logs in a subdirectory of DIR.")

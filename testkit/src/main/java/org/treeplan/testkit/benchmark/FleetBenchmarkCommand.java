@@ -38,8 +38,7 @@ public final class FleetBenchmarkCommand implements Callable<Integer> {
     LEADER,
     GATEWAY,
     RECONNECT,
-    DELIVERY,
-    ROLES
+    DELIVERY, EVENING, ROLES
   }
 
   /** The history checker sums the selections of the first and the last round. */
@@ -80,7 +79,8 @@ public final class FleetBenchmarkCommand implements Callable<Integer> {
         "leader, gateway: the standard faults, and that process is killed",
         "reconnect: all homes restart at once",
         "delivery: the meter readings of a past day are summed under the standard faults",
-        "roles: the root and its children are processes with -Xmx64m"
+        "evening: a cap is tried, set and kept by rolling amendments while homes revise",
+ "roles: the root and its children are processes with -Xmx64m"
       })
   private List<Scenario> scenarios = List.of(Scenario.values());
 

@@ -62,7 +62,8 @@ final class FleetScenarios {
       case GATEWAY -> measureFailover(ProcessKill.Target.GATEWAY);
       case RECONNECT -> measureReconnection();
       case DELIVERY -> measureDelivery();
-      case ROLES -> measureSmallHeapRoles();
+      case EVENING -> measureEvening();
+ case ROLES -> measureSmallHeapRoles();
     };
   }
 
@@ -110,6 +111,14 @@ final class FleetScenarios {
     return new DeliveryMeasurement(
             cluster, workload, pastDate, result.getResult().selections(), faultSeeds.nextLong())
         .measureRuns(createStandardFaults());
+  }
+
+  private Map<String, Double> measureEvening() throws IOException, InterruptedException {
+    LocalDate date = prepareNextDate();
+    new RunMeasurement(cluster, workload, date, FaultSchedule.NONE, options).awaitVerification();
+    var revisions =
+        new ForecastRevisions(cluster, origin, workload.listAgentIds(), date, faultSeeds.nextLong());
+    return new EveningMeasurement(cluster, date, revisions).measureEvening(options.amendmentCount);
   }
 
   private StandardFaults createStandardFaults() {

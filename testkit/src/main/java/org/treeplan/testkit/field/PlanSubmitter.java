@@ -73,32 +73,6 @@ record PlanSubmitter(
         submission.isDraft()
             ? FieldConditions.createDraft(plans.get(agent), agent, submission.index())
             : plans.get(agent);
-    String id = agentIds.get(agent);
-    cluster
-        .getHomeClient(id)
-        .sendRequest(
-            "PUT",
-            "/v1/agents/" + ApiClient.encodeSegment(id) + "/plans/" + date,
-            Map.of(
-                "plans",
-                IntStream.range(0, set.getPlanCount())
-                    .mapToObj(index -> describePlan(set, index))
-                    .toList()));
-  }
-
-  private Map<String, Object> describePlan(PlanSet set, int index) {
-    return Map.of(
-        "start",
-        date + "T00:00:00Z",
-        "duration",
-        "P1D",
-        "unit",
-        "W",
-        "values",
-        set.getWatts(index),
-        "cost",
-        (double) set.getLocalCost(index) / Aggregate.LOCAL_COST_SCALE,
-        "default",
-        index == set.getDefaultIndex());
+    cluster.submitPlans(agentIds.get(agent), date, set);
   }
 }

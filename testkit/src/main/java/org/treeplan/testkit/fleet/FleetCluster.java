@@ -1,5 +1,9 @@
 package org.treeplan.testkit.fleet;
 
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.treeplan.core.plan.Aggregate;
+import org.treeplan.core.plan.PlanSet;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -143,6 +147,25 @@ public abstract class FleetCluster extends ClusterClient {
           .forEachEntry((id, token) -> homeClientsById.put(id, fleet.withToken(token.asText())));
     }
     return Objects.requireNonNull(homeClientsById.get(agentId));
+  }
+
+  /** Submits {@code plans} for the whole UTC day {@code date} through the home's own API. */
+  public final void submitPlans(String agentId, LocalDate date, PlanSet plans)
+      throws IOException, InterruptedException {
+    IntFunction<Map<String, Object>> describePlan =
+        index ->
+            Map.of(
+                "start", date + "T00:00:00Z",
+                "duration", "P1D",
+                "unit", "W",
+                "values", plans.getWatts(index),
+                "cost", (double) plans.getLocalCost(index) / Aggregate.LOCAL_COST_SCALE,
+                "default", index == plans.getDefaultIndex());
+    getHomeClient(agentId)
+        .sendRequest(
+            "PUT",
+            "/v1/agents/" + ApiClient.encodeSegment(agentId) + "/plans/" + date,
+            Map.of("plans", IntStream.range(0, plans.getPlanCount()).mapToObj(describePlan).toList()));
   }
 
   /** Gives a home a wrong secret, or damages its messages from now on. */

@@ -1,0 +1,199 @@
+package org.treeplan.node.ledgerapi;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.treeplan.node.http.TestServer.assertProblem;
+import static org.treeplan.node.http.TestServer.readSuccess;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.time.OffsetDateTime;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.treeplan.core.cost.Objective;
+import org.treeplan.node.http.Json;
+import org.treeplan.protocol.crypto.Keys;
+import org.treeplan.protocol.ledger.LedgerFormat;
+import org.treeplan.protocol.message.Command;
+import org.treeplan.protocol.registry.AgentTable;
+import org.treeplan.protocol.registry.RegistryCommand;
+
+/** Reductions, conditions and rolling amendments of a result. No home answers in an amendment. */
+class AmendmentRoutesTest {
+  private static final String DATE = "2027-01-12";
+  private static final String FIRST = DATE + "-1";
+  private static final String EVENING = "'from': '19:00', 'to': '21:00'";
+
+  @AutoClose private final TestReplica replica = new TestReplica();
+
+  @BeforeEach
+  void completeFirstRun() {
+    List<String> ids = IntStream.range(0, 2000).mapToObj(String::valueOf).toList();
+    replica.administerRegistry( new RegistryCommand.AddHost( "large",
+            Optional.empty(),
+            "large",
+            AgentTable.of(
+                ids.stream()
+                    .map(id -> new AgentTable.Row(id, new byte[Keys.KEY_BYTES], 10_000))
+                    .toList())));
+    setFeederLimit(9_000_000);
+    readSuccess(
+        replica.sendRequest(
+            "POST", "/v1/runs", "{'date': '2027-01-12', 'cutoff': '2027-01-11T10:00+01:00'}"));
+    replica.joinFirstAgent();
+    replica.advanceClock("2027-01-11T10:00:00+01:00");
+    setClock("17:00");
+  }
+
+  @Test
+  void keepsEachReductionInForceUntilTheLimitsAreLifted() {
+    JsonNode round = replica.getJson("/v1/runs/" + FIRST + "/rounds/latest");
+    amendUntil("17:02", "'reduce': {'watts': 5000, " + EVENING + "}");
+    amendUntil("17:04", "'reduce': {'watts': 700, 'from': '20:50', 'to': '00:00'}");
+    amendUntil("17:06", "'reduce': {'watts': 3000, 'node_id': 'feeder', " + EVENING + "}");
+
+    JsonNode run = amendUntil("17:08", "'rolling': true");
+
+    long[] upperWatts = replica.getObjective(run.get("id").asText()).limits().upperWatts();
+    assertThat(upperWatts[75]).isEqualTo(Objective.MAX_CURVE_VALUE);
+    assertThat(upperWatts[83]).isEqualTo(round.at("/total_watts/83").asLong() - 5000);
+    assertThat(upperWatts[95]).isEqualTo(round.at("/total_watts/95").asLong() - 700);
+    assertThat(run.at("/nodes/0/violations").findValuesAsText("shortfall_watts"))
+        .hasSize(8)
+        .containsOnly("3000");
+    assertThat(run.get("opened_by").asText()).isEqualTo("operator");
+    JsonNode lifted = amendUntil("17:10", "'no_limits': true");
+    assertThat(lifted.get("upper_limit_watts")).isEmpty();
+    assertThat(lifted.at("/nodes/0/violations")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "'reduce': {'watts': 1, 'from': '17:00', 'to': '18:00'} | 400 | only the slots (17:15-00:00)",
+        "'reduce': {'watts': 1, 'from': '23:00', 'to': '01:00'} | 400 | only the slots (17:15-00:00)",
+        "'reduce': {'watts': 0, " + EVENING + "} | 400 | a positive power",
+        "'reduce': {'watts': 1, 'node_id': 'x', " + EVENING + "} | 409 | does not enforce node x",
+        "'fresh': true, 'reduce': {'watts': 1, " + EVENING + "} | 409 | needs a result",
+        "'fresh': true, 'rolling': true | 409 | needs a result"
+      })
+  void refusesAnAmendmentWith(String fields, int status, String cause) {
+    assertProblem(openRun("17:02", fields), status, cause);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"dry_run", "only_if_met"})
+  void aRunWithoutARoundLeavesNoResultFreezeOrLimitAfter(String field) throws IOException {
+    readSuccess(openRun("18:30", "'%s': true, 'reduce': {'watts': 5000, %s}".formatted(field, EVENING)));
+    replica.restartFromSnapshot();
+    setClock("18:30");
+
+    JsonNode run = replica.getJson("/v1/runs/" + DATE + "-2");
+    assertThat(run.get("state").asText()).isEqualTo("discarded");
+    assertThat(run.get("warnings").findValuesAsText("code")).containsExactly("no_assessment");
+    assertThat(replica.getJson("/v1/runs/" + FIRST).get("replaced_by").isNull()).isTrue();
+    JsonNode next = amendUntil("18:32", "'lead_minutes': 0");
+    assertThat(next.get("amends").asText()).isEqualTo(FIRST);
+    assertThat(next.get("upper_limit_watts")).isEmpty();
+    assertThat(replica.getJson("/v1/current-runs").findValuesAsText("id")).hasSize(1);
+  }
+
+  @Test
+  void aRestoreDuringADryRunKeepsTheResult() {
+    readSuccess(openRun("17:02", "'dry_run': true"));
+
+    replica.append(LedgerFormat.encodeCommand(new Command.MarkRestored(1))).join();
+
+    assertThat(amendUntil("17:04", "'rolling': true").get("amends").asText()).isEqualTo(FIRST);
+  }
+
+  @Test
+  void amendsOncePerIntervalIfEnoughHomesWait() {
+    setSchedule();
+    replica.reportRevisions(FIRST, 31);
+    setClock("17:08");
+    assertThat(replica.listRunIds("?date=" + DATE)).containsExactly(FIRST);
+
+    replica.reportRevisions(FIRST, 32);
+    assertThat(replica.getJson("/v1/runs/" + FIRST).get("revised_count").asInt()).isEqualTo(32);
+    List.of("17:22", "17:23", "17:23:30", "17:25", "17:38").forEach(this::setClock);
+
+    assertThat(replica.listRunIds("?date=" + DATE)).containsExactly(DATE + "-2", FIRST);
+    JsonNode run = replica.getJson("/v1/runs/" + DATE + "-2");
+    assertThat(run.get("opened_by").asText()).isEqualTo("(schedule)");
+    assertThat(run.get("frozen_slot_count").asInt()).isEqualTo(70);
+    assertThat(run.get("stop_reason").asText()).isEqualTo("limits_met");
+  }
+
+  @Test
+  void amendsWhileANewLimitIsExceededAndDeletesTheReplacedAmendmentsLater() throws IOException {
+    setSchedule();
+    setFeederLimit(1);
+    OffsetDateTime time = OffsetDateTime.parse(DATE + "T17:08+01:00");
+    for (int quarter = 0; quarter < 30; quarter++) {
+      replica.advanceClock(time.toInstant().toString());
+      replica.advanceClock(time.plusMinutes(2).toInstant().toString());
+      time = time.plusMinutes(15);
+    }
+    assertThat(replica.listRunIds("?date=" + DATE)).as("the last changes 23:45").hasSize(28);
+    assertThat(replica.listRunIds("?rolling=current&date=" + DATE))
+        .containsExactly(DATE + "-28", FIRST);
+    JsonNode result = replica.getJson("/v1/runs/" + DATE + "-28");
+    readSuccess(replica.sendRequest("DELETE", "/v1/schedule", ""));
+
+    for (int hour = 0; hour < Duration.ofDays(8).toHours(); hour += 2) {
+      replica.advanceClock(time.plusHours(hour).toInstant().toString());
+    }
+    replica.restartFromSnapshot();
+
+    assertThat(replica.listRunIds("?date=" + DATE))
+        .containsExactly(DATE + "-28", DATE + "-27", FIRST);
+    assertThat(replica.getJson("/v1/runs/" + DATE + "-28")).isEqualTo(result);
+    assertThat(replica.getJson("/v1/runs/" + DATE + "-27").get("revision").asInt()).isEqualTo(27);
+    String body = "{'date': '2027-01-12', 'cutoff': '2027-01-21T12:00+01:00'}";
+    assertThat(readSuccess(replica.sendRequest("POST", "/v1/runs", body)).get("id").asText())
+        .isEqualTo(DATE + "-29");
+  }
+
+  private void setSchedule() {
+    readSuccess(
+        replica.sendRequest(
+            "PUT",
+            "/v1/schedule",
+            "{'open_at': '12:00', 'start_at': '14:30', 'cutoff': '15:00', 'amend_every': 'PT15M'}"));
+  }
+
+  private void setFeederLimit(long watts) {
+    List<String> ids = IntStream.range(0, 1000).mapToObj(String::valueOf).toList();
+    var grid = new GridBody(List.of(new GridBody.Node("feeder", null, watts, 0, ids)));
+    readSuccess(replica.sendRequest("PUT", "/v1/grid", Json.format(grid)));
+  }
+
+  private void setClock(String time) {
+    replica.advanceClock(OffsetDateTime.parse(DATE + "T" + time + "+01:00").toInstant().toString());
+  }
+
+  private HttpResponse<String> openRun(String cutoff, String fields) {
+    return replica.sendRequest(
+        "POST",
+        "/v1/runs",
+        "{'date': '%s', 'cutoff': '%sT%s+01:00', %s}".formatted(DATE, DATE, cutoff, fields));
+  }
+
+  private JsonNode amendUntil(String cutoff, String fields) {
+    String id = readSuccess(openRun(cutoff, fields)).get("id").asText();
+    setClock(cutoff);
+    return replica.getJson("/v1/runs/" + id);
+  }
+}
