@@ -24,6 +24,7 @@ import org.treeplan.protocol.run.RunGrid;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.run.RunState;
+import org.treeplan.protocol.run.RunTerms;
 import org.treeplan.protocol.run.TreeHealth;
 import org.treeplan.protocol.run.ZoneTotals;
 import org.treeplan.protocol.topology.Roster;
@@ -69,6 +70,8 @@ final class RunConverter {
             gateClosureMillis,
             "gateFollowsStart",
             false,
+            "terms",
+            RunTerms.DEFAULT,
             "freezesLookahead",
             request.amendment().filter(old -> old.freezesNextDay()).isPresent()));
   }

@@ -9,7 +9,6 @@ import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.time.OffsetDateTime;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -38,7 +37,9 @@ class AmendmentRoutesTest {
   @BeforeEach
   void completeFirstRun() {
     List<String> ids = IntStream.range(0, 2000).mapToObj(String::valueOf).toList();
-    replica.administerRegistry( new RegistryCommand.AddHost( "large",
+    replica.administerRegistry(
+        new RegistryCommand.AddHost(
+            "large",
             Optional.empty(),
             "large",
             AgentTable.of(
@@ -95,7 +96,8 @@ class AmendmentRoutesTest {
   @ParameterizedTest
   @ValueSource(strings = {"dry_run", "only_if_met"})
   void aRunWithoutARoundLeavesNoResultFreezeOrLimitAfter(String field) throws IOException {
-    readSuccess(openRun("18:30", "'%s': true, 'reduce': {'watts': 5000, %s}".formatted(field, EVENING)));
+    readSuccess(
+        openRun("18:30", "'%s': true, 'reduce': {'watts': 5000, %s}".formatted(field, EVENING)));
     replica.restartFromSnapshot();
     setClock("18:30");
 
@@ -155,6 +157,7 @@ class AmendmentRoutesTest {
     for (int hour = 0; hour < Duration.ofDays(8).toHours(); hour += 2) {
       replica.advanceClock(time.plusHours(hour).toInstant().toString());
     }
+    replica.append(LedgerFormat.encodeCommand(new Command.EraseRemovedAgents())).join();
     replica.restartFromSnapshot();
 
     assertThat(replica.listRunIds("?date=" + DATE))

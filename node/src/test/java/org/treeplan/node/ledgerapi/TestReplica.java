@@ -1,7 +1,5 @@
 package org.treeplan.node.ledgerapi;
 
-import java.util.Map;
-import java.util.HashMap;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -12,7 +10,9 @@ import java.time.Instant;
 import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
@@ -76,7 +76,7 @@ final class TestReplica implements ReplicatedLog, AutoCloseable {
   TestServer server;
   private volatile Instant now = Instant.parse("2027-01-11T09:00:00+01:00");
   private final Map<String, Long> runKeys = new HashMap<>();
- private Ledger ledger;
+  private Ledger ledger;
   private LedgerApi api;
 
   TestReplica() {
@@ -130,8 +130,12 @@ final class TestReplica implements ReplicatedLog, AutoCloseable {
   /** Sets the clock, then lets the ledger apply its deadlines and the schedule open its run. */
   void advanceClock(String instant) {
     now = Instant.parse(instant);
-    ledger.getLocalState().listUnfinishedSpecs().forEach(spec -> runKeys.put(spec.id(), spec.key()));
- createNode().checkRuns(); api.confirmFinalRun();
+    ledger
+        .getLocalState()
+        .listUnfinishedSpecs()
+        .forEach(spec -> runKeys.put(spec.id(), spec.key()));
+    createNode().checkRuns();
+    api.confirmFinalRun();
     api.runPeriodicTasks();
   }
 
@@ -221,7 +225,9 @@ final class TestReplica implements ReplicatedLog, AutoCloseable {
   void reportRevisions(String runId, int count) {
     long key = runKeys.get(runId);
     List<Command.Backup> backups =
-        IntStream.range(0, count).mapToObj(agent -> new Command.Backup(agent, new byte[1], true)).toList();
+        IntStream.range(0, count)
+            .mapToObj(agent -> new Command.Backup(agent, new byte[1], true))
+            .toList();
     ledger.execute(new Command.StoreBackups(key, backups)).join();
   }
 

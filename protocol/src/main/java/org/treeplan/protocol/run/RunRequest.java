@@ -249,7 +249,9 @@ public record RunRequest(
    * Returns a request for the delivery day. The curves of {@code other} may cover the lookahead.
    */
   public RunRequest withObjective(Objective other) {
-    return lookahead.map(known -> withLookahead(known.slotCount(), other)).orElseGet(() -> withSearch(search.withObjective(other), startAtMillis));
+    return lookahead
+        .map(known -> withLookahead(known.slotCount(), other))
+        .orElseGet(() -> withSearch(search.withObjective(other), startAtMillis));
   }
 
   /** Adds the slots of the lookahead, if there is one, or removes them. */

@@ -1,6 +1,5 @@
 package org.treeplan.testkit.benchmark;
 
-import org.treeplan.core.validation.Arguments;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -16,6 +15,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.treeplan.cli.client.RunClient;
+import org.treeplan.core.validation.Arguments;
 import org.treeplan.node.ledgerapi.AssessmentView;
 import org.treeplan.node.ledgerapi.OpenRunBody;
 import org.treeplan.node.ledgerapi.RunView;
@@ -59,7 +59,8 @@ final class EveningMeasurement {
 
   /** Plays the last {@code quarterCount} quarter hours before the end of the cap. */
   Map<String, Double> measureEvening(int quarterCount) throws IOException, InterruptedException {
-    Arguments.requireRange("--amendments", quarterCount, END_CAPPED_SLOT - REQUEST_SLOT, END_CAPPED_SLOT);
+    Arguments.requireRange(
+        "--amendments", quarterCount, END_CAPPED_SLOT - REQUEST_SLOT, END_CAPPED_SLOT);
     for (int slot = END_CAPPED_SLOT - quarterCount; slot < END_CAPPED_SLOT; slot++) {
       if (slot == REQUEST_SLOT) {
         revisions.submitRevisions(slot);
@@ -78,7 +79,8 @@ final class EveningMeasurement {
   private void setCap() throws IOException, InterruptedException {
     long[] resultWatts = fetchResultWatts();
     long meanWatts =
-        (long) Arrays.stream(resultWatts, FIRST_CAPPED_SLOT, END_CAPPED_SLOT).average().orElseThrow();
+        (long)
+            Arrays.stream(resultWatts, FIRST_CAPPED_SLOT, END_CAPPED_SLOT).average().orElseThrow();
     Map<String, int[]> instructions = cluster.fetchInstructions(date);
     AssessmentView forecast =
         executeDiscardedRun("dry_run_s", meanWatts, body -> body.dryRun = true);
@@ -112,19 +114,24 @@ final class EveningMeasurement {
       capped = cluster.fetchInstructions(date);
     }
     figures.put("cap_met_s", computeSeconds(start));
-    figures.put("cap_polls_per_home", Arrays.stream(cluster.fetchPollCounts()).average().orElseThrow());
+    figures.put(
+        "cap_polls_per_home", Arrays.stream(cluster.fetchPollCounts()).average().orElseThrow());
     figures.put("cap_changed_homes", (double) countChanges(instructions, capped));
-    figures.put("cap_assessed_homes", (double) Objects.requireNonNull(run.assessment()).movedCount());
+    figures.put(
+        "cap_assessed_homes", (double) Objects.requireNonNull(run.assessment()).movedCount());
   }
 
-  private AssessmentView executeDiscardedRun(String name, long watts, Consumer<OpenRunBody> setCondition)
+  private AssessmentView executeDiscardedRun(
+      String name, long watts, Consumer<OpenRunBody> setCondition)
       throws IOException, InterruptedException {
     Instant start = Instant.now();
     RunView run =
-        executeRun(REQUEST_SLOT, setCondition.andThen(body -> body.reduce = createReduction(watts)));
+        executeRun(
+            REQUEST_SLOT, setCondition.andThen(body -> body.reduce = createReduction(watts)));
     figures.put(name, computeSeconds(start));
     if (!run.isDiscarded() || run.assessment() == null) {
-      throw new IllegalStateException("run " + run.id() + " is " + run.state() + ", expected an assessment");
+      throw new IllegalStateException(
+          "run " + run.id() + " is " + run.state() + ", expected an assessment");
     }
     return run.assessment();
   }
@@ -143,9 +150,13 @@ final class EveningMeasurement {
           "cap_excess_percent",
           Math.max(computeExcessPercent(before, slot), computeExcessPercent(after, slot)));
     }
-    List<HomeActivity> homes = cluster.awaitActivities(date).stream().flatMap(List::stream).toList();
-    addSample("polls_per_home", homes.stream().mapToInt(home -> home.answerMillis().length).average().orElseThrow());
-    addSample("home_kb", homes.stream().mapToLong(HomeActivity::byteCount).average().orElseThrow() / 1e3);
+    List<HomeActivity> homes =
+        cluster.awaitActivities(date).stream().flatMap(List::stream).toList();
+    addSample(
+        "polls_per_home",
+        homes.stream().mapToInt(home -> home.answerMillis().length).average().orElseThrow());
+    addSample(
+        "home_kb", homes.stream().mapToLong(HomeActivity::byteCount).average().orElseThrow() / 1e3);
     addSample("changed_homes", countChanges(before, after));
     addSample("waiting_homes", run.offsetCount());
     addSample("peak_mw", Objects.requireNonNull(run.peakWatts()) / 1e6);
@@ -170,7 +181,8 @@ final class EveningMeasurement {
   }
 
   private long[] fetchResultWatts() throws IOException, InterruptedException {
-    RunView result = runs.listRuns(date).stream().filter(RunView::isFinal).findFirst().orElseThrow();
+    RunView result =
+        runs.listRuns(date).stream().filter(RunView::isFinal).findFirst().orElseThrow();
     return runs.getLatestRound(result.id()).totalWatts();
   }
 
@@ -193,7 +205,8 @@ final class EveningMeasurement {
   }
 
   private static OpenRunBody.Reduction createReduction(long watts) {
-    return new OpenRunBody.Reduction(watts, toTime(FIRST_CAPPED_SLOT), toTime(END_CAPPED_SLOT), null);
+    return new OpenRunBody.Reduction(
+        watts, toTime(FIRST_CAPPED_SLOT), toTime(END_CAPPED_SLOT), null);
   }
 
   private static LocalTime toTime(int slot) {

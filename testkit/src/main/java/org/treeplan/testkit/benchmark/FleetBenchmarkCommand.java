@@ -38,7 +38,9 @@ public final class FleetBenchmarkCommand implements Callable<Integer> {
     LEADER,
     GATEWAY,
     RECONNECT,
-    DELIVERY, EVENING, ROLES
+    DELIVERY,
+    EVENING,
+    ROLES
   }
 
   /** The history checker sums the selections of the first and the last round. */
@@ -80,7 +82,7 @@ public final class FleetBenchmarkCommand implements Callable<Integer> {
         "reconnect: all homes restart at once",
         "delivery: the meter readings of a past day are summed under the standard faults",
         "evening: a cap is tried, set and kept by rolling amendments while homes revise",
- "roles: the root and its children are processes with -Xmx64m"
+        "roles: the root and its children are processes with -Xmx64m"
       })
   private List<Scenario> scenarios = List.of(Scenario.values());
 

@@ -63,7 +63,7 @@ final class FleetScenarios {
       case RECONNECT -> measureReconnection();
       case DELIVERY -> measureDelivery();
       case EVENING -> measureEvening();
- case ROLES -> measureSmallHeapRoles();
+      case ROLES -> measureSmallHeapRoles();
     };
   }
 
@@ -117,7 +117,8 @@ final class FleetScenarios {
     LocalDate date = prepareNextDate();
     new RunMeasurement(cluster, workload, date, FaultSchedule.NONE, options).awaitVerification();
     var revisions =
-        new ForecastRevisions(cluster, origin, workload.listAgentIds(), date, faultSeeds.nextLong());
+        new ForecastRevisions(
+            cluster, origin, workload.listAgentIds(), date, faultSeeds.nextLong());
     return new EveningMeasurement(cluster, date, revisions).measureEvening(options.amendmentCount);
   }
 

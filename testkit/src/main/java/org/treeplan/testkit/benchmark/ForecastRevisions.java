@@ -1,7 +1,5 @@
 package org.treeplan.testkit.benchmark;
 
-import org.treeplan.cli.local.PlanOrigin;
-import org.treeplan.cli.local.ConcurrentCalls;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -10,6 +8,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
+import org.treeplan.cli.local.ConcurrentCalls;
+import org.treeplan.cli.local.PlanOrigin;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.testkit.fleet.FleetCluster;
 

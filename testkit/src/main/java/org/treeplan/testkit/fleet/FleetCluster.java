@@ -1,9 +1,5 @@
 package org.treeplan.testkit.fleet;
 
-import java.util.function.IntFunction;
-import java.util.stream.IntStream;
-import org.treeplan.core.plan.Aggregate;
-import org.treeplan.core.plan.PlanSet;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -14,7 +10,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.treeplan.cli.client.ApiClient;
 import org.treeplan.cli.local.ClusterClient;
 import org.treeplan.cli.local.ClusterManifest;
@@ -23,6 +21,8 @@ import org.treeplan.cli.local.ClusterSpec;
 import org.treeplan.cli.local.ConcurrentCalls;
 import org.treeplan.cli.local.HostShare;
 import org.treeplan.cli.local.PlanOrigin;
+import org.treeplan.core.plan.Aggregate;
+import org.treeplan.core.plan.PlanSet;
 import org.treeplan.node.enrollment.HostSpec;
 import org.treeplan.node.http.Json;
 import org.treeplan.testkit.simulation.device.DeviceFault;
@@ -155,17 +155,24 @@ public abstract class FleetCluster extends ClusterClient {
     IntFunction<Map<String, Object>> describePlan =
         index ->
             Map.of(
-                "start", date + "T00:00:00Z",
-                "duration", "P1D",
-                "unit", "W",
-                "values", plans.getWatts(index),
-                "cost", (double) plans.getLocalCost(index) / Aggregate.LOCAL_COST_SCALE,
-                "default", index == plans.getDefaultIndex());
+                "start",
+                date + "T00:00:00Z",
+                "duration",
+                "P1D",
+                "unit",
+                "W",
+                "values",
+                plans.getWatts(index),
+                "cost",
+                (double) plans.getLocalCost(index) / Aggregate.LOCAL_COST_SCALE,
+                "default",
+                index == plans.getDefaultIndex());
     getHomeClient(agentId)
         .sendRequest(
             "PUT",
             "/v1/agents/" + ApiClient.encodeSegment(agentId) + "/plans/" + date,
-            Map.of("plans", IntStream.range(0, plans.getPlanCount()).mapToObj(describePlan).toList()));
+            Map.of(
+                "plans", IntStream.range(0, plans.getPlanCount()).mapToObj(describePlan).toList()));
   }
 
   /** Gives a home a wrong secret, or damages its messages from now on. */
