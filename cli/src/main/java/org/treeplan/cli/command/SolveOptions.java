@@ -109,12 +109,9 @@ final class SolveOptions {
     if (archivesClasses) {
       clusterOptions.getJvmOptions().add(ClassArchives.RECORD_OPTION);
     }
-    ClusterSpec spec = createSpec(plans, settings, clusterOptions);
+    ClusterSpec spec = smallZones.lowerFloor(createSpec(plans, settings, clusterOptions));
     if (grid != null) {
       validateGrid(grid, spec.plans());
-      if (grid.minNodeMovers() != null) {
-        spec = spec.withFloor(Math.min(spec.minMoversFloor(), grid.minNodeMovers()));
-      }
     }
     if (outputDirectory != null) {
       Files.createDirectories(outputDirectory);

@@ -1,6 +1,7 @@
 package org.treeplan.cli.grid;
 
 import org.jspecify.annotations.Nullable;
+import org.treeplan.cli.local.ClusterSpec;
 import org.treeplan.node.ledgerapi.GridBody;
 import picocli.CommandLine.Option;
 
@@ -22,5 +23,12 @@ public final class SmallZoneOption {
       GridBody.requireMinNodeMovers("--min-node-movers", minNodeMovers);
     }
     return new GridBody(grid.nodes(), minNodeMovers);
+  }
+
+  /** Returns {@code spec} with agents that accept the small zones. */
+  public ClusterSpec lowerFloor(ClusterSpec spec) {
+    return minNodeMovers == null
+        ? spec
+        : spec.withFloor(Math.min(spec.minMoversFloor(), minNodeMovers));
   }
 }

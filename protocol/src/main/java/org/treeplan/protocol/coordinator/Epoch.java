@@ -200,7 +200,8 @@ final class Epoch {
             sums,
             run.spec.getStartAtMillis() - nowMillis,
             run.getState().getGateClosureMillis(run.spec.key()) - nowMillis,
-            run.getMillisUntilClose());
+            run.getMillisUntilClose(),
+            baseline.map(unused -> run.spec.getGrid()));
     String title =
         iteration == null
             ? "LOAD"

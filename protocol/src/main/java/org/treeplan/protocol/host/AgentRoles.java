@@ -19,6 +19,7 @@ import org.treeplan.protocol.message.RoleResult;
 import org.treeplan.protocol.message.RoleTask;
 import org.treeplan.protocol.message.Scope;
 import org.treeplan.protocol.root.Root;
+import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.topology.Role;
 import org.treeplan.protocol.tree.Collector;
 import org.treeplan.protocol.tree.Deputy;
@@ -187,7 +188,18 @@ final class AgentRoles {
     int epoch = context.getAuthority().getGrant().epoch();
     if (epoch != rootEpoch) {
       rootEpoch = epoch;
-      root = task.baseline().map(baseline -> new Root(context.getSpec(), baseline)).orElse(null);
+      RunSpec spec = context.getSpec();
+      root =
+          task.baseline()
+              .flatMap(
+                  baseline ->
+                      task.grid()
+                          .map(
+                              grid ->
+                                  new Root(
+                                      spec.withAgents(spec.roster(), spec.runGrid().withGrid(grid)),
+                                      baseline)))
+              .orElse(null);
       lastDecision = null;
     }
     if (root != null && (lastDecision == null || id - lastDecision.id() > 0)) {

@@ -3,6 +3,7 @@ package org.treeplan.protocol.ledger;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import org.treeplan.core.calendar.StandardProfile;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.protocol.grid.GridPlanner;
 import org.treeplan.protocol.registry.Registry;
@@ -25,8 +26,21 @@ record RegisteredHomes(Registry registry, Optional<RunRequest> request)
   public long[] sumProfiles(IntStream numbers) {
     var profiles = new StandardProfiles(registry, List.of());
     return request
-        .map(run -> profiles.sumProfiles(run.withLookaheadIncluded(true), numbers))
+        .map(run -> profiles.sumProfiles(withPublicShape(run), numbers))
         .map(Aggregate::getWatts)
         .orElse(new long[0]);
+  }
+
+  /**
+   * An amendment has the shape of round 0, which has the peaks that the homes have since moved away
+   * from. With it, a node's other load would also differ between the runs of a date.
+   */
+  private static RunRequest withPublicShape(RunRequest request) {
+    RunRequest day = request.withLookaheadIncluded(false);
+    return day.withProfileShape(
+            day.lookahead().isPresent()
+                ? StandardProfile.createShape(day.getHorizon().day())
+                : StandardProfile.createShape(day.getSlotCount()))
+        .withLookaheadIncluded(true);
   }
 }

@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.treeplan.core.grid.Grid;
 import org.treeplan.core.optimize.Signal;
 import org.treeplan.protocol.run.RunState;
 
@@ -114,6 +115,7 @@ public sealed interface RoleTask {
    * @param baseline present at first and after each {@link RoleResult.Action#RELOAD}
    * @param sums the root's input as the collector of cohort 0, if the iteration released any masks
    * @param millisUntilGate until gate closure; negative after it
+   * @param grid the nodes and their limits, which no other home gets; present with {@code baseline}
    */
   record Decide(
       Optional<Baseline> baseline,
@@ -121,8 +123,26 @@ public sealed interface RoleTask {
       Optional<Collect> sums,
       long millisUntilStart,
       long millisUntilGate,
-      long millisUntilFinal)
+      long millisUntilFinal,
+      Optional<Grid> grid)
       implements RoleTask {
+    public Decide(
+        Optional<Baseline> baseline,
+        MemberCounts memberCounts,
+        Optional<Collect> sums,
+        long millisUntilStart,
+        long millisUntilGate,
+        long millisUntilFinal) {
+      this(
+          baseline,
+          memberCounts,
+          sums,
+          millisUntilStart,
+          millisUntilGate,
+          millisUntilFinal,
+          Optional.empty());
+    }
+
     @Override
     public Stream<Sealed> streamSealed() {
       return sums.stream().flatMap(Collect::streamSealed);

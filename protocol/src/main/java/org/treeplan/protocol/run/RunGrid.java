@@ -2,6 +2,7 @@ package org.treeplan.protocol.run;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -70,8 +71,12 @@ public record RunGrid(
   public RunGrid addCaps(List<NodeCap> caps) {
     List<Grid.Node> nodes = new ArrayList<>(grid.nodes());
     caps.forEach(cap -> nodes.replaceAll(cap::applyTo));
+    return withGrid(new Grid(nodes, grid.zoneNodes()));
+  }
+
+  public RunGrid withGrid(Grid other) {
     return new RunGrid(
-        new Grid(nodes, grid.zoneNodes()),
+        other,
         zoneSizes,
         zoneBits,
         omittedNodeIds,
@@ -129,10 +134,10 @@ public record RunGrid(
     return grid.isEmpty() ? ZoneTotals.NONE : ZoneTotals.of(totals);
   }
 
-  /** Returns what a host needs. It lacks the other agents' zones and the unchecked nodes. */
+  /** Returns what a host needs. It lacks the other agents' zones and all nodes. */
   public RunGrid toHostCopy(OwnZones own) {
     return new RunGrid(
-        grid,
+        new Grid(List.of(), Collections.nCopies(grid.getZoneCount(), Grid.NO_NODE)),
         zoneSizes,
         new BitSet(),
         List.of(),

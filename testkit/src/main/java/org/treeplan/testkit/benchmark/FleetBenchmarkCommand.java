@@ -22,6 +22,7 @@ import org.treeplan.testkit.fleet.FleetOptions;
 import org.treeplan.testkit.fleet.LocalFleetCluster;
 import org.treeplan.testkit.fleet.MachineOptions;
 import org.treeplan.testkit.history.Verdict;
+import org.treeplan.testkit.search.GridOption;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -106,6 +107,7 @@ public final class FleetBenchmarkCommand implements Callable<Integer> {
 
   @Mixin private BenchmarkOptions options = new BenchmarkOptions();
 
+  @Mixin private GridOption grid = new GridOption();
   @Mixin private FleetOptions fleetOptions = new FleetOptions();
 
   @ArgGroup(exclusive = false, heading = "To spread the processes over several machines:%n")
@@ -144,12 +146,13 @@ public final class FleetBenchmarkCommand implements Callable<Integer> {
               loaded.computeBound(List.of());
               return loaded;
             });
-    ClusterSpec spec = options.createSpec(plans).withDayCount(0);
+    ClusterSpec spec = grid.lowerFloor(options.createSpec(plans).withDayCount(0));
     Instant start = Instant.now();
     FleetCluster cluster =
         machines == null
             ? LocalFleetCluster.start(directory, spec, gatewayCount, fleetOptions, cleanup)
             : machines.connectCluster(spec, gatewayCount);
+    grid.storeGrid(cluster.getLedgerClient());
     Figures figures = new Figures();
     figures.addRun(
         "setup", FleetScenarios.describeInterval(cluster, start, "enroll_and_connect_s"));

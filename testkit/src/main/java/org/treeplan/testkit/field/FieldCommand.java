@@ -8,7 +8,9 @@ import java.util.Map;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.node.http.Json;
 import org.treeplan.testkit.benchmark.Workload;
+import org.treeplan.testkit.search.GridOption;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -33,6 +35,8 @@ public final class FieldCommand implements Runnable {
   @Option(names = "--gate", description = "The seconds from the start to gate closure.")
   private double gateSeconds = FieldConditions.GATE_SECONDS;
 
+  @Mixin private GridOption grid = new GridOption();
+
   @Override
   public void run() {
     System.getProperties().putIfAbsent("org.slf4j.simpleLogger.log.org.treeplan.protocol", "error");
@@ -43,7 +47,11 @@ public final class FieldCommand implements Runnable {
         line.put("workload", String.valueOf(directory.getFileName()));
         line.put("seed", seed);
         line.putAll(
-            new SimulatedField(seed, plans).withZones(zoneCount).withGate(gateSeconds).execute());
+            new SimulatedField(seed, plans)
+                .withZones(zoneCount)
+                .withGrid(grid.readDefinition())
+                .withGate(gateSeconds)
+                .execute());
         System.out.println(Json.format(line));
       }
     }

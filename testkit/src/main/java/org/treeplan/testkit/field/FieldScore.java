@@ -1,17 +1,24 @@
 package org.treeplan.testkit.field;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalDouble;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.treeplan.core.grid.Grid;
+import org.treeplan.core.plan.Aggregate;
 import org.treeplan.core.plan.PlanSet;
+import org.treeplan.protocol.grid.GridDefinition;
 import org.treeplan.testkit.benchmark.PeakBound;
 import org.treeplan.testkit.benchmark.Workload;
+import org.treeplan.testkit.simulation.Population;
 
 /**
  * Scores a run by what the homes are told to do, so that a home that waits or is left out earns
@@ -20,8 +27,9 @@ import org.treeplan.testkit.benchmark.Workload;
  * @param plans the last plans of each home
  * @param isFixed selects the homes that the faults have kept from moving. They are scored, and
  *     fixed in the bound, at their counted load
+ * @param grid with the agent ids of a simulation. The bound ignores it
  */
-record FieldScore(List<PlanSet> plans, IntPredicate isFixed) {
+record FieldScore(List<PlanSet> plans, IntPredicate isFixed, GridDefinition grid) {
   private static final double TARGET_GAP = 0.01;
 
   /**
@@ -85,6 +93,13 @@ record FieldScore(List<PlanSet> plans, IntPredicate isFixed) {
     figures.put(
         "not_counted_exactly",
         findFreeAgents(agent -> !Arrays.equals(last[agent], result.instructions()[agent])).length);
+    if (!grid.nodes().isEmpty()) {
+      figures.put(
+          "overloaded_nodes",
+          countOverloadedNodes(
+              agent -> isFixed.test(agent) ? last[agent] : result.instructions()[agent]));
+      figures.put("committed_overloaded_nodes", countOverloadedNodes(agent -> last[agent]));
+    }
     figures.put("bound_watts", (long) bound);
     figures.put("committed_peak_watts", computePeak(agent -> last[agent]));
     figures.put("followed_peak_watts", computePeak(agent -> result.instructions()[agent]));
@@ -154,6 +169,23 @@ record FieldScore(List<PlanSet> plans, IntPredicate isFixed) {
         .mapToObj(wattsByAgent)
         .forEach(watts -> Arrays.setAll(total, slot -> total[slot] + watts[slot]));
     return Arrays.stream(total).max().orElseThrow();
+  }
+
+  private int countOverloadedNodes(IntFunction<int[]> wattsByAgent) {
+    Map<String, Integer> agentsById =
+        streamAgents().boxed().collect(Collectors.toMap(Population::formatAgentId, agent -> agent));
+    List<long[]> totals = new ArrayList<>();
+    for (GridDefinition.Entry node : grid.nodes()) {
+      long[] total = new long[Aggregate.getWidth(plans.get(0).getSlotCount())];
+      for (String id : node.agentIds()) {
+        int[] watts = wattsByAgent.apply(Objects.requireNonNull(agentsById.get(id)));
+        IntStream.range(0, watts.length).forEach(slot -> total[slot] += watts[slot]);
+      }
+      totals.add(total);
+    }
+    return new Grid(grid.listNodes(), IntStream.range(0, totals.size()).boxed().toList())
+        .findViolations(totals, 0)
+        .size();
   }
 
   private IntStream streamAgents() {

@@ -25,6 +25,7 @@ import org.treeplan.node.hostapi.HostSelections;
 import org.treeplan.node.ledgerapi.OpenRunBody;
 import org.treeplan.node.ledgerapi.RoundView;
 import org.treeplan.node.ledgerapi.RunView;
+import org.treeplan.protocol.grid.GridDefinition;
 import org.treeplan.testkit.benchmark.StandardFaults;
 import org.treeplan.testkit.fleet.FleetCluster;
 import org.treeplan.testkit.simulation.device.DeviceFault;
@@ -66,7 +67,7 @@ final class FleetField {
    * Returns the score and the conditions. Throws if a scored round is not the exact sum of the
    * homes' answers.
    */
-  Map<String, Number> execute() throws IOException, InterruptedException {
+  Map<String, Number> execute(GridDefinition grid) throws IOException, InterruptedException {
     LocalRun run = openRun();
     cluster.callHosts(
         (fleet, client) ->
@@ -107,7 +108,8 @@ final class FleetField {
             conditions.findLastArrivalSeconds(FieldConditions.GATE_SECONDS).stream()
                 .map(seconds -> Math.max(seconds, lastSubmissionSeconds))
                 .findAny(),
-            instructions);
+            instructions,
+            grid);
     figures.put("failed_queries", failedQueryCount);
     figures.put(
         "scoring_s", Duration.between(status.cutoff().toInstant(), Instant.now()).toSeconds());
@@ -189,14 +191,15 @@ final class FleetField {
       LocalRun run,
       RunView status,
       OptionalDouble lastArrivalSeconds,
-      Map<String, int[]> instructions)
+      Map<String, int[]> instructions,
+      GridDefinition grid)
       throws IOException, InterruptedException {
     List<RoundView> rounds = run.fetchRounds();
     double firstSeconds = toSeconds(Objects.requireNonNull(status.startedAt()).toInstant());
     Set<String> fixedIds = new HashSet<>(faults.getOfflineAgentIds());
     fixedIds.addAll(deviceFaults.keySet());
     FieldScore score =
-        new FieldScore(submitter.plans(), agent -> fixedIds.contains(agentIds.get(agent)));
+        new FieldScore(submitter.plans(), agent -> fixedIds.contains(agentIds.get(agent)), grid);
     Map<String, Number> figures =
         score.computeFigures(
             new FieldScore.Result(

@@ -24,6 +24,7 @@ import org.treeplan.testkit.fleet.FleetCluster;
 import org.treeplan.testkit.fleet.FleetOptions;
 import org.treeplan.testkit.fleet.LocalFleetCluster;
 import org.treeplan.testkit.fleet.MachineOptions;
+import org.treeplan.testkit.search.GridOption;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -63,6 +64,7 @@ public final class FleetFieldCommand implements Callable<Integer> {
       description = "An option for the replicas and gateways; repeatable.")
   private List<String> jvmOptions = new ArrayList<>();
 
+  @Mixin private GridOption grid = new GridOption();
   @Mixin private FleetOptions fleetOptions = new FleetOptions();
 
   @ArgGroup(exclusive = false, heading = "To spread the processes over several machines:%n")
@@ -100,16 +102,21 @@ public final class FleetFieldCommand implements Callable<Integer> {
                         files.agents().get(agent).powerLimitWatts()))
             .toList();
     ClusterSpec spec =
-        new ClusterSpec(
-            new PlanDirectory(
-                files.path(), files.wattsPerUnit(), files.slotCount(), files.valueCount(), agents),
-            ClusterSpec.createNominalDay(),
-            0,
-            0,
-            REPLICA_COUNT,
-            TreeSettings.DEFAULT_MIN_MOVERS,
-            true,
-            jvmOptions);
+        grid.lowerFloor(
+            new ClusterSpec(
+                new PlanDirectory(
+                    files.path(),
+                    files.wattsPerUnit(),
+                    files.slotCount(),
+                    files.valueCount(),
+                    agents),
+                ClusterSpec.createNominalDay(),
+                0,
+                0,
+                REPLICA_COUNT,
+                TreeSettings.DEFAULT_MIN_MOVERS,
+                true,
+                jvmOptions));
     Map<String, Object> line = new LinkedHashMap<>();
     line.put("workload", String.valueOf(planDirectory.getFileName()));
     line.put("seed", seed);
@@ -120,11 +127,12 @@ public final class FleetFieldCommand implements Callable<Integer> {
                 createDataDirectory(cleanup), spec, gatewayCount, fleetOptions, cleanup)
             : machines.connectCluster(spec, gatewayCount);
     line.put("setup_s", TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNanos));
+    grid.storeGrid(cluster.getLedgerClient());
     PlanSubmitter submitter =
         new PlanSubmitter(
             cluster, agents.stream().map(HostSpec.Agent::id).toList(), plans, spec.day().date());
     FleetField field = new FleetField(submitter, conditions, seed, leadSeconds);
-    line.putAll(field.execute());
+    line.putAll(field.execute(grid.readDefinition()));
     System.out.println(Json.format(line));
     if (field.getFailedQueryCount() > 0) {
       throw new IOException(

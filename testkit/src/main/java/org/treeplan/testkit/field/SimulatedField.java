@@ -48,6 +48,7 @@ public final class SimulatedField {
 
   private final int[] pollCounts;
   private RunRequest request;
+  private GridDefinition grid = GridDefinition.NONE;
   private double gateSeconds = FieldConditions.GATE_SECONDS;
 
   public SimulatedField(long seed, List<PlanSet> plans) {
@@ -89,7 +90,7 @@ public final class SimulatedField {
   /** Spreads the homes over {@code zoneCount} feeders whose limits never bind. */
   SimulatedField withZones(int zoneCount) {
     if (zoneCount > 1) {
-      cluster.setGrid(
+      withGrid(
           new GridDefinition(
               IntStream.range(0, zoneCount)
                   .mapToObj(
@@ -108,6 +109,14 @@ public final class SimulatedField {
                                   .toList()))
                   .toList(),
               1));
+    }
+    return this;
+  }
+
+  public SimulatedField withGrid(GridDefinition definition) {
+    if (!definition.nodes().isEmpty()) {
+      grid = definition;
+      cluster.setGrid(definition);
     }
     return this;
   }
@@ -164,7 +173,8 @@ public final class SimulatedField {
             plans,
             agent ->
                 conditions.homes().get(agent).offlineSeconds().isPresent()
-                    || simulation.getDeviceFaults().isFaulty(agent));
+                    || simulation.getDeviceFaults().isFaulty(agent),
+            grid);
     Map<String, Number> figures =
         score.computeFigures(
             new FieldScore.Result(

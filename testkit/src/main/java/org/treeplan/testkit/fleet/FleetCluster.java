@@ -81,7 +81,11 @@ public abstract class FleetCluster extends ClusterClient {
         int start = Math.min(share.end(), share.start() + offset);
         var homes =
             FleetEnrollment.inviteAgents(
-                getLedgerClient(), agents, start, Math.min(share.end(), start + HOMES_PER_REQUEST));
+                getLedgerClient(),
+                spec.minMoversFloor(),
+                agents,
+                start,
+                Math.min(share.end(), start + HOMES_PER_REQUEST));
         Retries.repeatRequest(
             getClient(fleets.get(index)),
             client ->

@@ -29,7 +29,7 @@ final class FleetEnrollment {
 
   /** Invites the {@code agents} from index {@code start} up to {@code end}, unless enrolled. */
   static List<Fleet.NewHome> inviteAgents(
-      ApiClient operator, List<HostSpec.Agent> agents, int start, int end)
+      ApiClient operator, int floor, List<HostSpec.Agent> agents, int start, int end)
       throws IOException, InterruptedException {
     InviteRequest request =
         new InviteRequest(
@@ -40,7 +40,13 @@ final class FleetEnrollment {
     if (start < end) {
       Retries.repeatRequest(
               operator,
-              client -> client.sendJson("POST", "/v1/invitations", request, InviteResponse.class))
+              client ->
+                  client.sendJson(
+                      "POST",
+                      "/v1/invitations?min_movers="
+                          + Math.max(floor, TreeSettings.MIN_ENROLLED_FLOOR),
+                      request,
+                      InviteResponse.class))
           .invitations()
           .forEach(invitation -> tokensById.put(invitation.agentId(), invitation.token()));
     }

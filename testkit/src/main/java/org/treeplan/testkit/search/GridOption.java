@@ -4,11 +4,15 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.treeplan.cli.client.ApiClient;
 import org.treeplan.cli.grid.GridFiles;
 import org.treeplan.cli.grid.SmallZoneOption;
+import org.treeplan.cli.local.ClusterSpec;
+import org.treeplan.node.ledgerapi.GridBody;
 import org.treeplan.protocol.grid.GridDefinition;
 import org.treeplan.protocol.grid.GridPlanner;
 import org.treeplan.protocol.privacy.RosterPolicy;
@@ -32,18 +36,34 @@ public final class GridOption {
 
   /** Returns the grid with the agent ids of a simulation. */
   public GridDefinition readDefinition() {
-    if (directory == null) {
-      return GridDefinition.NONE;
+    GridDefinition definition =
+        readBody()
+            .map(body -> body.createDefinition(id -> id.matches("\\d{1,9}")))
+            .orElse(GridDefinition.NONE);
+    return new GridDefinition(
+        definition.nodes().stream().map(GridOption::renameAgents).toList(),
+        definition.minHomeCount(),
+        definition.minNodeMovers());
+  }
+
+  /** Returns {@code spec} with agents that accept the grid's small zones. */
+  public ClusterSpec lowerFloor(ClusterSpec spec) {
+    return smallZones.lowerFloor(spec);
+  }
+
+  /** Stores the grid, if there is one, in a cluster of real processes. */
+  public void storeGrid(ApiClient ledger) throws IOException, InterruptedException {
+    Optional<GridBody> body = readBody();
+    if (body.isPresent()) {
+      ledger.sendRequest("PUT", "/v1/grid", body.get());
     }
+  }
+
+  private Optional<GridBody> readBody() {
     try {
-      GridDefinition definition =
-          smallZones
-              .applyTo(GridFiles.readGrid(directory, null))
-              .createDefinition(id -> id.matches("\\d{1,9}"));
-      return new GridDefinition(
-          definition.nodes().stream().map(GridOption::renameAgents).toList(),
-          definition.minHomeCount(),
-          definition.minNodeMovers());
+      return directory == null
+          ? Optional.empty()
+          : Optional.of(smallZones.applyTo(GridFiles.readGrid(directory, null)));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

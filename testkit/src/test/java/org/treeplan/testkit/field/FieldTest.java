@@ -14,6 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.treeplan.cli.generate.HomeGenerator;
 import org.treeplan.core.plan.PlanSet;
+import org.treeplan.protocol.grid.GridDefinition;
 import org.treeplan.protocol.run.TreeSettings;
 
 class FieldTest {
@@ -111,7 +112,7 @@ class FieldTest {
 
   /** Scores two homes whose rounds are 15 s apart, and whose last plans arrive after 10 s. */
   private static Map<String, Number> computeFigures(List<int[][]> rounds, int[][] instructions) {
-    return new FieldScore(List.of(HOME, HOME), agent -> false)
+    return new FieldScore(List.of(HOME, HOME), agent -> false, GridDefinition.NONE)
         .computeFigures(
             new FieldScore.Result(
                 IntStream.range(0, rounds.size()).mapToDouble(round -> 15 * round).toArray(),

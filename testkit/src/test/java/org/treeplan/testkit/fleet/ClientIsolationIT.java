@@ -32,6 +32,7 @@ import org.treeplan.node.tls.Pem;
 import org.treeplan.node.tls.Tls;
 import org.treeplan.protocol.message.Query;
 import org.treeplan.protocol.message.Reply;
+import org.treeplan.protocol.run.TreeSettings;
 import org.treeplan.testkit.local.TestClusters;
 
 /** Slow and greedy clients of real processes, beside a client that must still get its answers. */
@@ -78,7 +79,8 @@ class ClientIsolationIT {
             .toList();
     agentIds = homes.stream().map(HostSpec.Agent::id).toList();
     for (Fleet.NewHome home :
-        FleetEnrollment.inviteAgents(cluster.getLedgerClient(), homes, 0, homes.size())) {
+        FleetEnrollment.inviteAgents(
+            cluster.getLedgerClient(), TreeSettings.DEFAULT_MIN_MOVERS, homes, 0, homes.size())) {
       FleetEnrollment.joinCluster(
           cluster.getLedgerClient(), home, directory.resolve(home.agent().id()).resolve("config"));
     }
