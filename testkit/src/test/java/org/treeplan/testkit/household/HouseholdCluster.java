@@ -31,6 +31,7 @@ import org.treeplan.protocol.run.TreeSettings;
 import org.treeplan.testkit.fault.Polling;
 import org.treeplan.testkit.fault.ProcessFaults;
 import org.treeplan.testkit.local.TestClusters;
+import org.treeplan.testkit.operator.OperatorCluster;
 
 /** A local cluster with plans from two days ago until tomorrow, seen from one of its homes. */
 final class HouseholdCluster {
@@ -78,9 +79,23 @@ final class HouseholdCluster {
   /** Sends a request to {@code route} below the home's path. */
   JsonNode sendRequest(String method, String route, @Nullable Object body)
       throws IOException, InterruptedException {
+    return sendRequest(agent, method, route, body);
+  }
+
+  JsonNode sendRequest(AgentConfig sender, String method, String route, @Nullable Object body)
+      throws IOException, InterruptedException {
     return cluster
         .getClient(host)
-        .sendJson(method, "/v1/agents/" + agent.id() + "/" + route, body, JsonNode.class);
+        .sendJson(method, "/v1/agents/" + sender.id() + "/" + route, body, JsonNode.class);
+  }
+
+  ClusterManifest getManifest() {
+    return cluster.getManifest();
+  }
+
+  /** Runs the CLI with the operator's credentials and the space-separated {@code arguments}. */
+  OperatorCluster.CommandResult runCommand(String arguments) {
+    return OperatorCluster.runCommand(getManifest(), arguments);
   }
 
   /**

@@ -23,10 +23,10 @@ import org.treeplan.testkit.fault.ProcessFaults;
 import org.treeplan.testkit.local.TestClusters;
 
 /** A local cluster of generated homes, and the CLI with its operator's credentials. */
-final class OperatorCluster {
+public final class OperatorCluster {
   static final String DATE = "2027-01-12";
 
-  record CommandResult(int exitStatus, String output, String errorOutput) {}
+  public record CommandResult(int exitStatus, String output, String errorOutput) {}
 
   final ClusterManifest manifest;
   final ApiClient ledger;
@@ -72,6 +72,11 @@ final class OperatorCluster {
 
   /** Runs the CLI with the space-separated {@code arguments}, then {@code verbatimArguments}. */
   CommandResult runCommand(String arguments, String... verbatimArguments) {
+    return runCommand(manifest, arguments, verbatimArguments);
+  }
+
+  public static CommandResult runCommand(
+      ClusterManifest manifest, String arguments, String... verbatimArguments) {
     StringWriter output = new StringWriter();
     StringWriter errorOutput = new StringWriter();
     String credentials = "--credentials=" + Path.of(manifest.caCertificate()).getParent();
