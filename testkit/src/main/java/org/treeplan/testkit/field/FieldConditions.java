@@ -19,8 +19,8 @@ import org.treeplan.testkit.simulation.device.DeviceFault.Defect;
 import org.treeplan.testkit.simulation.device.DeviceFault.Output;
 
 /**
- * One seeded afternoon of real homes, as docs/testing.md defines it. It is only a schedule, so the
- * simulator and the fleet can both follow it. Times are in seconds from the run's start.
+ * One seeded afternoon of real homes, as the package comment defines it. It is only a schedule, so
+ * the simulator and the fleet can both follow it. Times are in seconds from the run's start.
  *
  * @param gatewayKillSeconds when a gateway is killed
  * @param revisesUntilCutoff whether some homes go on revising until the cutoff

@@ -22,6 +22,11 @@ import picocli.CommandLine.Option;
 /**
  * Spreads a {@link FleetCluster} over machines that each run the same command. In the order of
  * their indexes, they run one replica each, the standalone gateways, the driver, and the fleets.
+ *
+ * <p>Machines start in any order within 10 minutes, and use ports from 7400. The driver needs 12 KB
+ * of heap per home, and a fleet 4 GB per 16,000 homes. All but the driver run until they are
+ * stopped; each measurement needs a new {@code --data-dir}. The same command restarts a machine on
+ * its data, for {@code benchmark} only if it has had {@code --reuse} from the start.
  */
 public final class MachineOptions {
   private static final double HEAP_PERCENT = 60;
