@@ -87,7 +87,7 @@ record DeliveryRoutes(Ledger ledger, InstantSource clock) {
 
   private static Stream<RunStatus> streamRuns(LedgerState state, Context context) {
     String date = Requests.parseDate("date", context.pathParam("date")).toString();
-    return state.listDeliveryRuns(date, date).stream();
+    return state.listDeliveryRuns(date).stream();
   }
 
   private static DeliveryView.Listing listDays(LedgerState state, Context context) {

@@ -27,8 +27,8 @@ import org.treeplan.protocol.run.RunStatus;
 record DeliveryScheduler(Ledger ledger, ZoneId timeZone, InstantSource clock) {
   private static final Logger LOG = LoggerFactory.getLogger(DeliveryScheduler.class);
 
-  /** Early enough to precede the default schedule, and between two quarter-hourly amendments. */
-  private static final LocalTime COLLECTION_TIME = LocalTime.of(6, 7);
+  /** Precedes the default schedule, and follows the cutoff of a rolling amendment. */
+  private static final LocalTime COLLECTION_TIME = LocalTime.of(6, 11);
 
   /**
    * The days after a delivery day on which its readings are collected. After the last, the ledger
@@ -100,7 +100,11 @@ record DeliveryScheduler(Ledger ledger, ZoneId timeZone, InstantSource clock) {
         .map(
             time ->
                 createCommand(
-                    RunRequests.deriveNonce("delivery " + result.id() + " " + runs.size()),
+                    RunRequests.deriveNonce(
+                        "delivery "
+                            + result.id()
+                            + " "
+                            + runs.stream().mapToInt(RunStatus::number).max().orElse(0)),
                     date,
                     now));
   }

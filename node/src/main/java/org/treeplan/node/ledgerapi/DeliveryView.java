@@ -126,7 +126,7 @@ public record DeliveryView(
   /** Returns the delivery runs that continue the date's {@code result}, oldest first. */
   static List<RunStatus> listRuns(LedgerState state, RunStatus result) {
     String date = result.request().date();
-    return state.listDeliveryRuns(date, date).stream()
+    return state.listDeliveryRuns(date).stream()
         .filter(run -> run.number() > result.number())
         .toList();
   }

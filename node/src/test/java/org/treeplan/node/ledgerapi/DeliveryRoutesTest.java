@@ -76,29 +76,34 @@ class DeliveryRoutesTest {
   void theScheduleCollectsOneTwoAndSevenDaysLater() throws IOException {
     advanceClock("13T06:00");
     readSuccess(replica.sendRequest("PUT", "/v1/schedule", SCHEDULE));
-    List<Integer> runCounts = new ArrayList<>();
-    for (int day = 13; day <= 21; day++) {
-      for (String time : List.of("06:06", "06:07", "06:12", "06:17", "06:22", "12:00", "15:00")) {
+    List<String> lastIds = new ArrayList<>();
+    for (int day = 13; day <= 22; day++) {
+      for (String time : List.of("06:10", "06:11", "06:16", "06:21", "06:26", "12:00", "15:00")) {
         advanceClock(day + "T" + time);
       }
       replica.restartFromSnapshot();
-      runCounts.add(listStates().size());
+      lastIds.add(
+          replica.getJson(RUNS_PATH).findValuesAsText("id").stream()
+              .reduce("", (older, newer) -> newer));
     }
 
-    assertThat(runCounts).containsExactly(1, 2, 2, 2, 2, 2, 3, 3, 3);
+    assertThat(lastIds)
+        .map(id -> id.replace("2027-01-12-delivery-", ""))
+        .containsExactly("1", "2", "2", "2", "2", "2", "3", "3", "3", "3");
+    assertThat(listStates()).as("the runs that are retained").containsExactly("final");
   }
 
   @Test
   void theScheduleWaitsForAPlanningRunAndRepeatsARunThatARestoreAbandoned() {
     advanceClock("13T06:00");
     readSuccess(replica.sendRequest("PUT", "/v1/schedule", SCHEDULE));
-    openRun("2027-01-13", "2027-01-13T06:10:00+01:00");
-    advanceClock("13T06:08");
+    openRun("2027-01-13", "2027-01-13T06:20:00+01:00");
+    advanceClock("13T06:12");
     assertThat(listStates()).isEmpty();
 
-    advanceClock("13T06:10");
+    advanceClock("13T06:20");
     replica.append(LedgerFormat.encodeCommand(new Command.MarkRestored(1))).join();
-    advanceClock("13T06:11");
+    advanceClock("13T06:21");
 
     assertThat(listStates()).containsExactly("abandoned", "collecting");
   }

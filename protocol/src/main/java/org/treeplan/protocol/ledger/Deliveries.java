@@ -6,7 +6,9 @@ import static org.treeplan.protocol.runtime.RefusedException.Reason.NOT_FOUND;
 
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -34,16 +36,14 @@ import org.treeplan.protocol.runtime.RefusedException;
  * metered load minus their counted plans. See journal/1860-delivery-runs.md.
  */
 record Deliveries(RunCatalog runs) {
-  Stream<RunRecord> streamRuns(String from, String to) {
-    return runs.streamDeliveryRuns()
-        .filter(run -> run.getRequest().date().compareTo(from) >= 0)
-        .filter(run -> run.getRequest().date().compareTo(to) <= 0);
+  Stream<RunRecord> streamRuns(String date) {
+    return runs.streamAnyKindByDate(date).filter(run -> run.getRequest().isDelivery());
   }
 
   /** A repeated {@code command} returns the run that it opened before. */
   RunRecord openRun(Command.OpenDelivery command, Registry registry, long nowMillis) {
     String date = command.date();
-    List<RunRecord> earlier = streamRuns(date, date).toList();
+    List<RunRecord> earlier = streamRuns(date).toList();
     Optional<RunRecord> repeated =
         earlier.stream().filter(run -> run.getRequest().nonce() == command.nonce()).findAny();
     if (repeated.isPresent()) {
@@ -56,7 +56,7 @@ record Deliveries(RunCatalog runs) {
         new RunSpec(
             runs.createKey(date, number, nowMillis),
             number,
-            date + "-delivery-" + (earlier.size() + 1),
+            createId(date, earlier),
             nowMillis,
             createRequest(command, result.getRequest(), nowMillis)
                 .withAmendment(new Amendment(base.getSpec().key(), result.getSpec().key(), true)),
@@ -79,7 +79,7 @@ record Deliveries(RunCatalog runs) {
     RunRecord result = requireResult(command, nowMillis);
     long resultKey = result.getSpec().key();
     RunRecord base =
-        streamRuns(date, date)
+        streamRuns(date)
             .filter(run -> run.getPhase() == RunPhase.FINAL && getResultKey(run) == resultKey)
             .reduce(result, (older, newer) -> newer);
     CONFLICT.require(
@@ -113,7 +113,7 @@ record Deliveries(RunCatalog runs) {
     run.finalizeRun(nowMillis);
     run.getRoundLog().discardEarlierRounds();
     String date = run.getRequest().date();
-    streamRuns(date, date)
+    streamRuns(date)
         .filter(other -> !other.equals(run) && other.hasSelections())
         .forEach(RunRecord::discardSelections);
   }
@@ -123,10 +123,22 @@ record Deliveries(RunCatalog runs) {
    * seen history, and a planning run never waits for a delivery run.
    */
   void endUnfinishedRun(String date, long nowMillis) {
-    streamRuns(date, date)
+    streamRuns(date)
         .filter(run -> run.getPhase().isActive())
         .findAny()
         .ifPresent(run -> finalizeRun(run, nowMillis));
+  }
+
+  /** Deletes the final runs that ended before {@code beforeMillis}, except each date's last one. */
+  void deleteReplacedRuns(long beforeMillis) {
+    Map<String, RunRecord> earlierByDate = new HashMap<>();
+    for (RunRecord run :
+        runs.streamDeliveryRuns().filter(run -> run.getPhase() == RunPhase.FINAL).toList()) {
+      RunRecord earlier = earlierByDate.put(run.getRequest().date(), run);
+      if (earlier != null && earlier.getExpiryMillis() < beforeMillis) {
+        runs.deleteRun(earlier, run);
+      }
+    }
   }
 
   private RunRecord requireResult(Command.OpenDelivery command, long nowMillis) {
@@ -157,6 +169,17 @@ record Deliveries(RunCatalog runs) {
           other.getSpec().id());
     }
     return result;
+  }
+
+  /** The latest of the {@code earlier} runs is never deleted. */
+  private static String createId(String date, List<RunRecord> earlier) {
+    String prefix = date + "-delivery-";
+    return prefix
+        + (1
+            + earlier.stream()
+                .mapToInt(run -> Integer.parseInt(run.getSpec().id().substring(prefix.length())))
+                .max()
+                .orElse(0));
   }
 
   private static RunRequest createRequest(

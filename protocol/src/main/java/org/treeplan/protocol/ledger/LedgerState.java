@@ -158,9 +158,9 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
     return listStatuses(runs.streamByDate(date));
   }
 
-  /** Returns the delivery runs of the ISO dates {@code from} through {@code to}, oldest first. */
-  public synchronized List<RunStatus> listDeliveryRuns(String from, String to) {
-    return new Deliveries(runs).streamRuns(from, to).map(this::getStatus).toList();
+  /** Returns the delivery runs of the ISO {@code date}, oldest first. */
+  public synchronized List<RunStatus> listDeliveryRuns(String date) {
+    return new Deliveries(runs).streamRuns(date).map(this::getStatus).toList();
   }
 
   /** Returns {@link Deliveries#listUnmeteredAgents} of the final delivery run {@code number}. */

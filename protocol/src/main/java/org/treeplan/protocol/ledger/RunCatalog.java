@@ -278,8 +278,11 @@ final class RunCatalog {
   void applyRetention(long nowMillis, int agentCount) {
     long budgetBytes = Math.max(MIN_BUDGET_BYTES, BUDGET_BYTES_PER_AGENT * agentCount);
     Set<RunRecord> results = new HashSet<>(getResultsByDate().values());
-    // Only the latest delivery run of a date keeps its tokens.
-    streamDeliveryRuns().filter(RunRecord::hasSelections).forEach(results::add);
+    // Most late readings arrive within a week. After that, a delivery run displaces no result.
+    streamDeliveryRuns()
+        .filter(
+            run -> run.hasSelections() && nowMillis - run.getEndMillis() <= ROUND_RETENTION_MILLIS)
+        .forEach(results::add);
     Set<Long> amendedKeys = new HashSet<>();
     Set<Long> retainedHistoryKeys = new HashSet<>();
     for (RunRecord run : listUnfinishedOfAnyKind()) {
@@ -315,7 +318,9 @@ final class RunCatalog {
         run.discardSelections();
       }
       boolean needsHistory = isInUse || (!isOverBudget && ageMillis <= ROUND_RETENTION_MILLIS);
-      if (needsHistory && retainedHistoryKeys.add(run.getHistoryKey())) {
+      if (needsHistory
+          && !run.getRequest().isDelivery()
+          && retainedHistoryKeys.add(run.getHistoryKey())) {
         retainedBytes += getHistory(run).estimateBytes();
       }
       if (run.getRequest().terms().isRolling()
@@ -328,16 +333,22 @@ final class RunCatalog {
       }
     }
     historiesByKey.keySet().retainAll(retainedHistoryKeys);
+    new Deliveries(this).deleteReplacedRuns(nowMillis - ROUND_RETENTION_MILLIS);
   }
 
   /** Deletes the run {@code id} that {@code result} has replaced, and its earlier openings. */
   private void deleteRun(String id, RunRecord result) {
     String date = result.getRequest().date();
     for (RunRecord run : streamByDate(date).filter(run -> run.getSpec().id().equals(id)).toList()) {
-      result.adoptKeys(run);
-      runsByKey.remove(run.getSpec().key());
-      Objects.requireNonNull(runsByDate.get(date)).remove(run);
+      deleteRun(run, result);
     }
+  }
+
+  /** Deletes {@code run}, whose seen totals stay recorded under {@code successor}. */
+  void deleteRun(RunRecord run, RunRecord successor) {
+    successor.adoptKeys(run);
+    runsByKey.remove(run.getSpec().key());
+    Objects.requireNonNull(runsByDate.get(run.getRequest().date())).remove(run);
   }
 
   /** Returns the numbers of the agents in any retained roster. */

@@ -10,10 +10,14 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
 import java.util.function.BiConsumer;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -23,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.treeplan.cli.client.DeliveryClient;
 import org.treeplan.cli.generate.HomeGenerator;
 import org.treeplan.cli.local.ClusterManifest;
 import org.treeplan.cli.local.ClusterManifest.ProcessEntry;
@@ -35,7 +40,10 @@ import org.treeplan.node.ledgerapi.OpenRunBody;
 import org.treeplan.node.ledgerapi.RoundView;
 import org.treeplan.testkit.local.TestClusters;
 
-/** Searches all that real processes store, print, serve and decrypt for the plans of four homes. */
+/**
+ * Searches all that real processes store, print, serve and decrypt for four homes' plans and
+ * readings.
+ */
 @Timeout(600)
 class CanaryIT {
   private static final int AGENT_COUNT = 120;
@@ -56,7 +64,8 @@ class CanaryIT {
   void plansAppearOnlyAtTheirOwnHost(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory)
       throws Exception {
     PlanDirectory plans = TestClusters.writeHomes(directory, AGENT_COUNT);
-    var spec = TestClusters.createSpec(plans, 3, false, JVM_OPTIONS);
+    LocalDate date = LocalDate.now(ZoneOffset.UTC).minusDays(1);
+    var spec = TestClusters.createSpec(plans, 3, false, JVM_OPTIONS).withDays(date, 1);
     try (ExitCleanup cleanup = new ExitCleanup()) {
       LocalCluster cluster = LocalCluster.start(directory.resolve("cluster"), spec, cleanup);
       OpenRunBody settings = new OpenRunBody();
@@ -74,10 +83,15 @@ class CanaryIT {
       while (!readFile(Path.of(owner.logFile())).contains("Backed up")) {
         Thread.sleep(200);
       }
+      collectReadings(cluster, owner, date);
       List<String> canaries =
           owner.agentIds().stream()
               .limit(4)
-              .flatMap(id -> encodePlans(HomeGenerator.generateHome(1, Integer.parseInt(id))))
+              .flatMap(
+                  id ->
+                      Stream.of(
+                          HomeGenerator.generateHome(1, Integer.parseInt(id)), createReadings(id)))
+              .flatMap(CanaryIT::encodePlans)
               .distinct()
               .toList();
       List<String> publicTotal =
@@ -107,6 +121,32 @@ class CanaryIT {
         }
       }
     }
+  }
+
+  private static PlanSet createReadings(String id) {
+    int[] watts = new Random(id.hashCode()).ints(96, 1000, 9000).toArray();
+    return new PlanSet(new int[][] {watts}, new long[1], 0);
+  }
+
+  private static void collectReadings(LocalCluster cluster, ProcessEntry owner, LocalDate date)
+      throws Exception {
+    for (String id : owner.agentIds()) {
+      // In kW with four decimals, so that the request itself is no canary in the owner's traffic.
+      List<String> values =
+          Arrays.stream(createReadings(id).getWatts(0))
+              .mapToObj(watts -> BigDecimal.valueOf(10L * watts, 4).toString())
+              .toList();
+      cluster
+          .getClient(owner)
+          .sendRequest(
+              "PUT",
+              "/v1/agents/" + id + "/meter/" + date,
+              Map.of("start", date + "T00:00Z", "duration", "P1D", "unit", "kW", "values", values));
+    }
+    var ledger = new DeliveryClient(cluster.getLedgerClient());
+    ledger.collectReadings(date, run -> {});
+    assertThat(ledger.listDays(date, date, null).get(0).meteredHomeCount())
+        .isEqualTo(owner.agentIds().size());
   }
 
   /** Encodes some consecutive slots from the night, the noon and the evening of each plan. */
@@ -174,6 +214,7 @@ class CanaryIT {
                 "/",
                 "/v1/agents",
                 "/v1/replicas",
+                "/v1/delivery?from=%1$s&to=%1$s".formatted(cluster.getSpec().day().date()),
                 "/v1/runs",
                 runPath,
                 runPath + "/rounds",

@@ -172,6 +172,6 @@ public final class DeliveryChecker {
   }
 
   private List<RunStatus> listStatuses(String date) {
-    return state.listDeliveryRuns(date, date);
+    return state.listDeliveryRuns(date);
   }
 }
