@@ -2,10 +2,12 @@ package org.treeplan.protocol.root;
 
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.treeplan.core.plan.Aggregate;
 import org.treeplan.protocol.message.RoleTask;
 import org.treeplan.protocol.message.RoundNotice;
 import org.treeplan.protocol.message.RoundProposal;
 import org.treeplan.protocol.run.Assessment;
+import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.run.RunState;
 import org.treeplan.protocol.run.RunTerms;
@@ -19,6 +21,9 @@ import org.treeplan.protocol.run.RunTerms;
  * later moves were chosen as if it were unseen.
  */
 final class RoundCondition {
+  /** The first prices give a total to this step, which is the highest power of a hidden home. */
+  private static final long PRICED_STEP_WATTS = 25_000;
+
   private final RunSpec spec;
   private final WithheldRounds rounds;
   private boolean isWithholding;
@@ -36,6 +41,18 @@ final class RoundCondition {
   RoundCondition(RunSpec spec, WithheldRounds rounds) {
     this.spec = spec;
     this.rounds = rounds;
+  }
+
+  /** Returns what the first prices may reveal of {@code total}, at which a search starts. */
+  static long[] concealTotal(RunRequest request, long[] total) {
+    if (!request.terms().isConditional() || request.findBase().isPresent()) {
+      return total;
+    }
+    long[] rounded = total.clone();
+    for (int slot = 0; slot < Aggregate.getSlotCount(total); slot++) {
+      rounded[slot] = Math.round((double) total[slot] / PRICED_STEP_WATTS) * PRICED_STEP_WATTS;
+    }
+    return rounded;
   }
 
   /** Returns the baseline from which the search starts. */

@@ -6,6 +6,7 @@ import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.treeplan.core.optimize.Certificate;
+import org.treeplan.core.plan.Aggregate;
 import org.treeplan.core.search.IterationOutcome;
 import org.treeplan.core.search.SearchLoop;
 import org.treeplan.core.search.SearchProblem;
@@ -302,6 +303,7 @@ final class Search {
             request.findBase().isPresent(),
             request.getSlotCount() - request.getFreeze().endSlot()),
         rounds.getLast().copyUnfrozenSlots(),
-        saved);
+        saved,
+        RoundCondition.concealTotal(request, Aggregate.sum(rounds.getLast().copyUnfrozenSlots())));
   }
 }
