@@ -1,5 +1,6 @@
 package org.treeplan.core.calendar;
 
+import java.time.zone.ZoneOffsetTransition;
 import java.time.Instant;
 import java.time.LocalTime;
 import java.util.Arrays;
@@ -42,6 +43,11 @@ public record Horizon(DeliveryDay day, int lookaheadSlotCount) {
     Instant start = day.getStart();
     int daySlotCount = day.getSlotCount();
     int[] daySlots = IntStream.range(0, daySlotCount + lookaheadSlotCount).toArray();
+    ZoneOffsetTransition transition = day.timeZone().getRules().nextTransition(start.minusSeconds(1));
+    if (transition == null || transition.getInstant().isAfter(getEnd())) {
+      Arrays.setAll(daySlots, slot -> slot % daySlotCount);
+      return daySlots;
+    }
     for (int slot = daySlotCount; slot < daySlots.length; slot++) {
       LocalTime time =
           LocalTime.ofInstant(start.plusSeconds((long) slot * day.slotSeconds()), day.timeZone());

@@ -27,7 +27,7 @@ import org.treeplan.protocol.runtime.RefusedException;
  * </pre>
  *
  * @param number is in the name of its setpoint, and is never reused
- * @param describedAt when the description last changed
+ * @param describedAt when the description last changed; of a heat pump its mean power, from which its pauses and their energy count
  */
 public record Device(
     String name,
@@ -116,7 +116,7 @@ public record Device(
                 new Session(
                     current.start(),
                     rest.end(),
-                    current.wattMinutes() + rest.wattMinutes(),
+                    description.computeMaxWatts() * Duration.between(current.start(), current.end()).toMinutes() + rest.wattMinutes(),
                     rest.event()))
         .orElse(current);
   }
@@ -149,7 +149,9 @@ public record Device(
               ? changed.adaptSession(session, now, zone).withEarliestStart(free)
               : session);
     }
-    return new Device(name, number, other, now, List.copyOf(adapted));
+    boolean keepsBalance =
+        description instanceof HeatPump pump && other instanceof HeatPump edited && pump.powerWatts().equals(edited.powerWatts());
+    return new Device(name, number, other, keepsBalance ? describedAt : now, List.copyOf(adapted));
   }
 
   /** Returns the device with the events of {@code other}, which may have an older description. */

@@ -64,6 +64,14 @@ record DayPlan(
     return curve.power().computeSlotMeans(getSlotSeconds());
   }
 
+  /** Returns whether this candidate has differed from the default plan so far. */
+  boolean hasElapsedMove() {
+    return nowSecond > 0
+        && !getVersion().isImported()
+        && planIndex != getVersion().getPlans().getDefaultIndex()
+        && curve.findPowerDifference(getDefaultCurve(), 0, nowSecond).isPresent();
+  }
+
   /** Returns whether the candidates differ after midnight. */
   boolean hasSeveralNights() {
     int[] indexes = eligibility.listEligible(Map.of());

@@ -34,6 +34,7 @@ final class DayViews {
    * @param previousValues the instruction's values before the amendment in force, if there is one
    * @param lastChange the latest amendment that gave the agent another plan, if there is one
    * @param defaultValues the default plan with the previous day's carry-over
+   * @param movedEarlier see {@link #hasMovedEarlier}
    * @param slots the instruction's own slots, also where the next day's replace them
    * @param initialPrices like {@code prices}, for round 0
    * @param prices see {@link RecommendationChooser#computeRelativePrices}; empty if unknown
@@ -45,8 +46,7 @@ final class DayViews {
       @Nullable Integer chosenIndex,
       int @Nullable [] previousValues,
       @Nullable Change lastChange,
-      int @Nullable [] defaultValues,
-      List<Slot> slots,
+      int @Nullable [] defaultValues, boolean movedEarlier, List<Slot> slots,
       @Nullable Instant cutoff,
       @Nullable String cost,
       double[] initialPrices,
@@ -54,16 +54,15 @@ final class DayViews {
 
   record Change(Instant changedAt, int[] previousValues) {}
 
-  /** {@code burden} is null if the host has lost the plans. */
-  record Summary(
+  /** {@code burden} is null if the host has lost the plans, or if {@code movedEarlier}. */
+ record Summary(
       String date,
       String source,
       @JsonProperty("final") boolean isFinal,
       boolean optedOut,
       @Nullable Integer planIndex,
       @Nullable String id,
-      @JsonProperty("default") @Nullable Boolean isDefault,
-      @Nullable Double burden) {}
+      @JsonProperty("default") @Nullable Boolean isDefault, boolean movedEarlier, @Nullable Double burden) {}
 
   record Listing(List<Summary> days) {}
 
@@ -92,11 +91,18 @@ final class DayViews {
         plan.round().flatMap(round -> findPreviousValues(agent, plan, round)).orElse(null),
         findLastChange(agent, plan).orElse(null),
         version.map(stored -> computeDefaultValues(stored, plan.getSlotSeconds())).orElse(null),
-        plan.streamSlots().toList(),
+        hasMovedEarlier(agent, plan), plan.streamSlots().toList(),
         request.map(RunRequest::cutoffMillis).map(Instant::ofEpochMilli).orElse(null),
         request.map(known -> known.search().objective().name()).orElse(null),
         computePrices(plan.round(), KnownRound::initialTotalWatts),
         computePrices(plan.round(), KnownRound::totalWatts));
+  }
+
+  /** A revision's default plan repeats the elapsed time, in which a load may have been moved. */
+  private boolean hasMovedEarlier(AgentConfig agent, DayPlan plan) {
+    return plan.planIndex() == plan.getVersion().getPlans().getDefaultIndex()
+        && findSubmission(plan).isPresent()
+        && schedule.getServedPlan(agent, plan.getDay()).hasMoved();
   }
 
   private static Optional<PlanVersion> findSubmission(DayPlan plan) {
@@ -185,7 +191,7 @@ final class DayViews {
           () ->
               instructions
                   .resolveInstruction(agent, date)
-                  .map(resolved -> summarizeDay(resolved, date)));
+                  .map(resolved -> summarizeDay(agent, resolved, date)));
     } catch (RefusedException e) {
       if (!(e.getCause() instanceof IOException)) {
         throw e;
@@ -194,18 +200,18 @@ final class DayViews {
     }
   }
 
-  private Summary summarizeDay(Resolved resolved, String date) {
+  private Summary summarizeDay(AgentConfig agent, Resolved resolved, String date) {
     InstructionView view = resolved.view();
     DayPlan plan = resolved.plan();
-    return new Summary(
+    boolean movedEarlier = hasMovedEarlier(agent, plan);
+ return new Summary(
         date,
         view.source(),
         view.isFinal(),
         isOptedOut(plan),
         view.plan().planIndex(),
         view.plan().id(),
-        view.plan().isDefault(),
-        findSubmission(plan)
+        view.plan().isDefault(), movedEarlier, findSubmission(plan).filter(unused -> !movedEarlier)
             .map(stored -> Burden.computeBurden(stored.getPlans(), plan.planIndex()))
             .orElse(null));
   }

@@ -47,7 +47,7 @@ record DeviceDeliveries(HomeSchedule schedule, AgentConfig agent, DeliveryDay da
     DeliveryDay adjacent = schedule.createDay(day.date().plusDays(dayOffset));
     return schedule
         .findVersion(agent, adjacent)
-        .filter(version -> !version.isImported() && version.getTerms().source().taskDigest() == 0)
+        .filter(version -> !version.isImported() && !version.isGenerated())
         .flatMap(unused -> schedule.findPlan(agent, adjacent));
   }
 

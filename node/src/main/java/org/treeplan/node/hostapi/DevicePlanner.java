@@ -69,10 +69,9 @@ record DevicePlanner(
         .map(plan -> plan.getDay().date());
   }
 
-  /** Returns whether the member has submitted plans for {@code date}. */
+  /** Returns whether the member has submitted the current plans of {@code date}. */
   private boolean hasExplicitPlans(AgentConfig agent, LocalDate date) {
-    return schedule.store().listLatest(agent.number(), date.toString()).stream()
-        .anyMatch(version -> version.getTerms().source().taskDigest() == 0);
+    return schedule.findVersion(agent, schedule.createDay(date)).filter(version -> !version.isGenerated()).isPresent();
   }
 
   /**

@@ -160,7 +160,7 @@ final class HomeBackups {
   private static PlanVersion applyOptOut(PlanVersion restored, VersionTerms own) {
     return restored.withTerms(
         terms ->
-            terms.withRequest(Math.max(terms.requestMillis(), own.requestMillis()), own.optOut()));
+            terms.withRequest(own.withRequestAfter(terms).requestMillis(), own.optOut()));
   }
 
   /** Returns the second from which this disk has served its own plans. */
@@ -185,7 +185,8 @@ final class HomeBackups {
       boolean isOwnLater,
       int second) {
     VersionTerms backedUp = restored.getTerms();
-    VersionTerms terms = own.getTerms();
+    // A number that a fast clock has raised must not fall, or an older disk would seem later.
+    VersionTerms terms = isOwnLater ? own.getTerms().withRequestAfter(backedUp) : own.getTerms();
     if (hasSameSubmission(own, restored)) {
       terms =
           backedUp

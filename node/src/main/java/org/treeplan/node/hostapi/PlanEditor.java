@@ -101,7 +101,13 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
               PlanVersion added =
                   createVersion(agent, day, received, options, latest, afterMillis > 0)
                       .withTerms(terms -> terms.withReservation(afterMillis));
-              return Stream.concat(Stream.of(added), kept.stream()).toList();
+              // The member's reserved plans outlast a revision that the host has generated.
+              return Stream.of(
+                      latest.stream().filter(version -> version.isReserved() && added.isGenerated()),
+                      Stream.of(added),
+                      kept.stream())
+                  .flatMap(versions -> versions)
+                  .toList();
             })
         .get(0);
   }

@@ -149,8 +149,7 @@ public final class PlanVersion {
 
   /** Generated plans name every device that exists, so any other that never runs is deleted. */
   public PlanCurve omitDeletedDevices(int planIndex, PlanCurve instruction) {
-    return terms.source().taskDigest() == 0
-        ? instruction
+    return !isGenerated() ? instruction
         : instruction.omitIdleLoads(
             submitted.getStatedSetpoints(planIndex).streamNames().collect(Collectors.toSet()));
   }
@@ -183,6 +182,11 @@ public final class PlanVersion {
 
   public boolean isImported() {
     return terms.source().slotSeconds() == 0;
+  }
+
+  /** Returns whether the host has written the plans from device descriptions. */
+  public boolean isGenerated() {
+    return terms.source().taskDigest() != 0;
   }
 
   public boolean isOptedOut() {

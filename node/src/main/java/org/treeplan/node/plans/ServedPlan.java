@@ -12,6 +12,7 @@ import java.util.Optional;
  * @param run the key of the run that was in force, or 0
  * @param elapsedSecond the host's time, which a slow clock must not lower
  * @param backupMillis numbers the latest backup that this disk has written or read
+ * @param hasMoved whether an elapsed value has differed from the default plan of its time
  */
 public record ServedPlan(
     int agent,
@@ -23,11 +24,10 @@ public record ServedPlan(
     long run,
     int round,
     int elapsedSecond,
-    long backupMillis) {
+    long backupMillis, boolean hasMoved) {
   /** Returns the record of an agent that has been given nothing. */
   public static ServedPlan createEmpty(int agent) {
-    return new ServedPlan(agent, Optional.empty(), 0, 0, -1, 0, 0, 0, -1, 0);
-  }
+    return new ServedPlan(agent, Optional.empty(), 0, 0, -1, 0, 0, 0, -1, 0, false); }
 
   /** Returns whether {@code planIndex} is a candidate of {@code version}. */
   public boolean follows(PlanVersion version) {
@@ -48,8 +48,7 @@ public record ServedPlan(
         candidateChecksum,
         run,
         round,
-        second,
-        backupMillis);
+        second, backupMillis, hasMoved);
   }
 
   public ServedPlan withBackupMillis(long millis) {
@@ -62,8 +61,7 @@ public record ServedPlan(
         candidateChecksum,
         run,
         round,
-        elapsedSecond,
-        millis);
+        elapsedSecond, millis, hasMoved);
   }
 
   /** Returns this record with a curve that the next instruction continues. */
@@ -77,7 +75,6 @@ public record ServedPlan(
         0,
         run,
         round,
-        elapsedSecond,
-        backupMillis);
+        elapsedSecond, backupMillis, hasMoved);
   }
 }

@@ -131,6 +131,12 @@ public record VersionTerms(
         source, continuation, millis, millis, reservedAfterMillis, other, carryOver);
   }
 
+  /** Returns these terms with their latest request numbered after that of {@code earlier}. */
+  public VersionTerms withRequestAfter(VersionTerms earlier) {
+    long millis = Math.max(requestMillis, earlier.requestMillis + 1);
+    return endsWithPlanRequest() ? withPlanRequest(millis, optOut) : withRequest(millis, optOut);
+  }
+
   /** Returns whether the latest request has sent plans, and is no opt-out. */
   public boolean endsWithPlanRequest() {
     return requestMillis == planRequestMillis;

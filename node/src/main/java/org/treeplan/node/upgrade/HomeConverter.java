@@ -93,9 +93,7 @@ final class HomeConverter {
                 current.computeChecksum(planIndex, slotSeconds),
                 served.run(),
                 served.round(),
-                served.elapsedSlotCount() == 0 ? -1 : served.elapsedSlotCount() * slotSeconds,
-                0));
-  }
+                served.elapsedSlotCount() == 0 ? -1 : served.elapsedSlotCount() * slotSeconds, 0, false)); }
 
   /** Empty for imported plans. */
   Optional<StoredNight> findNight(int nightSeconds) {

@@ -8,8 +8,8 @@ const GENERIC_PRICE_NOTE = "These prices are not money: they are high when more 
 const KEPT_PLAN_NOTE = "You opted out, but you cannot return to your default plan: "
   + "a part of this plan has already run, or the default plan conflicts with the plans of the day before or after.";
 
-function formatPlanName(plan, index) {
-  return plan.id || (plan.default ? "Default plan" : `Plan ${index}`);
+function formatPlanName(plan, index, movedEarlier = plan.moved_earlier) {
+  return plan.id || (movedEarlier ? "Revised plan" : plan.default ? "Default plan" : `Plan ${index}`);
 }
 
 function describeSource(overview) {
@@ -40,6 +40,7 @@ function computePriceChanges(plans, prices) {
 }
 
 function describePriceChange(day) {
+  if (day.moved_earlier) return "The prices moved a load earlier on this day. Since your last change, they have had no further effect.";
   if (day.opted_out && day.instruction.default !== true) return "This plan was chosen before you opted out.";
   if (day.opted_out || day.plans.length === 1) return "The prices had no effect on your plan.";
   if (isChangedByAmendment(day) && day.instruction.default) return "An adjustment or an earlier opt-out returned you to your default plan.";
@@ -110,7 +111,7 @@ function drawDayCharts(day, timeZone, comparedIndex) {
 function renderSummary(overview) {
   const { day, isOptedOut } = overview;
   const state = isOptedOut ? "opted_out" : day && (day.instruction.final ? "final" : "provisional");
-  updateChildren("plan-name", [day ? formatPlanName(day.instruction, day.instruction.plan_index) : "No plans"]);
+  updateChildren("plan-name", [day ? formatPlanName(day.instruction, day.instruction.plan_index, day.moved_earlier) : "No plans"]);
   updateChildren("state", state ? [createBadge(state)] : []);
   updateChildren("progress", [describeProgress(overview)]);
   const notice = createAmendmentNotice(overview);

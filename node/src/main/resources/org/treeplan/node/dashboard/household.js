@@ -90,7 +90,7 @@ function renderStatus(overview) {
 }
 
 function renderHistory({ history, date }) {
-  const movedCount = history.filter((day) => day.default === false).length;
+  const movedCount = history.filter((day) => day.default === false || day.moved_earlier).length;
   updateChildren("history-summary", [history.length === 0
     ? "None yet."
     : `Moved on ${movedCount} of ${formatCount(history.length, "day")}. The burden is 0% for your default plan and 100% for your least comfortable one.`]);

@@ -105,7 +105,8 @@ function describePlan(overview) {
   const defaultValues = overview.day?.default_values;
   if (!defaultValues) return describePeak(overview);
   const differences = describeDifferences(overview, defaultValues, "usual");
-  return [...(differences.length > 0 ? differences : ["Your use stays as usual"]), ...describePeak(overview)];
+  const usual = overview.day.moved_earlier ? "A load was moved before your last change. From then on, your use is as usual" : "Your use stays as usual";
+  return [...(differences.length > 0 ? differences : [usual]), ...describePeak(overview)];
 }
 
 /** Returns the name and the wording of a setpoint of EMHASS. Other names are shown as they are. */

@@ -43,7 +43,6 @@ function describeProgress(overview) {
   if (status.refusal && !day?.instruction.final) return "Your home takes no part in the planning of this day.";
   if (run && !status.refusal && isFuture(run.cutoff, status)) {
     const end = formatMoment(run.cutoff, status);
-    if (overview.devices.length > 0) return "Nothing. Your host plans your devices by itself.";
     if (planning.final) return `The cooperative is adjusting this day. Any change reaches you ${end} at the latest.`;
     const start = deadline ? `Planning starts ${formatMoment(deadline, status)} at the latest` : "The cooperative is planning now";
     return `${start}, and your plan is final ${end} or earlier.`;
@@ -74,6 +73,7 @@ function describeNextStep(overview) {
   if (!day) {
     const step = hasDueLoads(overview) ? "Follow the times above" : "Use power as usual";
     if (planning.final) return `${step}, and check why your energy manager sent no plans.`;
+    if (overview.devices.length > 0) return "Nothing. Your host plans your devices by itself.";
     return `Add your devices above, or have your energy manager send its plans ${hasStarted ? "now" : limit}.`;
   }
   if (day.instruction.final) return FOLLOW_STEP;

@@ -722,6 +722,7 @@ components:
             changed_at: {type: string, format: date-time}
             previous_values: {type: array, items: {type: integer}}
         default_values: {type: array, nullable: true, description: The default plan with the previous day's carry-over., items: {type: integer}}
+        moved_earlier: {type: boolean, description: "Whether the plan is a revision's default one, and repeats a moved load that had elapsed."}
         slots: {$ref: "#/components/schemas/Slots"}
         cutoff: {type: string, format: date-time, nullable: true}
         cost: {type: string, nullable: true, description: What the run minimizes.}
@@ -745,6 +746,7 @@ components:
               plan_index: {type: integer, nullable: true}
               id: {type: string, nullable: true}
               default: {type: boolean, nullable: true}
+              moved_earlier: {type: boolean, description: "Whether the plan is a revision's default one, and repeats a moved load that had elapsed."}
               burden: {type: number, nullable: true, minimum: 0, maximum: 1}
     Unit: {type: string, enum: [W, kW, MW, Wh, kWh, MWh], description: Mean power or energy per step.}
     Plans:

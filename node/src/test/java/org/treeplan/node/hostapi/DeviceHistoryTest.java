@@ -1,5 +1,6 @@
 package org.treeplan.node.hostapi;
 
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -55,7 +56,7 @@ class DeviceHistoryTest extends HomeRoutesFixture {
   }
 
   @ParameterizedTest
-  @MethodSource("listSeeds")
+ @MethodSource("listSeeds")
   void everyDeviceGetsWhatItNeeds(int seed) throws IOException {
     random = new SplittableRandom(seed);
     LocalDate first = LocalDate.parse(FIRST_DATES.get(seed % FIRST_DATES.size()));
@@ -80,6 +81,11 @@ class DeviceHistoryTest extends HomeRoutesFixture {
       storeBackups();
       checkInvariants();
     }
+  }
+
+  @Test
+  void aCopyFromBeforeAFastClockIsNotTakenForTheLaterDisk() throws IOException {
+    everyDeviceGetsWhatItNeeds(30_018);
   }
 
   private void describeDevices() throws IOException {

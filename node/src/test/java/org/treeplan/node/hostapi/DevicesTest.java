@@ -378,6 +378,44 @@ class DevicesTest extends HomeRoutesFixture {
   }
 
   @Test
+  void reservedPlansDoNotStopTheRevisionsOfTheGeneratedOnes() throws IOException {
+    selectNight();
+    submitPlans(200, TODAY, "?next_run=true", planCharge(TODAY, 11, "P_deferrable7", 20));
+
+    sendRequest("DELETE", "devices/car", "");
+    assertThat(sumKwh(12, 36)).isZero();
+
+    ledger.openRun();
+    assertThat(listDispatches(7)).containsExactly(createDispatch(20, 21, CAR_WATTS));
+  }
+
+  @Test
+  void anEditDuringAPauseKeepsItsRecovery() throws IOException {
+    String pump = "{'type':'heat_pump','power_watts':1000,'max_power_watts':2000,'max_pause':'PT2H'}";
+    setHour(-1);
+    putDevice("pump", pump);
+    commitPlan(1);
+    setTime(listDispatches(0, -2, 24).get(0).end().plusSeconds(1800));
+
+    putDevice("pump", pump.replace("}", ",'months':[2]}"));
+
+    assertThat(listDispatches(0)).anyMatch(run -> run.watts() > 1000 && run.start().isAfter(now));
+    assertThat(sumKwh(0, 24)).isEqualTo(24);
+  }
+
+  @Test
+  void aDayStaysMovedAfterARevision() throws IOException {
+    selectNight();
+    setHour(23);
+    
+    postEvent("{'type':'charge_now'}");
+
+    JsonNode day = sendRequest("GET", "days/" + TODAY.date(), "");
+    assertThat(day.at("/instruction/default").asBoolean()).isTrue();
+    assertThat(day.get("moved_earlier").asBoolean()).isTrue();
+  }
+
+  @Test
   void aRemovedDeviceIsSwitchedOffAndItsSetpointIsNotReused() throws IOException {
     selectNight();
 

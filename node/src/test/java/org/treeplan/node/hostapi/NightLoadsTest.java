@@ -1,5 +1,6 @@
 package org.treeplan.node.hostapi;
 
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.treeplan.node.hostapi.PlanBuilder.BASE_WATTS;
 import static org.treeplan.node.hostapi.PlanBuilder.DEVICE;
@@ -658,6 +659,20 @@ class NightLoadsTest extends HomeRoutesFixture {
         .contains("slot 144", "plan its rest");
     submitPlans(200, TODAY, REPLACE, moved);
     assertChargingHours(26, 27);
+  }
+
+  @Test
+  void aNightLoadLeavesTheFrozenSlotsOfTheNextDatesReservedPlans() throws IOException {
+    putPlans(TODAY, -1, 25);
+    putPlans(TOMORROW, 1, 19);
+    commitNextPlan(0);
+    putPlans(TOMORROW, "?next_run=true", 1, 20);
+    setHour(24.5);
+    nextLedger.openRun(Duration.ofMinutes(40)).countPlan(0).finishRun();
+
+    submitPlans(200, TODAY, "", planCharge(TODAY, 24.5, DEVICE, 28));
+
+    assertChargingHours(28, 44);
   }
 
   @Test

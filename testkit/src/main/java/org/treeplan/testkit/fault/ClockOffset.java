@@ -1,5 +1,6 @@
 package org.treeplan.testkit.fault;
 
+import java.nio.file.Path;
 import java.io.IOException;
 import java.util.List;
 
@@ -14,6 +15,15 @@ public final class ClockOffset {
   private ClockOffset() {}
 
   public static List<String> createCommandPrefix(long offsetSeconds) throws IOException {
+    return createCommandPrefix("FAKETIME=%+d".formatted(offsetSeconds));
+  }
+
+  /** The command reads its offset, such as {@code +3600}, from {@code offsetFile} every second. */
+  public static List<String> createCommandPrefix(Path offsetFile) throws IOException {
+    return createCommandPrefix("FAKETIME_TIMESTAMP_FILE=" + offsetFile);
+  }
+
+  private static List<String> createCommandPrefix(String offsetVariable) throws IOException {
     String year =
         SystemCommand.runCommand("env", PRELOAD, "FAKETIME=2000-06-01 00:00:00", "date", "+%Y");
     if (!year.equals("2000")) {
@@ -21,8 +31,7 @@ public final class ClockOffset {
     }
     return List.of(
         "env",
-        PRELOAD,
-        "FAKETIME=%+d".formatted(offsetSeconds),
+        PRELOAD, offsetVariable, "FAKETIME_CACHE_DURATION=1",
         "FAKETIME_DONT_FAKE_MONOTONIC=1",
         "FAKETIME_FORCE_MONOTONIC_FIX=0");
   }

@@ -1,5 +1,9 @@
 package org.treeplan.testkit.enrollment;
 
+import java.io.Closeable;
+import java.time.ZoneId;
+import org.treeplan.node.storage.DurableFiles;
+import java.nio.charset.StandardCharsets;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
@@ -40,7 +44,7 @@ import org.treeplan.testkit.fault.Polling;
  * Processes in directories written by {@code init} and {@code enroll}, and the CLI that manages
  * them.
  */
-final class TestDeployment implements AutoCloseable {
+final class TestDeployment implements Closeable {
   private static final Duration WAIT_TIMEOUT = Duration.ofMinutes(3);
 
   private final Path root;
@@ -83,10 +87,14 @@ final class TestDeployment implements AutoCloseable {
     return runCommand(0, commandLine + " --credentials ~/operator");
   }
 
-  /** Applies to processes that start later. */
+  /** Applies to processes that start later, and within a second to those since the first call. */
   void setWallClock(Instant now) throws IOException {
-    commandPrefix.addAll(
-        ClockOffset.createCommandPrefix(Duration.between(Instant.now(), now).toSeconds()));
+    Path offsetFile = root.resolve("clock-offset");
+    long offsetSeconds = Duration.between(Instant.now(), now).toSeconds();
+    DurableFiles.writeAtomically(offsetFile, "%+d\n".formatted(offsetSeconds).getBytes(StandardCharsets.US_ASCII));
+    if (commandPrefix.isEmpty()) {
+      commandPrefix.addAll(ClockOffset.createCommandPrefix(offsetFile));
+    }
   }
 
   /** Applies to processes that start later. */
@@ -127,6 +135,15 @@ final class TestDeployment implements AutoCloseable {
     for (int index = 0; index < 3; index++) {
       startProcess("ledger", "ledger-" + index);
     }
+    ApiClient ledger = ApiClient.createForLedger(root.resolve("operator"));
+    waitUntil(() -> ledger.getJson("/v1/runs").has("runs"));
+    return ledger;
+  }
+
+  /** Starts one replica without stand-ins, and returns a client once it answers. */
+  ApiClient startSingleReplica(ZoneId timeZone) throws IOException, InterruptedException {
+    runCommand(0, "init --output ~ --time-zone " + timeZone + " --replicas " + allocateAddress());
+    startProcess("ledger", "ledger-0");
     ApiClient ledger = ApiClient.createForLedger(root.resolve("operator"));
     waitUntil(() -> ledger.getJson("/v1/runs").has("runs"));
     return ledger;

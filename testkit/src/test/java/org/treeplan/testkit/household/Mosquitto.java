@@ -67,6 +67,13 @@ public final class Mosquitto implements Closeable {
         formatConfig("mqtts://localhost:" + tlsPort, PASSWORD, caFileName));
   }
 
+  /** Writes an {@code mqtt.json} for the plain listener, which accepts commands. */
+  public void writeCommandConfig(Path configDirectory) throws IOException {
+    ConfigFiles.writeFile(
+        configDirectory.resolve(MqttConfig.FILE_NAME),
+        formatConfig("mqtt://127.0.0.1:" + plainPort, PASSWORD, null).put("accepts_commands", true));
+  }
+
   static ObjectNode formatConfig(String url, String password, @Nullable String caFile) {
     return Json.MAPPER
         .createObjectNode()

@@ -40,10 +40,7 @@ class MqttDevicesIT {
     broker = cleanup.addResource(new Mosquitto(directory.resolve("broker")));
     broker.restartBroker();
     cluster = new HouseholdCluster(directory, cleanup);
-    ConfigFiles.writeFile(
-        cluster.configDirectory.resolve(MqttConfig.FILE_NAME),
-        Mosquitto.formatConfig("mqtt://127.0.0.1:" + broker.plainPort, Mosquitto.PASSWORD, null)
-            .put("accepts_commands", true));
+    broker.writeCommandConfig(cluster.configDirectory);
     cluster.replaceHostDisk();
     Polling.waitUntil(
         "the host answers", () -> cluster.sendRequest("GET", "devices", null) != null);

@@ -29,7 +29,7 @@ import org.treeplan.testkit.fault.Polling;
 /** A host drives a charger whose OCPP library validates the schemas. It is about 10:00. */
 class OcppIT {
   private static final String PASSWORD = "0123456789abcdef0123456789abcdef";
-  private static final int WATTS_PER_AMPERE = 3 * 230;
+  
 
   @TempDir Path directory;
   private final ExitCleanup cleanup = new ExitCleanup();
@@ -43,9 +43,7 @@ class OcppIT {
 
   @Test
   void followsALatePlugInChargeNowAndARestart() throws Exception {
-    assumeTrue(
-        new ProcessBuilder("sh", "-c", "node -e 'require(\"ocpp-rpc\")'").start().waitFor() == 0,
-        "needs Node.js with ocpp-rpc on NODE_PATH");
+    OcppCharger.assumeInstalled();
     cluster = new HouseholdCluster(directory, cleanup);
     address = cleanup.addResource(PortBlock.reserveAnyBlock()).allocateAddress();
     var settings =
@@ -56,11 +54,11 @@ class OcppIT {
     cluster.replaceHostDisk();
 
     for (String[] credentials : new String[][] {{"CP-1", PASSWORD + "0"}, {"CP-2", PASSWORD}}) {
-      Charger stranger = new Charger(credentials[0], credentials[1]);
+      OcppCharger stranger = cleanup.addResource(new OcppCharger(directory, address, credentials[0], credentials[1]));
       stranger.waitForEvent("failure");
       assertThat(stranger.readEvents()).hasSize(1);
     }
-    Charger charger = new Charger("CP-1", PASSWORD);
+    OcppCharger charger = cleanup.addResource(new OcppCharger(directory, address, "CP-1", PASSWORD));
     charger.waitForEvent("booted");
     charger.waitForEvent("ClearChargingProfile");
 
@@ -107,7 +105,7 @@ class OcppIT {
     charger.waitForProfile("the departure", plan -> computeKwh(plan, departure) < 0.3);
     cluster.sendRequest("DELETE", "devices/car", null);
     charger.waitForEvent("ClearChargingProfile");
-    assertThat(Files.readString(charger.log)).doesNotContain("\"invalid\"", "\"failure\"");
+    charger.assertNoFailure();
   }
 
   private void postEvent(Map<String, Object> event) throws Exception {
@@ -120,86 +118,5 @@ class OcppIT {
 
   private static double computeKwh(List<Dispatch> plan, Instant departure) {
     return Dispatch.sumWattMinutes(plan, Instant.now(), departure) / 60_000.0;
-  }
-
-  /** Returns the periods of a profile that allow a current, each of which a charger can take. */
-  private static List<Dispatch> parseProfile(JsonNode request) {
-    JsonNode schedule = request.at("/csChargingProfiles/chargingSchedule");
-    assertThat(schedule.get("chargingRateUnit").asText()).isEqualTo("A");
-    Instant start = Instant.parse(schedule.get("startSchedule").asText());
-    JsonNode periods = schedule.get("chargingSchedulePeriod");
-    List<Dispatch> dispatches = new ArrayList<>();
-    for (int index = 0; index < periods.size(); index++) {
-      double amperes = periods.get(index).get("limit").asDouble();
-      if (amperes > 0) {
-        assertThat(amperes).isBetween(6.0, 16.0);
-        dispatches.add(
-            new Dispatch(
-                start.plus(Duration.ofSeconds(periods.get(index).get("startPeriod").asLong())),
-                start.plus(Duration.ofSeconds(periods.get(index + 1).get("startPeriod").asLong())),
-                (int) Math.round(amperes * WATTS_PER_AMPERE)));
-      }
-    }
-    return dispatches;
-  }
-
-  /** The process of src/test/ocpp/charger.js. */
-  private final class Charger {
-    private final Path log = Files.createTempFile(directory, "charger", ".log");
-    private final Process process;
-    private int skippedCount;
-
-    Charger(String id, String password) throws IOException {
-      process =
-          new ProcessBuilder(
-                  "node", "src/test/ocpp/charger.js", "ws://" + address + "/ocpp", id, password)
-              .redirectOutput(log.toFile())
-              .redirectError(ProcessBuilder.Redirect.DISCARD)
-              .start();
-      cleanup.addResource(process::destroyForcibly);
-    }
-
-    void sendStatus(String status) throws IOException {
-      skipEvents();
-      process.getOutputStream().write((status + "\n").getBytes(UTF_8));
-      process.getOutputStream().flush();
-    }
-
-    void skipEvents() throws IOException {
-      skippedCount += readEvents().size();
-    }
-
-    List<JsonNode> readEvents() throws IOException {
-      List<JsonNode> events = new ArrayList<>();
-      for (String line : Files.readAllLines(log)) {
-        events.add(Json.MAPPER.readTree(line));
-      }
-      return events.subList(skippedCount, events.size());
-    }
-
-    void waitForEvent(String name) throws Exception {
-      Polling.waitUntil(
-          "the charger has the event " + name,
-          () -> readEvents().stream().anyMatch(event -> event.get("event").asText().equals(name)));
-    }
-
-    /** Waits until the newest profile satisfies {@code condition}, and returns it. */
-    List<Dispatch> waitForProfile(String description, Predicate<List<Dispatch>> condition)
-        throws Exception {
-      List<Dispatch> newest = new ArrayList<>();
-      Polling.waitUntil(
-          "the charger's profile has " + description,
-          () -> {
-            List<JsonNode> profiles =
-                readEvents().stream().filter(event -> event.has("csChargingProfiles")).toList();
-            newest.clear();
-            profiles.stream()
-                .reduce((earlier, later) -> later)
-                .map(OcppIT::parseProfile)
-                .ifPresent(newest::addAll);
-            return !profiles.isEmpty() && condition.test(newest);
-          });
-      return newest;
-    }
   }
 }
