@@ -1,8 +1,8 @@
 package org.treeplan.core.calendar;
 
-import java.time.zone.ZoneOffsetTransition;
 import java.time.Instant;
 import java.time.LocalTime;
+import java.time.zone.ZoneOffsetTransition;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.treeplan.core.plan.PlanSet;
@@ -43,7 +43,8 @@ public record Horizon(DeliveryDay day, int lookaheadSlotCount) {
     Instant start = day.getStart();
     int daySlotCount = day.getSlotCount();
     int[] daySlots = IntStream.range(0, daySlotCount + lookaheadSlotCount).toArray();
-    ZoneOffsetTransition transition = day.timeZone().getRules().nextTransition(start.minusSeconds(1));
+    ZoneOffsetTransition transition =
+        day.timeZone().getRules().nextTransition(start.minusSeconds(1));
     if (transition == null || transition.getInstant().isAfter(getEnd())) {
       Arrays.setAll(daySlots, slot -> slot % daySlotCount);
       return daySlots;

@@ -27,7 +27,8 @@ import org.treeplan.protocol.runtime.RefusedException;
  * </pre>
  *
  * @param number is in the name of its setpoint, and is never reused
- * @param describedAt when the description last changed; of a heat pump its mean power, from which its pauses and their energy count
+ * @param describedAt when the description last changed; of a heat pump its mean power, from which
+ *     its pauses and their energy count
  */
 public record Device(
     String name,
@@ -116,7 +117,9 @@ public record Device(
                 new Session(
                     current.start(),
                     rest.end(),
-                    description.computeMaxWatts() * Duration.between(current.start(), current.end()).toMinutes() + rest.wattMinutes(),
+                    description.computeMaxWatts()
+                            * Duration.between(current.start(), current.end()).toMinutes()
+                        + rest.wattMinutes(),
                     rest.event()))
         .orElse(current);
   }
@@ -150,7 +153,9 @@ public record Device(
               : session);
     }
     boolean keepsBalance =
-        description instanceof HeatPump pump && other instanceof HeatPump edited && pump.powerWatts().equals(edited.powerWatts());
+        description instanceof HeatPump pump
+            && other instanceof HeatPump edited
+            && pump.powerWatts().equals(edited.powerWatts());
     return new Device(name, number, other, keepsBalance ? describedAt : now, List.copyOf(adapted));
   }
 

@@ -46,7 +46,9 @@ final class DayViews {
       @Nullable Integer chosenIndex,
       int @Nullable [] previousValues,
       @Nullable Change lastChange,
-      int @Nullable [] defaultValues, boolean movedEarlier, List<Slot> slots,
+      int @Nullable [] defaultValues,
+      boolean movedEarlier,
+      List<Slot> slots,
       @Nullable Instant cutoff,
       @Nullable String cost,
       double[] initialPrices,
@@ -55,14 +57,16 @@ final class DayViews {
   record Change(Instant changedAt, int[] previousValues) {}
 
   /** {@code burden} is null if the host has lost the plans, or if {@code movedEarlier}. */
- record Summary(
+  record Summary(
       String date,
       String source,
       @JsonProperty("final") boolean isFinal,
       boolean optedOut,
       @Nullable Integer planIndex,
       @Nullable String id,
-      @JsonProperty("default") @Nullable Boolean isDefault, boolean movedEarlier, @Nullable Double burden) {}
+      @JsonProperty("default") @Nullable Boolean isDefault,
+      boolean movedEarlier,
+      @Nullable Double burden) {}
 
   record Listing(List<Summary> days) {}
 
@@ -91,7 +95,8 @@ final class DayViews {
         plan.round().flatMap(round -> findPreviousValues(agent, plan, round)).orElse(null),
         findLastChange(agent, plan).orElse(null),
         version.map(stored -> computeDefaultValues(stored, plan.getSlotSeconds())).orElse(null),
-        hasMovedEarlier(agent, plan), plan.streamSlots().toList(),
+        hasMovedEarlier(agent, plan),
+        plan.streamSlots().toList(),
         request.map(RunRequest::cutoffMillis).map(Instant::ofEpochMilli).orElse(null),
         request.map(known -> known.search().objective().name()).orElse(null),
         computePrices(plan.round(), KnownRound::initialTotalWatts),
@@ -204,14 +209,17 @@ final class DayViews {
     InstructionView view = resolved.view();
     DayPlan plan = resolved.plan();
     boolean movedEarlier = hasMovedEarlier(agent, plan);
- return new Summary(
+    return new Summary(
         date,
         view.source(),
         view.isFinal(),
         isOptedOut(plan),
         view.plan().planIndex(),
         view.plan().id(),
-        view.plan().isDefault(), movedEarlier, findSubmission(plan).filter(unused -> !movedEarlier)
+        view.plan().isDefault(),
+        movedEarlier,
+        findSubmission(plan)
+            .filter(unused -> !movedEarlier)
             .map(stored -> Burden.computeBurden(stored.getPlans(), plan.planIndex()))
             .orElse(null));
   }

@@ -71,7 +71,10 @@ record DevicePlanner(
 
   /** Returns whether the member has submitted the current plans of {@code date}. */
   private boolean hasExplicitPlans(AgentConfig agent, LocalDate date) {
-    return schedule.findVersion(agent, schedule.createDay(date)).filter(version -> !version.isGenerated()).isPresent();
+    return schedule
+        .findVersion(agent, schedule.createDay(date))
+        .filter(version -> !version.isGenerated())
+        .isPresent();
   }
 
   /**

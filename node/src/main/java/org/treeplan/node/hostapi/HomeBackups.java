@@ -159,8 +159,7 @@ final class HomeBackups {
    */
   private static PlanVersion applyOptOut(PlanVersion restored, VersionTerms own) {
     return restored.withTerms(
-        terms ->
-            terms.withRequest(own.withRequestAfter(terms).requestMillis(), own.optOut()));
+        terms -> terms.withRequest(own.withRequestAfter(terms).requestMillis(), own.optOut()));
   }
 
   /** Returns the second from which this disk has served its own plans. */

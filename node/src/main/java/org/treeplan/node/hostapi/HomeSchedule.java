@@ -284,7 +284,8 @@ record HomeSchedule(ClusterConfig cluster, HostQueries host, PlanStore store, Ro
         plan.round().map(KnownRound::run).orElse(0L),
         plan.round().flatMap(known -> known.findRoundNumber(plan.agent())).orElse(0),
         plan.nowSecond(),
-        earlier.backupMillis(), earlier.hasMoved() || plan.hasElapsedMove());
+        earlier.backupMillis(),
+        earlier.hasMoved() || plan.hasElapsedMove());
   }
 
   private static boolean isRecordedRound(ServedPlan served, KnownRound round) {

@@ -103,7 +103,8 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
                       .withTerms(terms -> terms.withReservation(afterMillis));
               // The member's reserved plans outlast a revision that the host has generated.
               return Stream.of(
-                      latest.stream().filter(version -> version.isReserved() && added.isGenerated()),
+                      latest.stream()
+                          .filter(version -> version.isReserved() && added.isGenerated()),
                       Stream.of(added),
                       kept.stream())
                   .flatMap(versions -> versions)

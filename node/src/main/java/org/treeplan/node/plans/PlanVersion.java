@@ -149,7 +149,8 @@ public final class PlanVersion {
 
   /** Generated plans name every device that exists, so any other that never runs is deleted. */
   public PlanCurve omitDeletedDevices(int planIndex, PlanCurve instruction) {
-    return !isGenerated() ? instruction
+    return !isGenerated()
+        ? instruction
         : instruction.omitIdleLoads(
             submitted.getStatedSetpoints(planIndex).streamNames().collect(Collectors.toSet()));
   }

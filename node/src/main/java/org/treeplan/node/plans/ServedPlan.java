@@ -24,10 +24,12 @@ public record ServedPlan(
     long run,
     int round,
     int elapsedSecond,
-    long backupMillis, boolean hasMoved) {
+    long backupMillis,
+    boolean hasMoved) {
   /** Returns the record of an agent that has been given nothing. */
   public static ServedPlan createEmpty(int agent) {
-    return new ServedPlan(agent, Optional.empty(), 0, 0, -1, 0, 0, 0, -1, 0, false); }
+    return new ServedPlan(agent, Optional.empty(), 0, 0, -1, 0, 0, 0, -1, 0, false);
+  }
 
   /** Returns whether {@code planIndex} is a candidate of {@code version}. */
   public boolean follows(PlanVersion version) {
@@ -48,7 +50,9 @@ public record ServedPlan(
         candidateChecksum,
         run,
         round,
-        second, backupMillis, hasMoved);
+        second,
+        backupMillis,
+        hasMoved);
   }
 
   public ServedPlan withBackupMillis(long millis) {
@@ -61,7 +65,9 @@ public record ServedPlan(
         candidateChecksum,
         run,
         round,
-        elapsedSecond, millis, hasMoved);
+        elapsedSecond,
+        millis,
+        hasMoved);
   }
 
   /** Returns this record with a curve that the next instruction continues. */
@@ -75,6 +81,8 @@ public record ServedPlan(
         0,
         run,
         round,
-        elapsedSecond, backupMillis, hasMoved);
+        elapsedSecond,
+        backupMillis,
+        hasMoved);
   }
 }

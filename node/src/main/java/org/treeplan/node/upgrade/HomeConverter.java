@@ -93,7 +93,10 @@ final class HomeConverter {
                 current.computeChecksum(planIndex, slotSeconds),
                 served.run(),
                 served.round(),
-                served.elapsedSlotCount() == 0 ? -1 : served.elapsedSlotCount() * slotSeconds, 0, false)); }
+                served.elapsedSlotCount() == 0 ? -1 : served.elapsedSlotCount() * slotSeconds,
+                0,
+                false));
+  }
 
   /** Empty for imported plans. */
   Optional<StoredNight> findNight(int nightSeconds) {

@@ -1,6 +1,5 @@
 package org.treeplan.node.hostapi;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -15,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.treeplan.core.calendar.DeliveryDay;
@@ -56,7 +56,7 @@ class DeviceHistoryTest extends HomeRoutesFixture {
   }
 
   @ParameterizedTest
- @MethodSource("listSeeds")
+  @MethodSource("listSeeds")
   void everyDeviceGetsWhatItNeeds(int seed) throws IOException {
     random = new SplittableRandom(seed);
     LocalDate first = LocalDate.parse(FIRST_DATES.get(seed % FIRST_DATES.size()));

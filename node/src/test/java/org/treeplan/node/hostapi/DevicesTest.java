@@ -391,7 +391,8 @@ class DevicesTest extends HomeRoutesFixture {
 
   @Test
   void anEditDuringAPauseKeepsItsRecovery() throws IOException {
-    String pump = "{'type':'heat_pump','power_watts':1000,'max_power_watts':2000,'max_pause':'PT2H'}";
+    String pump =
+        "{'type':'heat_pump','power_watts':1000,'max_power_watts':2000,'max_pause':'PT2H'}";
     setHour(-1);
     putDevice("pump", pump);
     commitPlan(1);
@@ -407,7 +408,7 @@ class DevicesTest extends HomeRoutesFixture {
   void aDayStaysMovedAfterARevision() throws IOException {
     selectNight();
     setHour(23);
-    
+
     postEvent("{'type':'charge_now'}");
 
     JsonNode day = sendRequest("GET", "days/" + TODAY.date(), "");

@@ -1,11 +1,11 @@
 package org.treeplan.node.hostapi;
 
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.treeplan.node.hostapi.PlanBuilder.BASE_WATTS;
 import static org.treeplan.node.hostapi.PlanBuilder.DEVICE;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -1,7 +1,7 @@
 package org.treeplan.testkit.fault;
 
-import java.nio.file.Path;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 
 /** Runs commands under libfaketime, which offsets only their wall clock. */
@@ -31,7 +31,9 @@ public final class ClockOffset {
     }
     return List.of(
         "env",
-        PRELOAD, offsetVariable, "FAKETIME_CACHE_DURATION=1",
+        PRELOAD,
+        offsetVariable,
+        "FAKETIME_CACHE_DURATION=1",
         "FAKETIME_DONT_FAKE_MONOTONIC=1",
         "FAKETIME_FORCE_MONOTONIC_FIX=0");
   }

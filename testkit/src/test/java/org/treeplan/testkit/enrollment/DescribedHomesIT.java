@@ -41,7 +41,7 @@ import org.treeplan.node.transport.EventLoopScheduler;
 @Timeout(1800)
 class DescribedHomesIT {
   private static final ZoneId ZONE = ZoneId.of("Europe/Amsterdam");
-  private static final int HOME_COUNT = Integer.getInteger("treeplan.homeCount", 40);
+  private static final int HOME_COUNT = Integer.getInteger("treeplan.homeCount", 64);
   private static final int DAY_COUNT = Integer.getInteger("treeplan.dayCount", 2);
   private static final int MIN_WATTS = 1400;
 
@@ -64,7 +64,9 @@ class DescribedHomesIT {
   @Test
   void everyCarGetsItsEnergyAndEveryTotalIsExact() throws Exception {
     Instant transition =
-        ZONE.getRules().nextTransition(ZonedDateTime.now(ZONE).plusDays(DAY_COUNT + 2L).toInstant()).getInstant();
+        ZONE.getRules()
+            .nextTransition(ZonedDateTime.now(ZONE).plusDays(DAY_COUNT + 2L).toInstant())
+            .getInstant();
     LocalDate first = LocalDate.ofInstant(transition, ZONE).minusDays(DAY_COUNT / 2);
     List<LocalDate> dates = first.datesUntil(first.plusDays(DAY_COUNT)).toList();
     deployment = new TestDeployment(root);
@@ -87,7 +89,8 @@ class DescribedHomesIT {
     String token = deployment.runAsOperator("enroll invite home-%s --daily-kwh 20".formatted(home));
     deployment.runCommand(
         0,
-        "enroll join --config ~/home-%s/config --token %s --power-limit-watts 17250".formatted(home, token));
+        "enroll join --config ~/home-%s/config --token %s --power-limit-watts 17250"
+            .formatted(home, token));
     startHost(home);
     deployment.waitUntil(() -> hosts.get(home).getQueries().hasReadBackups());
     DeviceControl devices = hosts.get(home).getApi().getDeviceControl();
@@ -102,7 +105,11 @@ class DescribedHomesIT {
     Path directory = root.resolve("home-" + home);
     hosts.put(
         home,
-        HostRuntime.start(directory.resolve("config"), directory.resolve("data"), thread.shareThread(), (agents, store) -> {}));
+        HostRuntime.start(
+            directory.resolve("config"),
+            directory.resolve("data"),
+            thread.shareThread(),
+            (agents, store) -> {}));
   }
 
   /** Restarts the replica, and the homes whose index leaves {@code remainder} modulo 3. */
@@ -121,7 +128,9 @@ class DescribedHomesIT {
         home -> {
           HostRuntime host = hosts.get(home);
           deployment.waitUntil(
-              () -> host.getQueries().hasReadBackups() && host.getQueries().getLedgerTimeMillis().orElse(0) >= now.toEpochMilli());
+              () ->
+                  host.getQueries().hasReadBackups()
+                      && host.getQueries().getLedgerTimeMillis().orElse(0) >= now.toEpochMilli());
           // A host process does this every second.
           host.getApi().checkTime();
         });
@@ -162,24 +171,46 @@ class DescribedHomesIT {
       assertThat(Dispatch.sumWattMinutes(charges, arrival, departure))
           .as("the car of home %s on %s", home, date)
           .isBetween(expected, expected + car.maxPowerWatts())
-          .isEqualTo(Dispatch.sumWattMinutes(charges, getRunTime(date.plusDays(1)).toInstant(), getRunTime(date.plusDays(2)).toInstant()));
-      assertThat(charges).allMatch(charge -> charge.watts() >= MIN_WATTS && charge.watts() <= car.maxPowerWatts());
+          .isEqualTo(
+              Dispatch.sumWattMinutes(
+                  charges,
+                  getRunTime(date.plusDays(1)).toInstant(),
+                  getRunTime(date.plusDays(2)).toInstant()));
+      assertThat(charges)
+          .allMatch(charge -> charge.watts() >= MIN_WATTS && charge.watts() <= car.maxPowerWatts());
       List<Dispatch> heating = listDispatches(home, date, "P_deferrable1");
       assertThat(heating).allMatch(run -> run.watts() == 2000);
-      assertThat(Dispatch.sumWattMinutes(heating, date.atTime(10, 0).atZone(ZONE).toInstant(), date.atTime(22, 0).atZone(ZONE).toInstant()))
+      assertThat(
+              Dispatch.sumWattMinutes(
+                  heating,
+                  date.atTime(10, 0).atZone(ZONE).toInstant(),
+                  date.atTime(22, 0).atZone(ZONE).toInstant()))
           .isEqualTo(2000 * 120);
     }
   }
 
   private List<Dispatch> listDispatches(int home, LocalDate date, String name) {
-    return hosts.get(home).getApi().getInstructions().listSlots(getAgent(home), date.atStartOfDay(ZONE)).stream()
-        .map(slot -> new Dispatch(slot.start(), slot.end(), slot.setpoints().getOrDefault(name, 0).intValue()))
+    return hosts
+        .get(home)
+        .getApi()
+        .getInstructions()
+        .listSlots(getAgent(home), date.atStartOfDay(ZONE))
+        .stream()
+        .map(
+            slot ->
+                new Dispatch(
+                    slot.start(), slot.end(), slot.setpoints().getOrDefault(name, 0).intValue()))
         .filter(dispatch -> dispatch.watts() != 0)
         .toList();
   }
 
   private InstructionView readInstruction(int home, LocalDate date) {
-    return hosts.get(home).getApi().getInstructions().findInstruction(getAgent(home), date).orElseThrow();
+    return hosts
+        .get(home)
+        .getApi()
+        .getInstructions()
+        .findInstruction(getAgent(home), date)
+        .orElseThrow();
   }
 
   private AgentConfig getAgent(int home) {

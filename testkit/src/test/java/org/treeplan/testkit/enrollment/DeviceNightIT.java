@@ -85,12 +85,16 @@ class DeviceNightIT {
     broker.restartBroker();
     deployment = cleanup.addResource(new TestDeployment(root));
     deployment.startSingleReplica(ZoneOffset.UTC);
-    deployment.joinHome(HOME, deployment.runAsOperator("enroll invite home --daily-kwh 9"), " --power-limit-watts 17250");
+    deployment.joinHome(
+        HOME,
+        deployment.runAsOperator("enroll invite home --daily-kwh 9"),
+        " --power-limit-watts 17250");
     deployment.startProcess("host", HOME);
     host = deployment.createHostClient(HOME);
     var session = Map.of("from", "12:00", "until", "07:00", "energy_kwh", 44);
     var car = Map.of("type", "ev", "max_power_watts", MAX_WATTS, "sessions", List.of(session));
-    deployment.waitUntil(() -> host.sendRequest("PUT", "/v1/agents/home/devices/car", car).length > 0);
+    deployment.waitUntil(
+        () -> host.sendRequest("PUT", "/v1/agents/home/devices/car", car).length > 0);
     deployment.killProcess("ledger-0");
     deployment.killProcess(HOME);
 
@@ -98,8 +102,12 @@ class DeviceNightIT {
     broker.writeCommandConfig(config);
     Endpoint address = Endpoint.parse(deployment.allocateAddress());
     var settings = new OcppConfig.Charger("CP-1", PASSWORD, HOME, "car", 1, 3, 230, null);
-    ConfigFiles.writeFile(config.resolve(OcppConfig.FILE_NAME), new OcppConfig(ConfigFiles.VERSION, address, List.of(settings)));
-    carTopic = "treeplan/agent-%s/devices/car/".formatted(deployment.readHost(HOME).agents().get(0).number());
+    ConfigFiles.writeFile(
+        config.resolve(OcppConfig.FILE_NAME),
+        new OcppConfig(ConfigFiles.VERSION, address, List.of(settings)));
+    carTopic =
+        "treeplan/agent-%s/devices/car/"
+            .formatted(deployment.readHost(HOME).agents().get(0).number());
     deployment.setWallClock(meteredUntil);
     deployment.startProcess("host", HOME);
     deployment.waitUntil(() -> host.getJson("/health").isObject());
@@ -123,9 +131,12 @@ class DeviceNightIT {
         () -> {
           JsonNode status = host.getJson("/v1/status");
           return !Instant.parse(status.get("time").asText()).isBefore(now)
-              && Integer.toString(expectedWatts).equals(broker.readPayloads().get(carTopic + "power/state"));
+              && Integer.toString(expectedWatts)
+                  .equals(broker.readPayloads().get(carTopic + "power/state"));
         });
-    assertThat(Dispatch.sumWattMinutes(profile, now, now.plusSeconds(60))).as(time).isEqualTo(expectedWatts);
+    assertThat(Dispatch.sumWattMinutes(profile, now, now.plusSeconds(60)))
+        .as(time)
+        .isEqualTo(expectedWatts);
   }
 
   private double sumKwh(List<Dispatch> plan, Instant end) {
@@ -134,6 +145,8 @@ class DeviceNightIT {
 
   private Instant toInstant(String text) {
     LocalTime time = LocalTime.parse(text);
-    return date.plusDays(time.isBefore(LocalTime.NOON) ? 1 : 0).atTime(time).toInstant(ZoneOffset.UTC);
+    return date.plusDays(time.isBefore(LocalTime.NOON) ? 1 : 0)
+        .atTime(time)
+        .toInstant(ZoneOffset.UTC);
   }
 }

@@ -1,12 +1,9 @@
 package org.treeplan.testkit.enrollment;
 
-import java.io.Closeable;
-import java.time.ZoneId;
-import org.treeplan.node.storage.DurableFiles;
-import java.nio.charset.StandardCharsets;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -14,10 +11,12 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -34,6 +33,7 @@ import org.treeplan.cli.local.ProcessGroup;
 import org.treeplan.node.config.AgentConfig;
 import org.treeplan.node.config.Endpoint;
 import org.treeplan.node.config.HostConfig;
+import org.treeplan.node.storage.DurableFiles;
 import org.treeplan.node.tls.Certificates;
 import org.treeplan.node.tls.Pem;
 import org.treeplan.node.tls.Tls;
@@ -91,7 +91,8 @@ final class TestDeployment implements Closeable {
   void setWallClock(Instant now) throws IOException {
     Path offsetFile = root.resolve("clock-offset");
     long offsetSeconds = Duration.between(Instant.now(), now).toSeconds();
-    DurableFiles.writeAtomically(offsetFile, "%+d\n".formatted(offsetSeconds).getBytes(StandardCharsets.US_ASCII));
+    DurableFiles.writeAtomically(
+        offsetFile, "%+d\n".formatted(offsetSeconds).getBytes(StandardCharsets.US_ASCII));
     if (commandPrefix.isEmpty()) {
       commandPrefix.addAll(ClockOffset.createCommandPrefix(offsetFile));
     }

@@ -71,7 +71,8 @@ public final class Mosquitto implements Closeable {
   public void writeCommandConfig(Path configDirectory) throws IOException {
     ConfigFiles.writeFile(
         configDirectory.resolve(MqttConfig.FILE_NAME),
-        formatConfig("mqtt://127.0.0.1:" + plainPort, PASSWORD, null).put("accepts_commands", true));
+        formatConfig("mqtt://127.0.0.1:" + plainPort, PASSWORD, null)
+            .put("accepts_commands", true));
   }
 
   static ObjectNode formatConfig(String url, String password, @Nullable String caFile) {

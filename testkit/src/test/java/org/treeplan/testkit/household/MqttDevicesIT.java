@@ -13,8 +13,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.treeplan.cli.local.ExitCleanup;
-import org.treeplan.node.config.ConfigFiles;
-import org.treeplan.node.config.MqttConfig;
 import org.treeplan.node.devices.Dispatch;
 import org.treeplan.node.http.Json;
 import org.treeplan.testkit.fault.Polling;

@@ -1,10 +1,11 @@
 package org.treeplan.testkit.household;
 
-import java.io.Closeable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
 import com.fasterxml.jackson.databind.JsonNode;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,21 +13,13 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Predicate;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
-import org.treeplan.cli.local.ExitCleanup;
-import org.treeplan.cli.local.PortBlock;
-import org.treeplan.node.config.ConfigFiles;
 import org.treeplan.node.config.Endpoint;
-import org.treeplan.node.config.OcppConfig;
 import org.treeplan.node.devices.Dispatch;
 import org.treeplan.node.http.Json;
 import org.treeplan.testkit.fault.Polling;
 
-/** The process of src/test/ocpp/charger.js, on three phases.  */
+/** The process of src/test/ocpp/charger.js, on three phases. */
 public final class OcppCharger implements Closeable {
   private static final int WATTS_PER_AMPERE = 3 * 230;
   private final Path log;
@@ -39,10 +32,12 @@ public final class OcppCharger implements Closeable {
         "needs Node.js with ocpp-rpc on NODE_PATH");
   }
 
-  public OcppCharger(Path directory, Endpoint address, String id, String password) throws IOException {
+  public OcppCharger(Path directory, Endpoint address, String id, String password)
+      throws IOException {
     log = Files.createTempFile(directory, "charger", ".log");
     process =
-        new ProcessBuilder("node", "src/test/ocpp/charger.js", "ws://" + address + "/ocpp", id, password)
+        new ProcessBuilder(
+                "node", "src/test/ocpp/charger.js", "ws://" + address + "/ocpp", id, password)
             .redirectOutput(log.toFile())
             .redirectError(ProcessBuilder.Redirect.DISCARD)
             .start();
@@ -57,49 +52,49 @@ public final class OcppCharger implements Closeable {
     process.destroyForcibly();
   }
 
-    public void sendStatus(String status) throws IOException {
-      skipEvents();
-      process.getOutputStream().write((status + "\n").getBytes(UTF_8));
-      process.getOutputStream().flush();
-    }
+  public void sendStatus(String status) throws IOException {
+    skipEvents();
+    process.getOutputStream().write((status + "\n").getBytes(UTF_8));
+    process.getOutputStream().flush();
+  }
 
-    public void skipEvents() throws IOException {
-      skippedCount += readEvents().size();
-    }
+  public void skipEvents() throws IOException {
+    skippedCount += readEvents().size();
+  }
 
-    public List<JsonNode> readEvents() throws IOException {
-      List<JsonNode> events = new ArrayList<>();
-      for (String line : Files.readAllLines(log)) {
-        events.add(Json.MAPPER.readTree(line));
-      }
-      return events.subList(skippedCount, events.size());
+  public List<JsonNode> readEvents() throws IOException {
+    List<JsonNode> events = new ArrayList<>();
+    for (String line : Files.readAllLines(log)) {
+      events.add(Json.MAPPER.readTree(line));
     }
+    return events.subList(skippedCount, events.size());
+  }
 
-    public void waitForEvent(String name) throws Exception {
-      Polling.waitUntil(
-          "the charger has the event " + name,
-          () -> readEvents().stream().anyMatch(event -> event.get("event").asText().equals(name)));
-    }
+  public void waitForEvent(String name) throws Exception {
+    Polling.waitUntil(
+        "the charger has the event " + name,
+        () -> readEvents().stream().anyMatch(event -> event.get("event").asText().equals(name)));
+  }
 
-    /** Waits until the newest profile satisfies {@code condition}, and returns it. */
-    public List<Dispatch> waitForProfile(String description, Predicate<List<Dispatch>> condition)
-        throws Exception {
-      List<Dispatch> newest = new ArrayList<>();
-      Polling.waitUntil(
-          "the charger's profile has " + description,
-          () -> {
-            List<JsonNode> profiles =
-                readEvents().stream().filter(event -> event.has("csChargingProfiles")).toList();
-            newest.clear();
-            profiles.stream()
-                .reduce((earlier, later) -> later)
-                .map(OcppCharger::parseProfile)
-                .ifPresent(newest::addAll);
-            return !profiles.isEmpty() && condition.test(newest);
-          });
-      return newest;
-    }
-  
+  /** Waits until the newest profile satisfies {@code condition}, and returns it. */
+  public List<Dispatch> waitForProfile(String description, Predicate<List<Dispatch>> condition)
+      throws Exception {
+    List<Dispatch> newest = new ArrayList<>();
+    Polling.waitUntil(
+        "the charger's profile has " + description,
+        () -> {
+          List<JsonNode> profiles =
+              readEvents().stream().filter(event -> event.has("csChargingProfiles")).toList();
+          newest.clear();
+          profiles.stream()
+              .reduce((earlier, later) -> later)
+              .map(OcppCharger::parseProfile)
+              .ifPresent(newest::addAll);
+          return !profiles.isEmpty() && condition.test(newest);
+        });
+    return newest;
+  }
+
   /** Returns the periods of a profile that allow a current, each of which a charger can take. */
   private static List<Dispatch> parseProfile(JsonNode request) {
     JsonNode schedule = request.at("/csChargingProfiles/chargingSchedule");
@@ -120,5 +115,4 @@ public final class OcppCharger implements Closeable {
     }
     return dispatches;
   }
-
 }

@@ -1,19 +1,12 @@
 package org.treeplan.testkit.household;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -23,13 +16,10 @@ import org.treeplan.node.config.ConfigFiles;
 import org.treeplan.node.config.Endpoint;
 import org.treeplan.node.config.OcppConfig;
 import org.treeplan.node.devices.Dispatch;
-import org.treeplan.node.http.Json;
-import org.treeplan.testkit.fault.Polling;
 
 /** A host drives a charger whose OCPP library validates the schemas. It is about 10:00. */
 class OcppIT {
   private static final String PASSWORD = "0123456789abcdef0123456789abcdef";
-  
 
   @TempDir Path directory;
   private final ExitCleanup cleanup = new ExitCleanup();
@@ -54,11 +44,13 @@ class OcppIT {
     cluster.replaceHostDisk();
 
     for (String[] credentials : new String[][] {{"CP-1", PASSWORD + "0"}, {"CP-2", PASSWORD}}) {
-      OcppCharger stranger = cleanup.addResource(new OcppCharger(directory, address, credentials[0], credentials[1]));
+      OcppCharger stranger =
+          cleanup.addResource(new OcppCharger(directory, address, credentials[0], credentials[1]));
       stranger.waitForEvent("failure");
       assertThat(stranger.readEvents()).hasSize(1);
     }
-    OcppCharger charger = cleanup.addResource(new OcppCharger(directory, address, "CP-1", PASSWORD));
+    OcppCharger charger =
+        cleanup.addResource(new OcppCharger(directory, address, "CP-1", PASSWORD));
     charger.waitForEvent("booted");
     charger.waitForEvent("ClearChargingProfile");
 
