@@ -68,16 +68,14 @@ public final class LedgerAccess {
   }
 
   /**
-   * Like {@link #readState}. If no quorum responds, a replica that has caught up since its start
-   * uses its local state instead, provided that it knows the token and {@code isSufficient}.
+   * Like {@link #readState} for any role. If no quorum responds, a replica that has caught up since
+   * its start uses its local state instead, provided that it knows the token and {@code
+   * isSufficient}.
    */
   <T> CompletableFuture<T> readWithLocalFallback(
-      Context context,
-      Role role,
-      Predicate<LedgerState> isSufficient,
-      Function<LedgerState, T> reader) {
+      Context context, Predicate<LedgerState> isSufficient, Function<LedgerState, T> reader) {
     String token = Requests.getBearerToken(context);
-    return readState(context, role, reader)
+    return readState(context, Role.GRID, reader)
         .exceptionallyCompose(
             failure -> {
               LedgerState local = ledger.getLocalState();

@@ -165,7 +165,6 @@ final class RunRoutes {
         context,
         access.readWithLocalFallback(
             context,
-            Role.GRID,
             state ->
                 state.findUnconfirmedRun().isEmpty()
                     && state.listRuns().stream()

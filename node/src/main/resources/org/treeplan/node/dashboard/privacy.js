@@ -1,6 +1,6 @@
 // The home's privacy floor: the fewest homes among which its changes are hidden.
 
-const FLOOR_LABELS = new Map([[5, "helps the transformer in your street"], [32, "the usual size"]]);
+const FLOOR_LABELS = new Map([[5, "helps your street"], [32, "the usual size"]]);
 
 function renderPrivacy({ agentId, privacy }) {
   const request = session.floorRequest?.agentId === agentId ? session.floorRequest : undefined;

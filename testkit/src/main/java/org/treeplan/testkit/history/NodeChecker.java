@@ -11,7 +11,7 @@ import org.treeplan.testkit.history.Verdict.Property;
 
 /** Checks the node totals of one run: agreement, sums, their part of the cost, and group sizes. */
 record NodeChecker(String runId, int frozenSlotCount, List<String> hosts, Verdict verdict) {
-  private static final int MIN_GROUP_SIZE = 1000;
+
   private static final String LEDGER = "";
 
   static boolean hasNodes(List<Operation> reads) {
@@ -52,7 +52,7 @@ record NodeChecker(String runId, int frozenSlotCount, List<String> hosts, Verdic
           totals,
           "the shortfall is " + statedWatts + " W, recomputed as " + expected);
     }
-    if (totals.minGroupSize() < MIN_GROUP_SIZE) {
+    if (totals.minGroupSize() < totals.allowedGroupSize()) {
       addViolation(
           Property.GROUP_SIZE,
           totals,

@@ -16,8 +16,14 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Reduces responses to {@link NodeSums}, with the grid files of one run as the ground truth. */
+/**
+ * Reduces responses to {@link NodeSums}, with the grid files of one run as the ground truth. Beside
+ * those of {@code grid set}, {@code options.csv} may state {@code min_node_movers}, and {@code
+ * other-load.csv} a constant load in kW by node.
+ */
 final class NodeReducer {
+  private static final int MIN_GROUP_SIZE = 1000;
+
   record Round(int round, List<Long> totalWatts, @Nullable List<Node> nodes) {}
 
   record Node(String nodeId, List<Long> totalWatts) {}
@@ -27,7 +33,21 @@ final class NodeReducer {
   private final Map<String, Definition> definitions = new HashMap<>();
   private final Map<String, List<String>> pathsByAgent = new HashMap<>();
 
+  /** By node, its other load in every slot. */
+  private final Map<String, Long> otherLoadWatts = new HashMap<>();
+
+  private final int allowedGroupSize;
+
   private NodeReducer(Path directory) {
+    Path otherLoads = directory.resolve("other-load.csv");
+    if (Files.exists(otherLoads)) {
+      readRows(otherLoads).forEach(row -> otherLoadWatts.put(row.get(0), parseWatts(row.get(1))));
+    }
+    Path options = directory.resolve("options.csv");
+    allowedGroupSize =
+        Files.exists(options)
+            ? 2 * Integer.parseInt(readRows(options).get(0).get(0))
+            : MIN_GROUP_SIZE;
     for (List<String> row : readRows(directory.resolve("grid.csv"))) {
       definitions.put(
           row.get(0), new Definition(row.get(1), parseWatts(row.get(2)), parseWatts(row.get(3))));
@@ -56,7 +76,7 @@ final class NodeReducer {
       wattsByNode.put(node.nodeId(), node.totalWatts());
       Definition limits = getDefinition(node.nodeId());
       for (int slot = 0; slot < shortfalls.length; slot++) {
-        long watts = node.totalWatts().get(slot);
+        long watts = node.totalWatts().get(slot) + otherLoadWatts.getOrDefault(node.nodeId(), 0L);
         shortfalls[slot] +=
             Math.max(
                 0, Math.max(watts - limits.importLimitWatts(), -watts - limits.exportLimitWatts()));
@@ -72,7 +92,8 @@ final class NodeReducer {
         round.round(),
         wattsByNode,
         Arrays.stream(shortfalls).boxed().toList(),
-        Collections.min(groupSizes.values()));
+        Collections.min(groupSizes.values()),
+        allowedGroupSize);
   }
 
   /** Returns null for an answer that lacks agents. */
@@ -91,7 +112,7 @@ final class NodeReducer {
         }
       }
     }
-    return new NodeSums(response.round(), wattsByNode, List.of(), 0);
+    return new NodeSums(response.round(), wattsByNode, List.of(), 0, 0);
   }
 
   private Definition getDefinition(String nodeId) {

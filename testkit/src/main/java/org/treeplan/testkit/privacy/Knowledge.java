@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.treeplan.protocol.privacy.Part;
@@ -69,9 +70,14 @@ final class Knowledge {
     addDeltas(party, summed);
   }
 
-  /** Records a change of the root's total, which rounds and signals show to the operator. */
+  /**
+   * Records a change of the root's total, which rounds and signals show to the operator by zone.
+   */
   void addApprovedSum(List<ReplyTruth> summed) {
-    addDeltas(Parties.OPERATOR, summed);
+    summed.stream()
+        .collect(Collectors.groupingBy(reply -> run.getGrid().getZone(reply.agent())))
+        .values()
+        .forEach(zone -> addDeltas(Parties.OPERATOR, zone));
   }
 
   void checkStatistics(int party, List<ReplyTruth> summed) {

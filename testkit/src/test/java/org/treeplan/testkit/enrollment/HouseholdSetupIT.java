@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.treeplan.cli.client.ApiClient;
+import org.treeplan.node.config.HostConfig;
 import org.treeplan.node.http.Json;
 import org.treeplan.testkit.household.Mosquitto;
 import org.treeplan.testkit.operator.TestBrowser;
@@ -48,7 +49,8 @@ class HouseholdSetupIT {
   @Test
   void letterLeadsToThePageOnAPhone() throws Exception {
     try (TestBrowser browser = new TestBrowser()) {
-      String letter = deployment.runAsOperator("enroll invite member --daily-kwh 9 --letter");
+      String letter =
+          deployment.runAsOperator("enroll invite member --daily-kwh 9 --letter --min-movers 5");
       String token = findText(letter, "treeplan1\\.\\S+");
       String joinOutput =
           deployment.runCommand(
@@ -73,6 +75,8 @@ class HouseholdSetupIT {
       browser.assertText("#next-step", "send its plans");
       browser.saveScreenshot("household-first-day");
       verifyDevices(browser);
+      assertThat(joinOutput).contains("at least 5 homes");
+      verifyPrivacyFloor(browser);
 
       browser.page.click("#sign-out");
       browser.signIn(token);
@@ -276,5 +280,14 @@ class HouseholdSetupIT {
 
   private static String findText(String text, String regex) {
     return Pattern.compile(regex).matcher(text).results().findFirst().orElseThrow().group();
+  }
+
+  private static void verifyPrivacyFloor(TestBrowser browser) throws IOException {
+    assertThat(browser.page.inputValue("#floor")).isEqualTo("5");
+    browser.page.selectOption("#floor", "32");
+    browser.assertText("#floor-note", "Saved");
+    browser.saveScreenshot("household-privacy");
+    assertThat(HostConfig.read(root.resolve("member/config")).agents().get(0).minMoversFloor())
+        .isEqualTo(32);
   }
 }

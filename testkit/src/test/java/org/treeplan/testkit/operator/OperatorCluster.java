@@ -18,7 +18,7 @@ import org.treeplan.cli.local.ClusterSpec;
 import org.treeplan.cli.local.ExitCleanup;
 import org.treeplan.cli.local.LocalCluster;
 import org.treeplan.core.calendar.DeliveryDay;
-import org.treeplan.protocol.run.TreeSettings;
+import org.treeplan.protocol.grid.GridDefinition;
 import org.treeplan.testkit.fault.ProcessFaults;
 import org.treeplan.testkit.local.TestClusters;
 
@@ -55,7 +55,7 @@ public final class OperatorCluster {
             1,
             4,
             replicaCount,
-            TreeSettings.DEFAULT_MIN_MOVERS,
+            GridDefinition.MIN_NODE_MOVERS,
             false,
             List.of());
     cluster = LocalCluster.start(directory.resolve("cluster"), spec, cleanup);
@@ -77,9 +77,15 @@ public final class OperatorCluster {
 
   public static CommandResult runCommand(
       ClusterManifest manifest, String arguments, String... verbatimArguments) {
+    return runCommandAs(
+        Path.of(manifest.caCertificate()).getParent(), arguments, verbatimArguments);
+  }
+
+  static CommandResult runCommandAs(
+      Path credentialDirectory, String arguments, String... verbatimArguments) {
     StringWriter output = new StringWriter();
     StringWriter errorOutput = new StringWriter();
-    String credentials = "--credentials=" + Path.of(manifest.caCertificate()).getParent();
+    String credentials = "--credentials=" + credentialDirectory;
     int exitStatus =
         Main.createCommandLine()
             .setOut(new PrintWriter(output))

@@ -103,27 +103,31 @@ record RandomSmallZones(CheckedCluster cluster, RandomGenerator random) {
       if (random.nextDouble() >= strictShare) {
         continue;
       }
-      boolean isLate = random.nextInt(8) == 0;
-      if (!isLate) {
+      if (random.nextInt(8) == 0
+          && simulation
+              .getLog()
+              .getCommittedState()
+              .readRegistry(registry -> registry.findHost(host).isPresent())) {
+        simulation
+            .getEvents()
+            .schedule(random.nextLong(1, FLOOR_CHANGE_NANOS), () -> raiseFloor(host, minMovers));
+      } else {
         cluster.storeFloor(host, minMovers);
+        simulation
+            .getShape()
+            .streamAgents(host)
+            .forEach(agent -> simulation.getPopulation().setMinMoversFloor(agent, minMovers));
       }
-      simulation
-          .getEvents()
-          .schedule(
-              isLate ? random.nextLong(FLOOR_CHANGE_NANOS) : 0,
-              () ->
-                  simulation
-                      .getShape()
-                      .streamAgents(host)
-                      .forEach(agent -> setFloor(agent, minMovers)));
     }
   }
 
-  private void setFloor(int agent, int floor) {
+  private void raiseFloor(int host, int floor) {
     Simulation simulation = cluster.getSimulation();
-    simulation.getPopulation().setMinMoversFloor(agent, floor);
-    if (simulation.getHost(agent).isRunning()) {
-      simulation.getHost(agent).getNode().setMinMoversFloor(agent, floor);
+    for (int agent : simulation.getShape().streamAgents(host).toArray()) {
+      simulation.getPopulation().setMinMoversFloor(agent, floor);
+      if (simulation.getHost(agent).isRunning()) {
+        simulation.getHost(agent).getNode().setMinMoversFloor(agent, floor);
+      }
     }
   }
 }
