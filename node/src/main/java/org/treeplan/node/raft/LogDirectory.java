@@ -193,7 +193,13 @@ record LogDirectory(Path root) {
     long index = last.index() + 1;
     var envelope =
         new Envelope(
-            ReplicaProtocol.EntryKind.COMMAND, 0, last.index(), index, 0, command.length, command);
+            ReplicaProtocol.EntryKind.COMMAND,
+            System.currentTimeMillis(),
+            last.index(),
+            index,
+            0,
+            command.length,
+            command);
     return appendEntry(
         last,
         LogEntryProto.newBuilder()

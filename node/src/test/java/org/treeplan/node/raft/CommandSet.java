@@ -32,6 +32,7 @@ final class CommandSet implements ReplicatedLog.StateMachine {
 
   volatile boolean isRestored;
   volatile long restoreId;
+  volatile long restoredAtMillis;
 
   /** Writing a snapshot blocks until this completes. */
   volatile CompletableFuture<Boolean> snapshotGate = CompletableFuture.completedFuture(true);
@@ -65,7 +66,7 @@ final class CommandSet implements ReplicatedLog.StateMachine {
   public synchronized byte[] apply(byte[] command, long leaderTimeMillis) {
     applyGate.join();
     if (command[0] == LEDGER_FORMAT_VERSION) {
-      applyLedgerCommand(LedgerFormat.decodeCommand(command));
+      applyLedgerCommand(LedgerFormat.decodeCommand(command), leaderTimeMillis);
     } else {
       ids.set(ByteBuffer.wrap(command).getInt());
     }
@@ -73,12 +74,13 @@ final class CommandSet implements ReplicatedLog.StateMachine {
     return computeChecksum(command);
   }
 
-  private void applyLedgerCommand(Command command) {
+  private void applyLedgerCommand(Command command, long nowMillis) {
     if (command instanceof Command.Administer administer) {
       replicas = ((RegistryCommand.ChangeReplicas) administer.command()).next();
     } else {
       restoreId = ((Command.MarkRestored) command).restoreId();
       isRestored = true;
+      restoredAtMillis = nowMillis;
     }
   }
 

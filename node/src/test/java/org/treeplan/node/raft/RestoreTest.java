@@ -31,6 +31,15 @@ class RestoreTest {
     cluster.close();
   }
 
+  /** The ledger protects the dates on which a run may have been lost by that time. */
+  @ClusterTest
+  void restoreEntryHasTheCurrentTime() throws Exception {
+    long startMillis = System.currentTimeMillis();
+    loseHistoryAndRestore();
+    assertThat(cluster.getState(1).restoredAtMillis)
+        .isBetween(startMillis, System.currentTimeMillis());
+  }
+
   @ClusterTest
   void oldDiskIsReplacedInColdRecovery() throws Exception {
     loseHistoryAndRestore();
