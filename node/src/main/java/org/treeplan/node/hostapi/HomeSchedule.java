@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalTime;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -45,13 +46,22 @@ import org.treeplan.protocol.runtime.RefusedException;
  * one candidate of its current version. That candidate changes only to one that has agreed with it
  * so far. Each instruction is recorded before it is returned. See journal/1380-no-guessed-loads.md.
  */
-record HomeSchedule(ClusterConfig cluster, HostQueries host, PlanStore store, RoundFiles rounds) {
+record HomeSchedule(
+    ClusterConfig cluster,
+    HostQueries host,
+    PlanStore store,
+    RoundFiles rounds,
+    InstructionCache cache) {
   private static final Logger LOG = LoggerFactory.getLogger(HomeSchedule.class);
 
   private static final int DEFAULT_NIGHT_SECONDS = Horizon.DEFAULT_LOOKAHEAD_HOURS * 3600;
 
   /** No plan is longer, so that seconds fit an {@code int}. */
   private static final int MAX_SECOND = 4 * 24 * 3600;
+
+  HomeSchedule(ClusterConfig cluster, HostQueries host, PlanStore store, RoundFiles rounds) {
+    this(cluster, host, store, rounds, new InstructionCache());
+  }
 
   /** Returns the instruction of {@code day}, once its record is on disk. */
   Optional<DayPlan> findPlan(AgentConfig agent, DeliveryDay day) {
@@ -447,9 +457,7 @@ record HomeSchedule(ClusterConfig cluster, HostQueries host, PlanStore store, Ro
   /** Returns the one of {@code candidates} that the protocol's rule selects under {@code round}. */
   Instruction applyRound(AgentConfig agent, Optional<KnownRound> round, Candidates candidates) {
     return round
-        .flatMap(
-            known ->
-                createReader(known).findInstruction(agent.toIdentity(), Optional.of(candidates)))
+        .flatMap(known -> findInstruction(agent, known, candidates))
         .orElseGet(
             () -> {
               int index = FollowRule.findStartIndex(candidates);
@@ -464,6 +472,18 @@ record HomeSchedule(ClusterConfig cluster, HostQueries host, PlanStore store, Ro
                       Optional.of(plans)),
                   Selection.Kind.STANDARD_PROFILE);
             });
+  }
+
+  private Optional<Instruction> findInstruction(
+      AgentConfig agent, KnownRound round, Candidates candidates) {
+    String date = round.request().date();
+    var inputs = new ArrayList<Object>(List.of(agent, round, rounds.getRounds(date)));
+    // The older versions change only together with these.
+    inputs.addAll(store.listLatest(agent.number(), date));
+    return cache.getInstruction(
+        inputs,
+        candidates,
+        () -> createReader(round).findInstruction(agent.toIdentity(), Optional.of(candidates)));
   }
 
   private RoundReader createReader(KnownRound round) {

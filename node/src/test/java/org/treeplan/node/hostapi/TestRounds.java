@@ -189,10 +189,16 @@ final class TestRounds {
     }
   }
 
-  /** Restores the ledger to before its latest run, and tells the host. */
+  /**
+   * Restores the ledger to before its latest run, and tells the host, which fetches the result if
+   * it lacks that.
+   */
   void loseLatestRun() {
     lostRuns.add(runs.pop().key);
     reportLostRuns();
+    if (hasResult() && home.rounds.getRounds(getDate()).findRound(runs.element().key).isEmpty()) {
+      restoreBackup();
+    }
   }
 
   private void reportLostRuns() {

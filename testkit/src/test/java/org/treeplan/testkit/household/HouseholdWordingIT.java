@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -20,6 +21,7 @@ import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.treeplan.cli.local.ExitCleanup;
+import org.treeplan.node.config.AgentConfig;
 import org.treeplan.node.config.HostConfig;
 import org.treeplan.node.ledgerapi.OpenRunBody;
 import org.treeplan.testkit.fault.Polling;
@@ -83,6 +85,13 @@ class HouseholdWordingIT {
     assertThat(getText("#price-explanation")).doesNotContain("no effect");
     browser.page.click("#take-part");
     browser.assertText("#state", "final");
+    assertThat(getText("#progress")).contains("has not counted this plan");
+
+    int[] countedWatts = new int[96];
+    Arrays.fill(countedWatts, 2 * 4, 5 * 4, 7_400);
+    cluster.submitDevicePlan(cluster.tomorrow, "?overlap=replace", countedWatts);
+    openPage(cluster.today);
+    assertThat(getText("#progress")).startsWith("Confirmed.");
   }
 
   @Test
@@ -160,22 +169,40 @@ class HouseholdWordingIT {
     runAndOpenPage(date, 2);
     assertThat(getText("#amendment")).isEqualTo(notice);
 
-    cluster.sendRequest("PUT", "opt-out/" + date, null);
+    // A return to a plan that a total has had is counted only for some homes, by private coins.
+    List<AgentConfig> agents = HostConfig.read(cluster.configDirectory).agents().subList(0, 28);
+    for (AgentConfig agent : agents) {
+      cluster.sendRequest(agent, "PUT", "opt-out/" + date, null);
+    }
     runAndOpenPage(date, 21);
-    // A lone opt-out is a move to a plan that a total has had, so a private coin decides on it.
-    String source = cluster.sendRequest("GET", "instruction/" + date, null).get("source").asText();
-    boolean isCounted = source.equals("selection");
-    assertThat(getText("#opt-out-note")).contains(isCounted ? "is counted" : "was not counted");
-    cluster.sendRequest("DELETE", "opt-out/" + date, null);
-    openPage(date);
-    assertThat(getText("#plan-name")).isEqualTo(isCounted ? "evening" : "night");
-    if (isCounted) {
+    var agentsBySource = new HashMap<String, AgentConfig>();
+    for (AgentConfig agent : agents) {
+      agentsBySource.put(
+          cluster.sendRequest(agent, "GET", "instruction/" + date, null).get("source").asText(),
+          agent);
+    }
+
+    assertThat(agentsBySource).containsOnlyKeys("selection", "default");
+    try {
+      signInAgain(agentsBySource.get("selection").apiToken());
+      assertThat(getText("#opt-out-note")).contains("is counted");
+      cluster.sendRequest(agentsBySource.get("selection"), "DELETE", "opt-out/" + date, null);
+      openPage(date);
+      assertThat(getText("#plan-name")).isEqualTo("evening");
       assertThat(getText("#amendment")).doesNotContain("cooperative");
       assertThat(getText("#content")).doesNotContain("adjustment chose", "new ones");
-    } else {
+
+      signInAgain(agentsBySource.get("default").apiToken());
+      assertThat(getText("#opt-out-note")).contains("was not counted");
+      cluster.sendRequest(agentsBySource.get("default"), "DELETE", "opt-out/" + date, null);
+      openPage(date);
+      assertThat(getText("#plan-name")).isEqualTo("night");
       assertThat(getText("#amendment")).isEqualTo(notice);
       assertThat(getText("#content")).contains("adjustment chose").doesNotContain("new ones");
+    } finally {
+      signInAgain(cluster.agent.apiToken());
     }
+    cluster.sendRequest("DELETE", "opt-out/" + date, null);
 
     cluster.submitPlans(date, 900, "evening", "night");
     openPage(date);
