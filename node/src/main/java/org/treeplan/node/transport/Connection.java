@@ -1,4 +1,5 @@
 package org.treeplan.node.transport;
+import java.util.Optional;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -104,26 +105,14 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
     return channel.isWritable();
   }
 
-  /**
-   * Tells {@code listener} after {@code delayNanos} whether TCP has retransmitted since now. It is
-   * not called for a peer that acknowledges nothing, nor on a platform without that information.
-   */
-  void sampleRetransmission(long delayNanos, Consumer<Boolean> listener) {
-    if (channel instanceof EpollSocketChannel socket && socket.isOpen()) {
-      long previousCount = socket.tcpInfo().totalRetrans();
-      context
-          .scheduler()
-          .schedule(
-              delayNanos,
-              () -> {
-                if (socket.isOpen()) {
-                  EpollTcpInfo info = socket.tcpInfo();
-                  if (info.unacked() == 0) {
-                    listener.accept(info.totalRetrans() > previousCount);
-                  }
-                }
-              });
-    }
+  /** Returns empty once this connection is closed, and on a platform without that information. */
+  Optional<EpollTcpInfo> readTcpInfo() {
+    return channel instanceof EpollSocketChannel socket && socket.isOpen() ? Optional.of(socket.tcpInfo()) : Optional.empty();
+  }
+
+  /** Returns whether an injected delay still keeps output from the socket. */
+  boolean hasDelayedFrames() {
+    return !delayedFrames.isEmpty();
   }
 
   boolean hasInputSinceOpeningOf(Connection other) {

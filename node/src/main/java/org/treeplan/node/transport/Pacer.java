@@ -2,33 +2,46 @@ package org.treeplan.node.transport;
 
 import java.util.ArrayDeque;
 import java.util.Queue;
-import java.util.concurrent.TimeUnit;
-import java.util.function.DoubleSupplier;
-import org.treeplan.protocol.runtime.Scheduler;
+import java.util.function.Consumer;
 
-/** Runs tasks in order, at a limited rate: a token bucket. Used only on its scheduler. */
+/** Runs tasks in order, while a {@link CongestionWindow} has room. Used only on one thread. */
 final class Pacer {
-  private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+  /** Starts to watch the message that {@code host} is sent next. */
+  @FunctionalInterface
+  interface Sampler {
+    /** {@code listener} must be called once, later, on the pacer's thread. */
+    void sampleMessage(int host, Consumer<CongestionWindow.Outcome> listener);
+  }
 
-  /** The bucket holds the tokens of this long, so that a late tick loses none. */
-  private static final double BUCKET_SECONDS = 0.01;
-
-  private final Scheduler scheduler;
-  private final DoubleSupplier tasksPerSecond;
+  private final CongestionWindow window;
+  private final Sampler sampler;
   private final Queue<Runnable> tasks = new ArrayDeque<>();
-  private double tokenCount = Double.MAX_VALUE;
-  private long refilledNanos;
+  private int messageCount;
 
-  private boolean isScheduled;
-
-  Pacer(Scheduler scheduler, DoubleSupplier tasksPerSecond) {
-    this.scheduler = scheduler;
-    this.tasksPerSecond = tasksPerSecond;
-    refilledNanos = scheduler.getNanoTime();
+  Pacer(CongestionWindow window, Sampler sampler) {
+    this.window = window;
+    this.sampler = sampler;
   }
 
   int getQueuedCount() {
     return tasks.size();
+  }
+
+  /** Like {@link #addTask}, for a task that sends one message to {@code host}. */
+  void addMessage(int host, Runnable send) {
+    addTask(
+        () -> {
+          if (++messageCount % CongestionWindow.SAMPLING_INTERVAL == 0) {
+            long sample = window.addSample();
+            sampler.sampleMessage(
+                host,
+                outcome -> {
+                  window.recordOutcome(sample, outcome);
+                  runDueTasks();
+                });
+          }
+          send.run();
+        });
   }
 
   /** Runs {@code task} after the earlier ones, possibly within this call. It must not add any. */
@@ -38,24 +51,8 @@ final class Pacer {
   }
 
   private void runDueTasks() {
-    long nowNanos = scheduler.getNanoTime();
-    double rate = tasksPerSecond.getAsDouble();
-    tokenCount =
-        Math.min(rate * BUCKET_SECONDS, tokenCount + rate * (nowNanos - refilledNanos) / 1e9);
-    refilledNanos = nowNanos;
-
-    for (; tokenCount >= 1 && !tasks.isEmpty(); tokenCount--) {
+    while (!tasks.isEmpty() && !window.isFull()) {
       EventLoopScheduler.runTask(tasks.remove());
-    }
-
-    if (!tasks.isEmpty() && !isScheduled) {
-      isScheduled = true;
-      scheduler.schedule(
-          TICK_NANOS,
-          () -> {
-            isScheduled = false;
-            runDueTasks();
-          });
     }
   }
 }

@@ -37,10 +37,7 @@ public final class ShardedTransport<M> implements Network<M>, Scheduler, AutoClo
   public record Sharding<M>(
       String name, int shardCount, IntPredicate includesPeer, Predicate<M> isImmutable) {}
 
-  private record Shard<M>(Transport<M> transport, TaskPipe output, TaskPipe input) {}
-
-  /** More than one core can send. */
-  private static final int MAX_RATE_PER_SHARD = 100_000;
+  private record Shard<M>(Transport<M> transport, TaskPipe output, TaskPipe input, DeliveryWatcher watcher) {}
 
   /** Bounds the memory of the paced messages, of which further ones are dropped. */
   private static final int MAX_PACED_MESSAGES_PER_HOST = 8;
@@ -51,7 +48,7 @@ public final class ShardedTransport<M> implements Network<M>, Scheduler, AutoClo
   private final EventLoopScheduler protocolLoop;
   private final Sharding<M> sharding;
   private final TaskPipe mainOutput;
-  private final RateController rateController;
+  
   private final Pacer pacer;
   private final List<Shard<M>> shards = new ArrayList<>();
 
@@ -61,7 +58,7 @@ public final class ShardedTransport<M> implements Network<M>, Scheduler, AutoClo
   /** The shards that the running barrier still waits for. */
   private int pendingShardCount;
 
-  private int pacedCount;
+  
 
   /** Saves the barriers of a node that no such peer has ever dialed. */
   private volatile boolean hasPeers;
@@ -77,17 +74,18 @@ public final class ShardedTransport<M> implements Network<M>, Scheduler, AutoClo
     this.protocolLoop = protocolLoop;
     this.sharding = sharding;
     mainOutput = new TaskPipe(protocolLoop, mainTransport.getScheduler());
-    rateController =
-        new RateController(
-            (double) MAX_RATE_PER_SHARD * sharding.shardCount(), protocolLoop.getNanoTime());
-    pacer = new Pacer(protocolLoop, rateController::getRate);
+    var window = new CongestionWindow(sharding.shardCount());
+pacer = new Pacer(window, (host, listener) -> {
+  mainTransport.getMetrics().congestionWindowSize = window.getSize();
+  sampleMessage(host, listener);
+});
     for (int index = 0; index < sharding.shardCount(); index++) {
       var loop = new EventLoopScheduler(sharding.name());
       shards.add(
           new Shard<>(
               mainTransport.createSibling(loop, sharding.shardCount()),
               new TaskPipe(protocolLoop, loop),
-              new TaskPipe(loop, protocolLoop)));
+              new TaskPipe(loop, protocolLoop), new DeliveryWatcher(loop)));
     }
     mainTransport.routeConnections(
         sharding.includesPeer(),
@@ -150,14 +148,7 @@ public final class ShardedTransport<M> implements Network<M>, Scheduler, AutoClo
       metrics.droppedMessages.increment();
       return;
     }
-    pacer.addTask(
-        () -> {
-          if (++pacedCount % RateController.SAMPLING_INTERVAL == 0) {
-            Shard<M> shard = getShard(host);
-            shard.output().execute(() -> sampleLoss(shard, host));
-          }
-          send(host, createMessage.get());
-        });
+    pacer.addMessage(host, () -> send(host, createMessage.get()));
   }
 
   @Override
@@ -217,22 +208,10 @@ public final class ShardedTransport<M> implements Network<M>, Scheduler, AutoClo
     shards.forEach(shard -> shard.transport().close());
   }
 
-  /** Runs on {@code shard}. */
-  private void sampleLoss(Shard<M> shard, int host) {
-    long sentNanos = getNanoTime();
-    Consumer<Boolean> report =
-        isLost -> shard.input().execute(() -> recordSample(sentNanos, isLost));
-    shard
-        .transport()
-        .findConnection(host)
-        .ifPresent(
-            connection ->
-                connection.sampleRetransmission(RateController.SAMPLE_DELAY_NANOS, report));
-  }
-
-  private void recordSample(long sentNanos, boolean isLost) {
-    rateController.recordSample(sentNanos, isLost, getNanoTime());
-    mainTransport.getMetrics().pacingRate = rateController.getRate();
+  private void sampleMessage(int host, Consumer<CongestionWindow.Outcome> listener) {
+    Shard<M> shard = getShard(host);
+    Consumer<CongestionWindow.Outcome> report = outcome -> shard.input().execute(() -> listener.accept(outcome));
+    shard.output().execute(() -> shard.watcher().watchMessage(shard.transport().findConnection(host), report));
   }
 
   private void awaitBarrier(Runnable timer) {

@@ -27,7 +27,7 @@ final class TransportMetrics {
   final LongAdder silentConnections = new LongAdder();
   final LongAdder readPauses = new LongAdder();
   final AtomicInteger connectedHosts = new AtomicInteger();
-  volatile double pacingRate;
+  volatile double congestionWindowSize;
 
   private final Map<UnknownValueException.Kind, Long> unknownMessages = new ConcurrentHashMap<>();
 
@@ -45,9 +45,9 @@ final class TransportMetrics {
           .tag("reason", reason.name().toLowerCase(Locale.ROOT))
           .register(registry);
     }
-    Gauge.builder(PREFIX + "pacing.rate", this, metrics -> metrics.pacingRate)
+    Gauge.builder(PREFIX + "congestion.window", this, metrics -> metrics.congestionWindowSize)
         .description(
-            "The limit on polls and announcements per second; 0 before the first measurement")
+            "The limit on polls and announcements in flight; 0 before the first measurement")
         .register(registry);
     Gauge.builder(PREFIX + "hosts", this, metrics -> metrics.connectedHosts.get())
         .description("Connected hosts")
