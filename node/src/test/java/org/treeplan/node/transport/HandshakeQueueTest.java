@@ -1,4 +1,5 @@
 package org.treeplan.node.transport;
+import java.util.ArrayList;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -23,14 +24,13 @@ class HandshakeQueueTest {
   private final HandshakeQueue queue =
       new HandshakeQueue(
           new TransportMetrics(),
-          MAX_HOST_COUNT,
-          channel ->
+          MAX_HOST_COUNT, /* threadCount= */ 1, channel ->
               handshakes.computeIfAbsent(
                   channel, unused -> ImmediateEventExecutor.INSTANCE.newPromise()));
 
   @Test
   void startsTheNewestWaitingHandshakeAndRefusesTheOldest() {
-    List<Channel> running = addChannels(HandshakeQueue.MAX_HANDSHAKE_COUNT);
+    List<Channel> running = addChannels(HandshakeQueue.MAX_HANDSHAKES_PER_THREAD);
     List<Channel> waiting = addChannels(MAX_HOST_COUNT + 1);
     assertThat(waiting).map(Channel::isOpen).containsExactly(false, true, true, true);
 
@@ -50,18 +50,33 @@ class HandshakeQueueTest {
     assertThat(handshakes).containsOnlyKeys(waiting);
   }
 
+  @Test
+  void evictsARunningHandshakeOnlyFromAnAddressWithFarMore() {
+    List<Channel> running = new ArrayList<>(addChannels(150, "10.0.0.1"));
+    running.addAll(addChannels(HandshakeQueue.MAX_HANDSHAKES_PER_THREAD - 150, "10.0.0.2"));
+    addChannels(1, "10.0.0.2");
+    assertThat(running).allMatch(Channel::isOpen);
+
+    assertThat(handshakes).containsKey(addChannels(1, "10.0.0.3").get(0));
+    assertThat(running).filteredOn(channel -> !channel.isOpen()).containsExactly(running.get(0));
+  }
+
   private List<Channel> addChannels(int count) {
+    return addChannels(count, "127.0.0.1");
+  }
+
+  private List<Channel> addChannels(int count, String address) {
     List<Channel> channels =
-        Stream.generate(HandshakeQueueTest::createChannel).limit(count).toList();
+        Stream.generate(() -> createChannel(address)).limit(count).toList();
     channels.forEach(queue::addChannel);
     return channels;
   }
 
-  private static Channel createChannel() {
+  private static Channel createChannel(String address) {
     return new EmbeddedChannel(DefaultChannelId.newInstance()) {
       @Override
       protected SocketAddress remoteAddress0() {
-        return new InetSocketAddress(InetAddress.getLoopbackAddress(), 1);
+        return new InetSocketAddress(address, 1);
       }
     };
   }
