@@ -23,7 +23,7 @@ public final class ConnectionBudget {
   private final long capacityBytes;
   private final int maxConnections;
   private final long graceNanos;
-private final int displacementFactor;
+  private final int displacementFactor;
 
   /** In the order of their last activity. */
   private final Set<Lease> leases = new LinkedHashSet<>();
@@ -38,12 +38,16 @@ private final int displacementFactor;
    *     of an address that holds less
    */
   public ConnectionBudget(long capacityBytes, int maxConnections, Duration gracePeriod) {
-  this(capacityBytes, maxConnections, gracePeriod, 1);
-}
+    this(capacityBytes, maxConnections, gracePeriod, 1);
+  }
 
-/** During {@code gracePeriod}, the victim's address must hold over {@code displacementFactor} times as much. */
-public ConnectionBudget(long capacityBytes, int maxConnections, Duration gracePeriod, int displacementFactor) {
-this.displacementFactor = displacementFactor;
+  /**
+   * During {@code gracePeriod}, the victim's address must hold over {@code displacementFactor}
+   * times as much.
+   */
+  public ConnectionBudget(
+      long capacityBytes, int maxConnections, Duration gracePeriod, int displacementFactor) {
+    this.displacementFactor = displacementFactor;
     this.capacityBytes = capacityBytes;
     this.maxConnections = maxConnections;
     graceNanos = gracePeriod.toNanos();
@@ -69,7 +73,8 @@ this.displacementFactor = displacementFactor;
       if (!lease.isPinned
           && !lease.equals(requester)
           && addressBytes > victimBytes
-          && (addressBytes > displacementFactor * requesterBytes || now - lease.activityNanos >= graceNanos)) {
+          && (addressBytes > displacementFactor * requesterBytes
+              || now - lease.activityNanos >= graceNanos)) {
         victim = lease;
         victimBytes = addressBytes;
       }

@@ -1,7 +1,9 @@
 package org.treeplan.node.transport;
 
 import java.util.NavigableSet;
+import java.util.OptionalLong;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Limits the messages that a gateway has in flight to all its hosts together. TCP cannot do that,
@@ -9,8 +11,8 @@ import java.util.TreeSet;
  *
  * <p>One message in {@link #SAMPLING_INTERVAL} is a sample. Its acknowledgement shows that all
  * earlier messages have left the shared queues, so slow and offline hosts hold no part of the
- * window, and a stalled network stops the sender. The size follows the loss in trials of consecutive
- * samples.
+ * window, and a stalled network stops the sender. The size follows the loss and the queueing delay
+ * in trials of consecutive samples.
  */
 final class CongestionWindow {
   static final int SAMPLING_INTERVAL = 16;
@@ -25,7 +27,7 @@ final class CongestionWindow {
   }
 
   private static final int MIN_SIZE_PER_SHARD = 256;
-  private static final int SAMPLES_PER_TRIAL = 96;
+  private static final int MIN_TRIAL_SIZE = 96;
 
   /** The links of homes lose 1-2% at any rate. The size rises up to this loss. */
   private static final double LOW_LOSS_SHARE = 0.025;
@@ -35,15 +37,30 @@ final class CongestionWindow {
   private static final double INCREASE_FACTOR = 1.1;
   private static final double DECREASE_FACTOR = 0.7;
 
+  /** Both exceed a delayed acknowledgement. The size rises up to the first. */
+  private static final long LOW_QUEUEING_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  private static final long MAX_QUEUEING_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** {@code inFlightCount} counts the messages in flight, including this one. */
+  record Sample(long number, long sentNanos, int inFlightCount) {}
+
   private final double minSize;
   private final NavigableSet<Long> samplesInFlight = new TreeSet<>();
   private double size;
   private long sampleCount;
+  private long minRoundTripNanos = Long.MAX_VALUE;
+  private boolean isSlowStart = true;
   private long firstTrialSample;
   private int outcomeCount;
   private int lossCount;
-  private boolean wasFull;
-  private boolean isSlowStart = true;
+  private int maxInFlightCount;
+
+  /**
+   * The least delay beyond {@link #minRoundTripNanos} of the trial's samples that filled the
+   * window.
+   */
+  private OptionalLong queueingNanos = OptionalLong.empty();
 
   CongestionWindow(int shardCount) {
     minSize = (double) MIN_SIZE_PER_SHARD * shardCount;
@@ -59,38 +76,57 @@ final class CongestionWindow {
     return samplesInFlight.size() * SAMPLING_INTERVAL >= size;
   }
 
-  /** Returns the number of a new sample, which must get exactly one outcome. */
-  long addSample() {
+  /** Returns a new sample, which must get exactly one outcome. */
+  Sample addSample(long nowNanos) {
     samplesInFlight.add(sampleCount);
-    wasFull |= isFull();
-    return sampleCount++;
+    return new Sample(sampleCount++, nowNanos, samplesInFlight.size() * SAMPLING_INTERVAL);
   }
 
-  void recordOutcome(long sample, Outcome outcome) {
-    samplesInFlight.remove(sample);
+  void recordOutcome(Sample sample, Outcome outcome, long nowNanos) {
+    long roundTripNanos = nowNanos - sample.sentNanos();
+    samplesInFlight.remove(sample.number());
     if (outcome == Outcome.DELIVERED) {
-      samplesInFlight.headSet(sample).clear();
+      samplesInFlight.headSet(sample.number()).clear();
+      minRoundTripNanos = Math.min(minRoundTripNanos, roundTripNanos);
     }
     // A loss is known later than a delivery, so a trial awaits all of its own samples.
-    if (sample >= firstTrialSample && sample < firstTrialSample + SAMPLES_PER_TRIAL) {
-      lossCount += outcome == Outcome.LOST ? 1 : 0;
-      if (++outcomeCount == SAMPLES_PER_TRIAL) {
-        finishTrial();
-      }
+    long trialIndex = sample.number() - firstTrialSample;
+    if (trialIndex < 0 || trialIndex >= getTrialSize()) {
+      return;
+    }
+    lossCount += outcome == Outcome.LOST ? 1 : 0;
+    maxInFlightCount = Math.max(maxInFlightCount, sample.inFlightCount());
+    if (outcome == Outcome.DELIVERED && sample.inFlightCount() >= size) {
+      queueingNanos =
+          OptionalLong.of(
+              Math.min(queueingNanos.orElse(Long.MAX_VALUE), roundTripNanos - minRoundTripNanos));
+    }
+    if (++outcomeCount == getTrialSize()) {
+      finishTrial();
     }
   }
 
+  /** A trial that begins with a burst must be long enough to fill the window. */
+  private int getTrialSize() {
+    return Math.max(MIN_TRIAL_SIZE, (int) (2 * size / SAMPLING_INTERVAL));
+  }
+
+  /**
+   * Without the delay, a sender whose own cores are the limit would see no reason to stop growing.
+   */
   private void finishTrial() {
-    double lossShare = (double) lossCount / SAMPLES_PER_TRIAL;
-    if (lossShare > MAX_LOSS_SHARE) {
-      size = Math.max(minSize, DECREASE_FACTOR * size);
-      isSlowStart = false;
-    } else if (lossShare <= LOW_LOSS_SHARE && wasFull) {
+    double lossShare = (double) lossCount / outcomeCount;
+    if (lossShare > MAX_LOSS_SHARE || queueingNanos.orElse(0) > MAX_QUEUEING_NANOS) {
+      size = Math.max(minSize, DECREASE_FACTOR * Math.min(size, maxInFlightCount));
+      isSlowStart &= lossShare <= MAX_LOSS_SHARE;
+    } else if (lossShare <= LOW_LOSS_SHARE
+        && queueingNanos.orElse(Long.MAX_VALUE) <= LOW_QUEUEING_NANOS) {
       size *= isSlowStart ? SLOW_START_FACTOR : INCREASE_FACTOR;
     }
     firstTrialSample = sampleCount;
     outcomeCount = 0;
     lossCount = 0;
-    wasFull = false;
+    maxInFlightCount = 0;
+    queueingNanos = OptionalLong.empty();
   }
 }

@@ -1,5 +1,4 @@
 package org.treeplan.node.transport;
-import java.util.Optional;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -17,9 +16,9 @@ import java.security.cert.CertificateException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -107,7 +106,9 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
 
   /** Returns empty once this connection is closed, and on a platform without that information. */
   Optional<EpollTcpInfo> readTcpInfo() {
-    return channel instanceof EpollSocketChannel socket && socket.isOpen() ? Optional.of(socket.tcpInfo()) : Optional.empty();
+    return channel instanceof EpollSocketChannel socket && socket.isOpen()
+        ? Optional.of(socket.tcpInfo())
+        : Optional.empty();
   }
 
   /** Returns whether an injected delay still keeps output from the socket. */

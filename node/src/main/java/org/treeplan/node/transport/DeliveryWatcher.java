@@ -9,7 +9,9 @@ import java.util.function.Consumer;
 import org.treeplan.node.transport.CongestionWindow.Outcome;
 import org.treeplan.protocol.runtime.Scheduler;
 
-/** Reads from TCP's statistics whether messages have been acknowledged. Used only on its scheduler. */
+/**
+ * Reads from TCP's statistics whether messages have been acknowledged. Used only on its scheduler.
+ */
 final class DeliveryWatcher {
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
 
@@ -17,7 +19,10 @@ final class DeliveryWatcher {
   static final long TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private record Sample(
-      Connection connection, long retransmissionCount, long sentNanos, Consumer<Outcome> listener) {}
+      Connection connection,
+      long retransmissionCount,
+      long sentNanos,
+      Consumer<Outcome> listener) {}
 
   private final Scheduler scheduler;
   private final List<Sample> samples = new ArrayList<>();
@@ -36,7 +41,11 @@ final class DeliveryWatcher {
       return;
     }
     samples.add(
-        new Sample(connection.orElseThrow(), info.get().totalRetrans(), scheduler.getNanoTime(), listener));
+        new Sample(
+            connection.orElseThrow(),
+            info.get().totalRetrans(),
+            scheduler.getNanoTime(),
+            listener));
     if (samples.size() == 1) {
       scheduler.schedule(TICK_NANOS, this::checkSamples);
     }

@@ -21,14 +21,14 @@ import org.treeplan.node.runtime.ConnectionBudget;
 final class HandshakeQueue {
   static final int MAX_HANDSHAKE_COUNT = 1024;
 
-/** An overloaded thread finishes about 90 a second, and must finish these in the grace period. */
-static final int MAX_HANDSHAKES_PER_THREAD = 256;
+  /** An overloaded thread finishes about 90 a second, and must finish these in the grace period. */
+  static final int MAX_HANDSHAKES_PER_THREAD = 256;
 
-/**
- * Homes behind a few NAT addresses would otherwise evict each other's running handshakes, while one address that floods
- * the port still loses its own (journal/1923-evicted-handshakes.md).
- */
-private static final int DISPLACEMENT_FACTOR = 4;
+  /**
+   * Homes behind a few NAT addresses would otherwise evict each other's running handshakes, while
+   * one address that floods the port still loses its own (journal/1923-evicted-handshakes.md).
+   */
+  private static final int DISPLACEMENT_FACTOR = 4;
 
   /** Lets admitted handshakes finish when more hosts connect at once than the budget holds. */
   private static final Duration GRACE_PERIOD = Duration.ofSeconds(5);
@@ -40,7 +40,7 @@ private static final int DISPLACEMENT_FACTOR = 4;
   private final int maxHostCount;
   private final Function<Channel, Future<?>> startHandshake;
   private final int maxHandshakeCount;
-private final ConnectionBudget budget;
+  private final ConnectionBudget budget;
 
   /** By order of arrival. */
   private final NavigableMap<Long, Channel> waitingChannels = new TreeMap<>();
@@ -53,9 +53,17 @@ private final ConnectionBudget budget;
    * {@code startHandshake} returns a future that completes when the handshake succeeds or fails.
    */
   HandshakeQueue(
-      TransportMetrics metrics, int maxHostCount, int threadCount, Function<Channel, Future<?>> startHandshake) {
-maxHandshakeCount = Math.min(MAX_HANDSHAKE_COUNT, MAX_HANDSHAKES_PER_THREAD * threadCount);
-budget = new ConnectionBudget(Runtime.getRuntime().maxMemory() / 4, maxHandshakeCount, GRACE_PERIOD, DISPLACEMENT_FACTOR);
+      TransportMetrics metrics,
+      int maxHostCount,
+      int threadCount,
+      Function<Channel, Future<?>> startHandshake) {
+    maxHandshakeCount = Math.min(MAX_HANDSHAKE_COUNT, MAX_HANDSHAKES_PER_THREAD * threadCount);
+    budget =
+        new ConnectionBudget(
+            Runtime.getRuntime().maxMemory() / 4,
+            maxHandshakeCount,
+            GRACE_PERIOD,
+            DISPLACEMENT_FACTOR);
     this.metrics = metrics;
     this.maxHostCount = maxHostCount;
     this.startHandshake = startHandshake;
@@ -111,9 +119,7 @@ budget = new ConnectionBudget(Runtime.getRuntime().maxMemory() / 4, maxHandshake
   }
 
   private void startWaitingHandshakes() {
-    while (!isPaused
-        && !waitingChannels.isEmpty()
-        && startedChannels.size() < maxHandshakeCount) {
+    while (!isPaused && !waitingChannels.isEmpty() && startedChannels.size() < maxHandshakeCount) {
       Map.Entry<Long, Channel> newest = waitingChannels.pollLastEntry();
       if (!tryStartHandshake(newest.getValue())) {
         waitingChannels.put(newest.getKey(), newest.getValue());

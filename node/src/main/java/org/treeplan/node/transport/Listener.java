@@ -55,7 +55,10 @@ final class Listener implements AutoCloseable {
             credentials);
     handshakes =
         new HandshakeQueue(
-            context.metrics(), context.settings().maxHostCount(), threadCount, this::startHandshake);
+            context.metrics(),
+            context.settings().maxHostCount(),
+            threadCount,
+            this::startHandshake);
     acceptLoop = createLoops(1, "treeplan-accept");
     handshakeLoops = createLoops(threadCount, "treeplan-handshake");
   }

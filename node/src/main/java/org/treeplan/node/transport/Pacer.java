@@ -3,6 +3,7 @@ package org.treeplan.node.transport;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /** Runs tasks in order, while a {@link CongestionWindow} has room. Used only on one thread. */
 final class Pacer {
@@ -14,11 +15,13 @@ final class Pacer {
   }
 
   private final CongestionWindow window;
+  private final LongSupplier nanoClock;
   private final Sampler sampler;
   private final Queue<Runnable> tasks = new ArrayDeque<>();
   private int messageCount;
 
-  Pacer(CongestionWindow window, Sampler sampler) {
+  Pacer(CongestionWindow window, LongSupplier nanoClock, Sampler sampler) {
+    this.nanoClock = nanoClock;
     this.window = window;
     this.sampler = sampler;
   }
@@ -32,11 +35,11 @@ final class Pacer {
     addTask(
         () -> {
           if (++messageCount % CongestionWindow.SAMPLING_INTERVAL == 0) {
-            long sample = window.addSample();
+            CongestionWindow.Sample sample = window.addSample(nanoClock.getAsLong());
             sampler.sampleMessage(
                 host,
                 outcome -> {
-                  window.recordOutcome(sample, outcome);
+                  window.recordOutcome(sample, outcome, nanoClock.getAsLong());
                   runDueTasks();
                 });
           }

@@ -37,7 +37,8 @@ public final class ShardedTransport<M> implements Network<M>, Scheduler, AutoClo
   public record Sharding<M>(
       String name, int shardCount, IntPredicate includesPeer, Predicate<M> isImmutable) {}
 
-  private record Shard<M>(Transport<M> transport, TaskPipe output, TaskPipe input, DeliveryWatcher watcher) {}
+  private record Shard<M>(
+      Transport<M> transport, TaskPipe output, TaskPipe input, DeliveryWatcher watcher) {}
 
   /** Bounds the memory of the paced messages, of which further ones are dropped. */
   private static final int MAX_PACED_MESSAGES_PER_HOST = 8;
@@ -48,7 +49,7 @@ public final class ShardedTransport<M> implements Network<M>, Scheduler, AutoClo
   private final EventLoopScheduler protocolLoop;
   private final Sharding<M> sharding;
   private final TaskPipe mainOutput;
-  
+
   private final Pacer pacer;
   private final List<Shard<M>> shards = new ArrayList<>();
 
@@ -57,8 +58,6 @@ public final class ShardedTransport<M> implements Network<M>, Scheduler, AutoClo
 
   /** The shards that the running barrier still waits for. */
   private int pendingShardCount;
-
-  
 
   /** Saves the barriers of a node that no such peer has ever dialed. */
   private volatile boolean hasPeers;
@@ -75,17 +74,22 @@ public final class ShardedTransport<M> implements Network<M>, Scheduler, AutoClo
     this.sharding = sharding;
     mainOutput = new TaskPipe(protocolLoop, mainTransport.getScheduler());
     var window = new CongestionWindow(sharding.shardCount());
-pacer = new Pacer(window, (host, listener) -> {
-  mainTransport.getMetrics().congestionWindowSize = window.getSize();
-  sampleMessage(host, listener);
-});
+    pacer =
+        new Pacer(
+            window,
+            protocolLoop::getNanoTime,
+            (host, listener) -> {
+              mainTransport.getMetrics().congestionWindowSize = window.getSize();
+              sampleMessage(host, listener);
+            });
     for (int index = 0; index < sharding.shardCount(); index++) {
       var loop = new EventLoopScheduler(sharding.name());
       shards.add(
           new Shard<>(
               mainTransport.createSibling(loop, sharding.shardCount()),
               new TaskPipe(protocolLoop, loop),
-              new TaskPipe(loop, protocolLoop), new DeliveryWatcher(loop)));
+              new TaskPipe(loop, protocolLoop),
+              new DeliveryWatcher(loop)));
     }
     mainTransport.routeConnections(
         sharding.includesPeer(),
@@ -210,8 +214,12 @@ pacer = new Pacer(window, (host, listener) -> {
 
   private void sampleMessage(int host, Consumer<CongestionWindow.Outcome> listener) {
     Shard<M> shard = getShard(host);
-    Consumer<CongestionWindow.Outcome> report = outcome -> shard.input().execute(() -> listener.accept(outcome));
-    shard.output().execute(() -> shard.watcher().watchMessage(shard.transport().findConnection(host), report));
+    Consumer<CongestionWindow.Outcome> report =
+        outcome -> shard.input().execute(() -> listener.accept(outcome));
+    shard
+        .output()
+        .execute(
+            () -> shard.watcher().watchMessage(shard.transport().findConnection(host), report));
   }
 
   private void awaitBarrier(Runnable timer) {

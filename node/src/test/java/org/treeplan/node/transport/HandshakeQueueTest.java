@@ -1,5 +1,4 @@
 package org.treeplan.node.transport;
-import java.util.ArrayList;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,9 +7,9 @@ import io.netty.channel.DefaultChannelId;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.util.concurrent.ImmediateEventExecutor;
 import io.netty.util.concurrent.Promise;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +23,9 @@ class HandshakeQueueTest {
   private final HandshakeQueue queue =
       new HandshakeQueue(
           new TransportMetrics(),
-          MAX_HOST_COUNT, /* threadCount= */ 1, channel ->
+          MAX_HOST_COUNT,
+          /* threadCount= */ 1,
+          channel ->
               handshakes.computeIfAbsent(
                   channel, unused -> ImmediateEventExecutor.INSTANCE.newPromise()));
 
@@ -66,8 +67,7 @@ class HandshakeQueueTest {
   }
 
   private List<Channel> addChannels(int count, String address) {
-    List<Channel> channels =
-        Stream.generate(() -> createChannel(address)).limit(count).toList();
+    List<Channel> channels = Stream.generate(() -> createChannel(address)).limit(count).toList();
     channels.forEach(queue::addChannel);
     return channels;
   }

@@ -17,7 +17,7 @@ import org.treeplan.node.transport.CongestionWindow.Outcome;
 /** Sends bursts through a queue of 300 messages, followed by a round trip of 40 ms. */
 class PacerTest {
   private static final int BURST_SIZE = 16_000;
-  private static final int QUEUE_CAPACITY = 300;
+
   private static final long ROUND_TRIP_NANOS = Duration.ofMillis(40).toNanos();
 
   private record Event(long dueNanos, Runnable task) {}
@@ -25,13 +25,15 @@ class PacerTest {
   private final PriorityQueue<Event> events =
       new PriorityQueue<>(Comparator.comparingLong(Event::dueNanos));
   private final Random random = new Random(1);
+  private long nowNanos;
+  private final CongestionWindow window = new CongestionWindow(1);
   private final Pacer pacer =
-      new Pacer(new CongestionWindow(1), (host, listener) -> sampleListener = listener);
+      new Pacer(window, () -> nowNanos, (host, listener) -> sampleListener = listener);
   private @Nullable Consumer<Outcome> sampleListener;
   private int messagesPerSecond = 6_000;
+  private long queueCapacity = 300;
   private double linkLossShare;
   private double offlineShare;
-  private long nowNanos;
   private long queueEndNanos;
   private int droppedCount;
 
@@ -47,7 +49,8 @@ class PacerTest {
 
   @Test
   void growsOnAFastNetworkDespiteLossyLinksAndOfflineHosts() {
-    messagesPerSecond = 100_000_000;
+    messagesPerSecond = 100_000;
+    queueCapacity = BURST_SIZE;
     linkLossShare = 0.01;
     offlineShare = 0.3;
     measureRate(20);
@@ -56,8 +59,17 @@ class PacerTest {
   }
 
   @Test
+  void staysSmallBehindABottleneckThatLosesNothing() {
+    queueCapacity = BURST_SIZE;
+
+    assertThat(measureRate(20)).isGreaterThan(0.9 * messagesPerSecond);
+    assertThat(window.getSize()).isLessThan(1_000);
+  }
+
+  @Test
   void keepsAMinimumOnLinksThatLoseMuchAtAnyRate() {
-    messagesPerSecond = 100_000_000;
+    messagesPerSecond = 100_000;
+    queueCapacity = BURST_SIZE;
     linkLossShare = 0.3;
 
     assertThat(measureRate(5)).isGreaterThan(4_000);
@@ -95,8 +107,7 @@ class PacerTest {
 
   private void sendMessage() {
     long serviceNanos = 1_000_000_000 / messagesPerSecond;
-    boolean isDropped =
-        messagesPerSecond < 1_000_000 && queueEndNanos - nowNanos > QUEUE_CAPACITY * serviceNanos;
+    boolean isDropped = queueEndNanos - nowNanos > queueCapacity * serviceNanos;
     droppedCount += isDropped ? 1 : 0;
     queueEndNanos = Math.max(queueEndNanos, nowNanos) + (isDropped ? 0 : serviceNanos);
     Consumer<Outcome> listener = sampleListener;
