@@ -40,7 +40,23 @@ paths:
     put:
       operationId: putPlans
       summary: Store an agent's candidate plans for a delivery day
-      description: Idempotent. A refused request leaves the earlier plans in place.
+      description: |
+        Idempotent. A refused request leaves the earlier plans in place, and one that a later request has overtaken gets 409.
+
+        | Limit | Value | Beyond it |
+        | --- | --- | --- |
+        | Plans | 256 | 400 |
+        | `id`, `payload` | 128 characters, 12 KiB | 400 |
+        | JSON body | 8 MiB and 80,000 values. Of EMHASS results, all but one count one value per step | 413 |
+        | CSV body | 2 MiB and 80,000 cells | 413 |
+        | CSV rows | 40,000 | 400 |
+        | Submissions per agent | 1 per second, after a burst of 300 | 429 |
+        | Revisions per agent and date that runs have seen | 16 MiB | The home follows a further one, but no run counts it |
+        | Dates per host | 128. Dates up to 7 days ahead are always accepted | 409 |
+
+        A payload array without `P_` is a setpoint only in a plan that lasts a day, and gets 400 if its length fits both the steps and the slots.
+        `null`, `NaN` and `Infinity` omit a value of a setpoint. A blank or null power after the day ends the plan, which is kept until the end of the next day.
+        Without a payload, an EMHASS result has its `P_deferrable*`, `P_batt*` and `P_PV_curtailment*` columns as setpoints.
       parameters:
         - $ref: "#/components/parameters/Agent"
         - $ref: "#/components/parameters/Date"
@@ -111,7 +127,11 @@ paths:
     get:
       operationId: getInstruction
       summary: Read the plan to follow, from the host's own disk
-      description: Needs no ledger, and is never a standard profile. 404 if the agent has no plans.
+      description: >-
+        Needs no ledger, and is never a standard profile. 404 if the agent has no plans.
+        The payload has each setpoint from midnight, as its value in the middle of each slot, so only the schedule is exact for shorter steps.
+        After midnight, it omits the runs that the next date's plans have replaced.
+        The id and cost of an instruction from the backup are null.
       parameters:
         - $ref: "#/components/parameters/Agent"
         - $ref: "#/components/parameters/Date"
@@ -126,7 +146,7 @@ paths:
     get:
       operationId: getSelection
       summary: Read an agent's plan in the latest committed round of a delivery day's result
-      description: The result is the day's newest final run, or its open run until one is final. An amendment appears only once it is final.
+      description: The result is the day's newest final run, or its open run until one is final. An amendment appears only once it is final. 404 if there is no committed round or the agent enrolled later, 409 if the host has lost the counted plans, and 503 for a wrong secret, a refused host or an unconfirmed round. Frozen slots keep the values that were counted before.
       parameters:
         - $ref: "#/components/parameters/Agent"
         - $ref: "#/components/parameters/Date"
@@ -587,7 +607,7 @@ components:
         - 404: no such agent, plans, run or committed round.
         - 409: the agent has lost its plans or has reached a storage limit.
         - 413, 429: the size or rate limit is exceeded.
-        - 503: the latest committed round cannot be confirmed; retry.
+        - 503: the latest committed round cannot be confirmed, or a file cannot be read; retry.
         - 507: the plans could not be synced to disk.
       content:
         application/problem+json:
@@ -823,7 +843,13 @@ components:
         admission:
           type: string
           enum: [at_start, counted, if_cost_allows, next_run, unknown]
-          description: What the date's newest run does with these plans.
+          description: |
+            What the date's newest run does with these plans.
+            - at_start: it has not started, and takes the latest plans when it does.
+            - if_cost_allows: it counts them when its gate closes, or after that in an update if the cost does not rise.
+            - counted: it already counts them.
+            - next_run: it will not count them, usually because it is over. An amendment can.
+            - unknown: the ledger did not answer within about 10 s. The plans are offered on reconnection.
         opted_out: {type: boolean, description: An opt-out has withdrawn all plans but the default.}
         next_run_only:
           type: boolean
