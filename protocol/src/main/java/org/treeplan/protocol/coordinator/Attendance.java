@@ -3,6 +3,7 @@ package org.treeplan.protocol.coordinator;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
@@ -77,6 +78,9 @@ final class Attendance {
   /** The {@link #revision} on which the root has decided the latest committed round. */
   private int committedRevision;
 
+  /** By {@link #revision}, the changes that the latest committed round does not allow for. */
+  private final NavigableMap<Integer, Integer> uncommittedChangeCounts = new TreeMap<>();
+
   Attendance(CoordinatedRun run, int agentCount) {
     this.run = run;
 
@@ -87,6 +91,7 @@ final class Attendance {
     announcementIds = new int[agentCount];
     pollingGateways = new int[agentCount];
     silentSinceNanos = new long[agentCount];
+    uncommittedChangeCounts.put(revision, agentCount);
   }
 
   /** Returns whether an iteration of {@code kind} polls {@code agent}, and records it if so. */
@@ -340,7 +345,9 @@ final class Attendance {
     }
     int changedCount = changedAgents.cardinality();
     changedAgents.clear();
-    revision += changedCount > 0 ? 1 : 0;
+    if (changedCount > 0) {
+      uncommittedChangeCounts.put(++revision, changedCount);
+    }
     return new MemberCounts(
         intersect(reachable, announcedAgents).cardinality(),
         joined.cardinality(),
@@ -360,6 +367,14 @@ final class Attendance {
 
   void recordCommit(int decidedRevision) {
     committedRevision = decidedRevision;
+    uncommittedChangeCounts.headMap(decidedRevision, /* inclusive= */ true).clear();
+  }
+
+  /**
+   * Returns the changes since the latest committed round; at least the roster if they are unknown.
+   */
+  int countUncommittedChanges() {
+    return uncommittedChangeCounts.values().stream().mapToInt(Integer::intValue).sum();
   }
 
   /** Also counts the members that have reconnected, but have not been polled yet. */

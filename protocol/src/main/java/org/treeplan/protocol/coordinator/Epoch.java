@@ -143,7 +143,8 @@ final class Epoch {
           iteration = null;
           askRoot(
               Optional.of(head.baseline()),
-              countMembers(IterationKind.ROLL_CALL, 0),
+              countMembers(IterationKind.ROLL_CALL, 0)
+                  .withChangedCount(run.attendance.countUncommittedChanges()),
               Optional.empty());
         };
     if (head.baseline().state() == RunState.OPTIMIZING && !run.hasPolled) {

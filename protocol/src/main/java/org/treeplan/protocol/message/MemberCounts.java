@@ -12,7 +12,8 @@ package org.treeplan.protocol.message;
  *     it; before round 0, those that have plans
  * @param updateCount the members of the update that could be opened now, in all zones
  * @param returnedCount active members that were absent or had other plans before this iteration
- * @param changedCount members that have reported other plans or a restart in this iteration
+ * @param changedCount with a baseline, all changes since its round. Otherwise the members that have
+ *     reported other plans or a restart in this iteration
  * @param lateReplyCount summed replies that answer an earlier poll
  * @param slowCount active members that have not answered their last poll promptly
  */
@@ -28,4 +29,18 @@ public record MemberCounts(
     int lateReplyCount,
     int slowCount) {
   public static final MemberCounts EMPTY = new MemberCounts(0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
+
+  public MemberCounts withChangedCount(int count) {
+    return new MemberCounts(
+        presentCount,
+        joinedCount,
+        activeCount,
+        optOutCount,
+        waitingCount,
+        updateCount,
+        returnedCount,
+        count,
+        lateReplyCount,
+        slowCount);
+  }
 }

@@ -2,6 +2,7 @@ package org.treeplan.protocol.root;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import org.treeplan.protocol.message.MemberCounts;
 
 /**
  * Estimates how many iterations fit before the final entry, from the median duration of the recent
@@ -19,6 +20,14 @@ final class IterationClock {
 
   private static final int WINDOW_PER_CLOSING_TIME = 20;
 
+  /** The last bound awaits slow homes, and may have to be repeated by another root. */
+  private static final long MAX_SLOW_CLOSING_MILLIS = 8_000;
+
+  private static final int WINDOW_PER_SLOW_CLOSING_TIME = 3;
+
+  /** Fewer slow homes seldom have a role, and a bound can do without their replies. */
+  private static final double MIN_SLOW_SHARE = 0.03;
+
   private static final int SAMPLE_COUNT = 15;
 
   /** The median of fewer durations can be that of a single stalled move. */
@@ -27,10 +36,29 @@ final class IterationClock {
   private final Deque<Long> moveMillis = new ArrayDeque<>();
   private final Deque<Long> awaitedMillis = new ArrayDeque<>();
   private final long minClosingMillis;
+  private final long maxSlowClosingMillis;
   private long millisUntilFinal;
+  private long slowClosingMillis;
 
   IterationClock(long windowMillis) {
     minClosingMillis = Math.min(MAX_CLOSING_MILLIS, windowMillis / WINDOW_PER_CLOSING_TIME);
+    maxSlowClosingMillis =
+        Math.min(MAX_SLOW_CLOSING_MILLIS, windowMillis / WINDOW_PER_SLOW_CLOSING_TIME);
+  }
+
+  void recordSlowHomes(MemberCounts counts) {
+    slowClosingMillis =
+        counts.slowCount() > MIN_SLOW_SHARE * counts.activeCount() ? maxSlowClosingMillis : 0;
+  }
+
+  /** Returns the time before the close that is kept for the last bound because homes are slow. */
+  long getSlowClosingMillis() {
+    return slowClosingMillis;
+  }
+
+  /** Returns false once an update would take the time of the last bound. */
+  boolean hasTimeForUpdate() {
+    return millisUntilFinal > slowClosingMillis;
   }
 
   /** {@code wasAwaited} says whether the move before this decision has awaited every home. */
@@ -50,13 +78,13 @@ final class IterationClock {
         (isAwaited ? awaitedMillis : moveMillis)
             .stream().mapToLong(Long::longValue).sorted().toArray();
     if (sorted.length < MIN_SAMPLE_COUNT) {
-      return Integer.MAX_VALUE;
+      return hasTimeForUpdate() ? Integer.MAX_VALUE : 0;
     }
     long medianMillis = Math.max(1, sorted[(sorted.length - 1) / 2]);
     long closingCount =
         Math.max(
             isAwaited ? CLOSING_AWAITED_COUNT : CLOSING_MOVE_COUNT,
-            minClosingMillis / medianMillis);
+            Math.max(minClosingMillis, slowClosingMillis) / medianMillis);
     return (int) ((double) millisUntilFinal / medianMillis) - (int) closingCount;
   }
 }

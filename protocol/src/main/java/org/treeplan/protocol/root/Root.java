@@ -196,6 +196,8 @@ public final class Root {
       Optional<Collector.Outcome> outcome,
       List<SealedContent.Proposal> approved) {
     SearchLoop loop = search.getLoop();
+    clock.recordSlowHomes(task.memberCounts());
+    updates.setBoundMillis(clock.getSlowClosingMillis());
     clock.recordDecision(
         task.millisUntilFinal(),
         state == State.SEARCHING || state == State.CERTIFYING,
@@ -209,6 +211,7 @@ public final class Root {
         RoleTask.Baseline baseline = condition.completeBaseline(task.baseline().orElseThrow());
         hasRounds = baseline.state() != RunState.JOINING;
         search = new Search(spec, baseline);
+        search.retainCommittedBound(task.memberCounts().changedCount());
         isGateClosed |=
             search.hasSearchRound()
                 || (baseline.state() == RunState.OPTIMIZING
@@ -262,7 +265,11 @@ public final class Root {
     }
     boolean isBlocked = isBlocked(memberCounts) || hasRestoredLimits();
     boolean isInterrupted = isUpdateRequired(task, false) && !updates.isBackingOff(task);
-    notice = search.proposeRound(task.millisUntilFinal(), isBlocked || isInterrupted, withheld);
+    // The last bound must be about the last round, so an update that has not fitted goes first.
+    boolean isClosing = !loop.isSearching() && !clock.hasTimeForUpdate();
+    notice =
+        search.proposeRound(
+            task.millisUntilFinal(), isBlocked || isInterrupted || isClosing, withheld);
     boolean isStopped = isBlocked || loop.isStopped();
     // An update voids the proofs, so it does not wait for them.
     boolean isOnlyProving = !loop.isSearching() && search.getRounds().isAtLastRound();
@@ -281,7 +288,8 @@ public final class Root {
     RoundSelector rounds = search.getRounds();
     boolean discardsSearch =
         !rounds.hasBest() && !(rounds.isAtLastRound() && search.hasSearchRound());
-    return updates.isRequired(task, search.getIterationCount(), isSearchStopped, discardsSearch);
+    return clock.hasTimeForUpdate()
+        && updates.isRequired(task, search.getIterationCount(), isSearchStopped, discardsSearch);
   }
 
   private State selectUpdateState() {

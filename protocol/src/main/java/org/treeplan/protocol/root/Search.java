@@ -107,6 +107,13 @@ final class Search {
     return hasSearchRound;
   }
 
+  /** Keeps the bound of the committed round, which {@code changeCount} changes have followed. */
+  void retainCommittedBound(int changeCount) {
+    if (hasSearchRound && !isInherited && changeCount < spec.roster().getAgentCount()) {
+      retainedBound = new RetainedBound(proposedBound, changeCount);
+    }
+  }
+
   RoundNotice proposeJoins(List<SealedContent.Proposal> joins, WithheldRounds withheld) {
     return withheld.addRound(
         WorkingTotals.createZero(spec)

@@ -36,6 +36,7 @@ final class UpdatePolicy {
   private final double significantCount;
   private final boolean finalizesWhenConverged;
   private final long closingMillis;
+  private long boundMillis;
   private long lastUpdateMillis;
   private int lastUpdateIteration;
   private long retryMillis = Long.MAX_VALUE;
@@ -93,7 +94,8 @@ final class UpdatePolicy {
     }
     long nowMillis = task.millisUntilFinal();
     boolean isLast =
-        nowMillis <= closingMillis / (discardsSearch ? 2 : 1) && closingMillis < lastUpdateMillis;
+        nowMillis <= boundMillis + closingMillis / (discardsSearch ? 2 : 1)
+            && boundMillis + closingMillis < lastUpdateMillis;
     boolean isSignificant =
         updateCount >= significantCount
             && (isSearchStopped
@@ -101,6 +103,11 @@ final class UpdatePolicy {
                     && iterationCount - lastUpdateIteration >= MIN_SEARCH_ITERATION_COUNT));
     boolean isSpaced = openedCount < PROMPT_UPDATE_COUNT || nowMillis <= lastUpdateMillis / 2;
     return isLast || isSignificant || (isSearchStopped && isSpaced);
+  }
+
+  /** Makes the last update earlier by the time that the last bound needs. */
+  void setBoundMillis(long millis) {
+    boundMillis = millis;
   }
 
   boolean isBackingOff(RoleTask.Decide task) {

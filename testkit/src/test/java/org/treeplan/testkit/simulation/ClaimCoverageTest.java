@@ -322,6 +322,47 @@ class ClaimCoverageTest {
     assertThat(date.getLatestRound().certificate()).isPresent();
   }
 
+  /**
+   * Each update waits for slow homes, which leaves little time for a bound. In seeds 30 and 38 the
+   * root is replaced after it.
+   */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 7, 30, 38})
+  void aShortRunWithChangingSlowHomesAndAStreamOfRevisionsHasABound(long seed) {
+    int homeCount = 300;
+    var date =
+        new SimulatedDate(
+            seed,
+            WorkloadRun.generateHomes(homeCount),
+            0,
+            new LinkModel(SECOND / 50, 100_000_000, 0));
+    date.startRun(PEAK, 22 + (int) (2 * seed % 26));
+    SplittableRandom random = new SplittableRandom(seed);
+    for (long nanos = 0; nanos < 50 * SECOND; nanos += SECOND / 20) {
+      date.simulation
+          .getEvents()
+          .schedule(
+              nanos,
+              () -> {
+                date.raisePlans(
+                    IntStream.of(random.nextInt(homeCount)),
+                    random.nextInt(-30, seed % 2 == 0 ? 30 : 300));
+                random
+                    .ints(2, 0, homeCount)
+                    .forEach(
+                        agent ->
+                            date.simulation
+                                .getAgentFaults()
+                                .delayAgent(
+                                    agent, random.nextLong(SECOND / 5, 5 * SECOND), SECOND));
+              });
+    }
+
+    date.waitUntil(date.cluster.getLatestRun()::isFinal);
+
+    assertThat(date.getLatestRound().certificate()).isPresent();
+  }
+
   private static SimulatedDate startRunWithRevisionsUntilClose(int revisingCount) {
     SimulatedDate date = new SimulatedDate(HOMES.subList(0, 200), 0);
     date.startRun(PEAK, 30);
