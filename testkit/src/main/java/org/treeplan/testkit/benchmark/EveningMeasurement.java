@@ -36,7 +36,7 @@ final class EveningMeasurement {
   private static final int FIRST_CAPPED_SLOT = 76;
   private static final int END_CAPPED_SLOT = 84;
   private static final double MARGIN_SHARE = 0.01;
-  private static final double MAX_REDUCTION_SHARE = 0.05;
+  private static final double MAX_REDUCTION_SHARE = 0.06;
   private static final long POLL_MILLIS = 100;
   private static final Duration TIMEOUT = Duration.ofMinutes(5);
 
@@ -90,12 +90,9 @@ final class EveningMeasurement {
       throw new IllegalStateException("a discarded run has changed the result or an instruction");
     }
     long marginWatts = (long) (MARGIN_SHARE * meanWatts);
-    long reductionWatts =
-        Math.min(
-            (long) (MAX_REDUCTION_SHARE * meanWatts),
-            Objects.requireNonNull(forecast.minReductionWatts()) / 2 - marginWatts);
+    long reductionWatts = findFeasibleWatts(forecast, meanWatts) - marginWatts;
     capWatts = Arrays.stream(resultWatts).map(watts -> watts - reductionWatts).toArray();
-    figures.put("deliverable_percent", 100.0 * forecast.minReductionWatts() / meanWatts);
+    figures.put("deliverable_percent", 100.0 * Objects.requireNonNull(forecast.meanReductionWatts()) / meanWatts);
     figures.put("reduction_percent", 100.0 * reductionWatts / meanWatts);
 
     Instant start = Instant.now();
@@ -119,6 +116,21 @@ final class EveningMeasurement {
     figures.put("cap_changed_homes", (double) countChanges(instructions, capped));
     figures.put(
         "cap_assessed_homes", (double) Objects.requireNonNull(run.assessment()).movedCount());
+  }
+
+  /** Returns a reduction that a dry run can exceed by half, as room for the later revisions. */
+  private long findFeasibleWatts(AssessmentView forecast, long meanWatts)
+      throws IOException, InterruptedException {
+    long watts =
+        Math.min(
+            (long) (MAX_REDUCTION_SHARE * meanWatts),
+            Objects.requireNonNull(forecast.meanReductionWatts()) / 2);
+    for (; watts >= MARGIN_SHARE * meanWatts; watts = watts * 2 / 3) {
+      if (executeDiscardedRun("feasible_dry_run_s", watts * 3 / 2, body -> body.dryRun = true).meetsLimits()) {
+        return watts;
+      }
+    }
+    throw new IllegalStateException("the homes cannot deliver the margin: " + forecast);
   }
 
   private AssessmentView executeDiscardedRun(

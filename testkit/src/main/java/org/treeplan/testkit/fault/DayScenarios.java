@@ -1,5 +1,7 @@
 package org.treeplan.testkit.fault;
 
+import java.util.Set;
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -60,21 +62,64 @@ record DayScenarios(FaultCluster cluster, FaultRun run, Random random) {
     for (var revision : revisions.entrySet()) {
       plans.sendPlans(revision.getKey(), revision.getValue(), 4 * LOCAL_HOUR);
     }
+    discardRuns();
 
     Path capFile =
-        writeFile("cap.csv", List.of("from,to,limit (W)", "19:00,21:00," + computeCapWatts()));
+        writeFile("cap.csv", List.of("from,to,limit (W)", "19:00,21:00," + computeCapWatts(run.fetchStatus().id())));
     run.finishRun(openRunByCli("--upper-limit=" + capFile));
     requireMetLimits();
 
     OpenRunBody body = new OpenRunBody();
-    body.upperLimitWatts =
-        LongStream.generate(() -> Objective.MAX_CURVE_VALUE)
+    body.onlyIfMet = true;
+ body.upperLimitWatts = LongStream.generate(() -> Objective.MAX_CURVE_VALUE)
             .limit(DatedPlans.DAY_SLOT_COUNT)
             .toArray();
-    Arrays.fill(body.upperLimitWatts, CAP_START_SLOT, CAP_END_SLOT, computeCapWatts());
+    Arrays.fill(body.upperLimitWatts, CAP_START_SLOT, CAP_END_SLOT, computeCapWatts(run.fetchStatus().id()));
     StandardFaults faults = openRunByHttp(body);
     restartProcesses(run.orderReplicas().subList(0, 1), () -> run.finishRun(faults));
     requireMetLimits();
+
+    run.attachRun(executeCommand("run --rolling"), Set.of());
+    run.waitForStatus("is final", RunView::isFinal);
+    requireMetLimits();
+  }
+
+  /** Kills the leader in a dry run, and the root's host in a run that cannot meet its cap. */
+  private void discardRuns() throws IOException, InterruptedException {
+    String resultId = run.fetchStatus().id();
+    List<Object> before = fetchResultAndInstructions();
+    for (boolean isDryRun : List.of(true, false)) {
+      OpenRunBody body = new OpenRunBody();
+      body.dryRun = isDryRun;
+      body.onlyIfMet = true;
+      body.reduce =
+          new OpenRunBody.Reduction(
+              computeCapWatts(resultId), LocalTime.of(19, 0), LocalTime.of(21, 0), null);
+      cluster.network().resetLinks(FaultRun.LINK_DELAY_MILLIS);
+      run.attachRun(sendRequest(body), Set.of());
+      run.waitForSearch();
+      restartProcesses(
+          isDryRun ? run.orderReplicas().subList(0, 1) : List.of(run.findRootHost()), () -> {});
+      run.waitForStatus("is discarded", RunView::isDiscarded);
+    }
+    run.attachRun(resultId, run.getOfflineAgentIdsByRun().getOrDefault(resultId, Set.of()));
+    if (!fetchResultAndInstructions().equals(before)) {
+      throw new IllegalStateException("a discarded run has changed the export or an instruction");
+    }
+  }
+
+  private List<Object> fetchResultAndInstructions() throws IOException, InterruptedException {
+    run.waitForInstructions();
+    List<Object> answers = new ArrayList<>(List.of(executeCommand("export --format json")));
+    for (String id : cluster.listAgentIds()) {
+      JsonNode instruction =
+          cluster
+              .local()
+              .getClient(cluster.local().getManifest().findHost(id))
+              .getJson("/v1/agents/" + id + "/instruction/" + run.getDate());
+      answers.add(List.of(instruction.path("run"), instruction.path("values")));
+    }
+    return answers;
   }
 
   /** Kills the leader after the horizon has changed. */
@@ -145,20 +190,22 @@ record DayScenarios(FaultCluster cluster, FaultRun run, Random random) {
 
   private StandardFaults openRunByHttp(OpenRunBody body) throws IOException, InterruptedException {
     StandardFaults faults = startFaults();
-    body.date = run.getDate();
-    body.cutoff = OffsetDateTime.now(ZoneOffset.UTC).plusMinutes(3);
-    body.finalize = OpenRunBody.Finalization.CONVERGED;
-    run.attachRun(
-        new RunClient(cluster.local().getLedgerClient()).openRun(body),
-        faults.getOfflineAgentIds());
+    run.attachRun(sendRequest(body), faults.getOfflineAgentIds());
     return faults;
   }
 
+  private String sendRequest(OpenRunBody body) throws IOException, InterruptedException {
+    body.date = run.getDate();
+    body.cutoff = OffsetDateTime.now(ZoneOffset.UTC).plusMinutes(3);
+    body.finalize = OpenRunBody.Finalization.CONVERGED;
+    return new RunClient(cluster.local().getLedgerClient()).openRun(body);
+  }
+
   /** Returns 97% of the highest slot from 19:00 to 21:00. */
-  private long computeCapWatts() throws IOException, InterruptedException {
+  private long computeCapWatts(String runId) throws IOException, InterruptedException {
     long[] watts =
         new RunClient(cluster.local().getLedgerClient())
-            .getLatestRound(run.fetchStatus().id())
+            .getLatestRound(runId)
             .totalWatts();
     return Arrays.stream(watts, CAP_START_SLOT, CAP_END_SLOT).max().orElseThrow() * 97 / 100;
   }

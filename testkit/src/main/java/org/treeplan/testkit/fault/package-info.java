@@ -25,8 +25,9 @@
  *   <li>{@code WAITING_DISK}: A host loses its disk while 20 of its agents wait, and again after
  *       the final entry. The backups must give the same selections.
  *   <li>{@code AMENDMENT}: After 16:00 local time, a first run and two caps, each under the
- *       standard faults: one by CLI after some homes revise the rest of their day, and one by HTTP
- *       while the leader is killed.
+ *       standard faults: one by CLI after some homes revise the rest of their day, and one by HTTP,
+ *       only if it is met, while the leader is killed. Before them, a dry run and an infeasible cap
+ *       lose their leader and their root, and must change nothing. A rolling amendment ends it.
  *   <li>{@code LOOKAHEAD}: Half of the plans go past midnight. Standard faults, and the leader is
  *       killed after the horizon changes.
  *   <li>{@code DAILY_INPUTS}: An open run gets prices by CLI and a limit by HTTP, and all replicas

@@ -28,6 +28,8 @@ public final class Verdict {
      * agents.
      */
     AMENDMENT,
+    /** A dry or discarded run has no round, and a conditional result meets its limits. */
+    CONDITION,
     /** The runs of a date use the inputs that were acknowledged for it. */
     DAILY_INPUTS,
     LINEARIZABILITY,

@@ -44,6 +44,9 @@ class HistoryCheckerTest {
   private SelectionReducer reducer;
   private int nowSeconds;
 
+  private String state = "optimizing";
+  private List<Long> upperLimitWatts = List.of();
+
   @BeforeEach
   void recordValidHistory() throws IOException {
     Files.writeString(directory.resolve("agent_a.plans"), "0:3,0\n1:0,3\n");
@@ -347,6 +350,22 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void detectsARoundOfADiscardedRun() {
+    state = "discarded";
+    readRun(0, null);
+    assertThat(checkHistory(Set.of())).contains(Property.CONDITION);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1000000, false", "1, true"})
+  void detectsAConditionalRoundAboveItsLimit(long limitWatts, boolean expected) {
+    upperLimitWatts = List.of(limitWatts, limitWatts);
+    readRun(0, null);
+    
+    assertThat(checkHistory(Set.of()).contains(Property.CONDITION)).isEqualTo(expected);
+  }
+
+  @Test
   void detectsARunThatIgnoresItsInputs() {
     var inputs = new Operation.Inputs("2030-01-01", List.of(1.0, 2.0), List.of());
     addOperation(
@@ -487,9 +506,7 @@ class HistoryCheckerTest {
             ZoneId.of("UTC"),
             43_200,
             2,
-            new Operation.Settings(minMovers),
-            List.of(),
-            List.of());
+            new Operation.Settings(minMovers), List.of(), upperLimitWatts, state, false, !upperLimitWatts.isEmpty());
     reducer.recordRun(run);
     return run;
   }

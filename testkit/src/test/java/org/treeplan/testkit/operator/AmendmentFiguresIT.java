@@ -1,5 +1,6 @@
 package org.treeplan.testkit.operator;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.microsoft.playwright.assertions.PlaywrightAssertions;
@@ -83,7 +84,8 @@ class AmendmentFiguresIT {
       browser.page.click("#current-runs a[href='#" + nextRun + "']");
       browser.assertText("#state", "joining");
       verifyMissedDaysFilter();
-      verifyInfeasibleCap(cluster, writeCap(base, 1));
+      verifyDiscardedRuns(cluster);
+ verifyInfeasibleCap(cluster, writeCap(base, 1));
       assertThat(browser.scriptErrors).isEmpty();
     }
   }
@@ -108,6 +110,26 @@ class AmendmentFiguresIT {
                 .map(round -> Arrays.toString(round.totalWatts()))
                 .toList());
     browser.saveScreenshot("amendment");
+  }
+
+  private void verifyDiscardedRuns(OperatorCluster cluster) throws Exception {
+    String export = cluster.readOutput("export --format json --date " + today);
+    String command = "run --reduce 9.5MW --from 19:00 --to 21:00 --date " + today;
+
+    var dryRun = cluster.runCommand(command + " --dry-run");
+    var rejected = cluster.runCommand(command + " --only-if-met");
+
+    assertThat(dryRun.output())
+        .contains("discarded", "operator, as a dry run", "9,500,000 W less", "Infeasible")
+        .containsPattern("at least [\\d,]*0 W in every slot");
+    assertThat(rejected.output()).contains("did not meet its limits, and has changed nothing");
+    assertThat(List.of(dryRun.exitStatus(), rejected.exitStatus())).containsOnly(3);
+    assertThat(cluster.readOutput("export --format json --date " + today)).isEqualTo(export);
+    browser.page.click("#runs a[href='#" + today + "-3']");
+    browser.assertText("#state", "dry run discarded");
+    browser.assertText("#run-notes", "Asked for 9.5 MW less from 19:00 to 21:00.");
+    browser.assertText("#tiles", "(infeasible)");
+    browser.saveScreenshot("dry-run");
   }
 
   private void verifyInfeasibleCap(OperatorCluster cluster, Path cap) throws Exception {
