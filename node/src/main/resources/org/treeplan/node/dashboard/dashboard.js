@@ -85,11 +85,11 @@ function createLiveDisplay(run, references) {
   const subtitle = [
     `Run ${run.id}`,
     run.amends && `amendment of ${run.amends}`,
-    run.opened_by && `opened by ${run.opened_by}`,
     run.frozen_slot_count > 0 && `frozen until ${formatSlot(run.frozen_slot_count)}`,
     run.gate_closure && run.gate_closure !== run.start_at && `gate closure ${formatClockTime(Date.parse(run.gate_closure), run.time_zone)}`,
     `minimizes ${run.cost}`,
     run.time_zone,
+    run.opened_by && `opened by ${run.opened_by}`,
   ];
   return {
     ...references,

@@ -27,11 +27,10 @@ record ConditionChecker(Simulation simulation, RoundChecker rounds) implements O
           response.result() instanceof RoleResult.RevealedRound
               || (response.result() instanceof RoleResult.Decision decision
                   && decision.round().flatMap(RoundNotice::certificate).isPresent());
-      RunTruth run = rounds.getRun(response.run());
       require(
-          !(revealsFigure && run.getRequest().terms().isDryRun()),
+          !(revealsFigure && rounds.getRun(response.run()).getRequest().terms().isDryRun()),
           Invariant.PRIVATE,
-          () -> "the root of dry run " + run.getId() + " reveals a total or a bound");
+          () -> "the root of dry run " + response.run() + " reveals a total or a bound");
     }
   }
 
