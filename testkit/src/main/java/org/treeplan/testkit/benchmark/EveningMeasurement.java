@@ -23,18 +23,18 @@ import org.treeplan.testkit.fleet.FleetCluster;
 import org.treeplan.testkit.fleet.HomeActivity;
 
 /**
- * Plays the evening of a date that has a result. At 17:00 the operator asks for too much, first in
+ * Plays the evening of a date that has a result. At 18:00 the operator asks for too much, first in
  * a dry run and then with {@code only_if_met}; both must leave every instruction as it is. It then
- * caps 19:00 to 21:00 with a margin, and a rolling amendment follows each quarter hour's revisions.
+ * caps 20:00 to 22:00 with a margin, and a rolling amendment follows each quarter hour's revisions.
  *
  * <p>The quarter hours follow each other at once. A run's cutoff is the played time, which freezes
  * the slots before it, and the run ends at convergence.
  */
 final class EveningMeasurement {
   private static final int SLOT_MINUTES = 15;
-  private static final int REQUEST_SLOT = 68;
-  private static final int FIRST_CAPPED_SLOT = 76;
-  private static final int END_CAPPED_SLOT = 84;
+  private static final int REQUEST_SLOT = 72;
+  private static final int FIRST_CAPPED_SLOT = 80;
+  private static final int END_CAPPED_SLOT = 88;
   private static final double MARGIN_SHARE = 0.01;
   private static final double MAX_REDUCTION_SHARE = 0.06;
   private static final long POLL_MILLIS = 100;
@@ -92,7 +92,9 @@ final class EveningMeasurement {
     long marginWatts = (long) (MARGIN_SHARE * meanWatts);
     long reductionWatts = findFeasibleWatts(forecast, meanWatts) - marginWatts;
     capWatts = Arrays.stream(resultWatts).map(watts -> watts - reductionWatts).toArray();
-    figures.put("deliverable_percent", 100.0 * Objects.requireNonNull(forecast.meanReductionWatts()) / meanWatts);
+    figures.put(
+        "deliverable_percent",
+        100.0 * Objects.requireNonNull(forecast.meanReductionWatts()) / meanWatts);
     figures.put("reduction_percent", 100.0 * reductionWatts / meanWatts);
 
     Instant start = Instant.now();
@@ -126,7 +128,8 @@ final class EveningMeasurement {
             (long) (MAX_REDUCTION_SHARE * meanWatts),
             Objects.requireNonNull(forecast.meanReductionWatts()) / 2);
     for (; watts >= MARGIN_SHARE * meanWatts; watts = watts * 2 / 3) {
-      if (executeDiscardedRun("feasible_dry_run_s", watts * 3 / 2, body -> body.dryRun = true).meetsLimits()) {
+      if (executeDiscardedRun("feasible_dry_run_s", watts * 3 / 2, body -> body.dryRun = true)
+          .meetsLimits()) {
         return watts;
       }
     }

@@ -1,6 +1,5 @@
 package org.treeplan.testkit.fault;
 
-import java.util.Set;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -18,6 +17,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.treeplan.cli.Main;
@@ -65,16 +65,23 @@ record DayScenarios(FaultCluster cluster, FaultRun run, Random random) {
     discardRuns();
 
     Path capFile =
-        writeFile("cap.csv", List.of("from,to,limit (W)", "19:00,21:00," + computeCapWatts(run.fetchStatus().id())));
+        writeFile(
+            "cap.csv",
+            List.of("from,to,limit (W)", "19:00,21:00," + computeCapWatts(run.fetchStatus().id())));
     run.finishRun(openRunByCli("--upper-limit=" + capFile));
     requireMetLimits();
 
     OpenRunBody body = new OpenRunBody();
     body.onlyIfMet = true;
- body.upperLimitWatts = LongStream.generate(() -> Objective.MAX_CURVE_VALUE)
+    body.upperLimitWatts =
+        LongStream.generate(() -> Objective.MAX_CURVE_VALUE)
             .limit(DatedPlans.DAY_SLOT_COUNT)
             .toArray();
-    Arrays.fill(body.upperLimitWatts, CAP_START_SLOT, CAP_END_SLOT, computeCapWatts(run.fetchStatus().id()));
+    Arrays.fill(
+        body.upperLimitWatts,
+        CAP_START_SLOT,
+        CAP_END_SLOT,
+        computeCapWatts(run.fetchStatus().id()));
     StandardFaults faults = openRunByHttp(body);
     restartProcesses(run.orderReplicas().subList(0, 1), () -> run.finishRun(faults));
     requireMetLimits();
@@ -204,9 +211,7 @@ record DayScenarios(FaultCluster cluster, FaultRun run, Random random) {
   /** Returns 97% of the highest slot from 19:00 to 21:00. */
   private long computeCapWatts(String runId) throws IOException, InterruptedException {
     long[] watts =
-        new RunClient(cluster.local().getLedgerClient())
-            .getLatestRound(runId)
-            .totalWatts();
+        new RunClient(cluster.local().getLedgerClient()).getLatestRound(runId).totalWatts();
     return Arrays.stream(watts, CAP_START_SLOT, CAP_END_SLOT).max().orElseThrow() * 97 / 100;
   }
 

@@ -48,8 +48,9 @@ public final class HistoryChecker {
               .filter(read -> !UNORDERED_KINDS.contains(read.call().kind()))
               .filter(read -> read.call().kind() == Kind.RUNS || read.call().run().equals(run.id()))
               .toList();
-      new OrderChecker(run, verdict).checkReads(reads, run.isDiscarded() || exemptions.lateRunIds().contains(run.id()));
- new ConditionChecker(run, verdict).checkReads(reads);
+      new OrderChecker(run, verdict)
+          .checkReads(reads, run.isDiscarded() || exemptions.lateRunIds().contains(run.id()));
+      new ConditionChecker(run, verdict).checkReads(reads);
       readsByRun.put(run.id(), reads);
       CostModel costs =
           new CostModel(run, checkInputs(run, operations, verdict), NodeChecker.hasNodes(reads));

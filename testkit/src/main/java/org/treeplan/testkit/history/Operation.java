@@ -98,12 +98,15 @@ record Operation(Call call, Instant invokedAt, Instant returnedAt, int status, B
       int slotCount,
       Settings settings,
       List<@Nullable Long> lowerLimitWatts,
-      List<@Nullable Long> upperLimitWatts, String state, boolean dryRun, boolean onlyIfMet) {
- boolean isDiscarded() {
-   return "discarded".equals(state);
- }
+      List<@Nullable Long> upperLimitWatts,
+      String state,
+      boolean dryRun,
+      boolean onlyIfMet) {
+    boolean isDiscarded() {
+      return "discarded".equals(state);
+    }
 
- ZonedDateTime getSlotStart(int slot) {
+    ZonedDateTime getSlotStart(int slot) {
       return LocalDate.parse(date).atStartOfDay(timeZone).plusSeconds((long) slot * slotSeconds);
     }
 

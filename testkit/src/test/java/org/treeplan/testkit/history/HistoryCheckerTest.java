@@ -361,7 +361,7 @@ class HistoryCheckerTest {
   void detectsAConditionalRoundAboveItsLimit(long limitWatts, boolean expected) {
     upperLimitWatts = List.of(limitWatts, limitWatts);
     readRun(0, null);
-    
+
     assertThat(checkHistory(Set.of()).contains(Property.CONDITION)).isEqualTo(expected);
   }
 
@@ -506,7 +506,12 @@ class HistoryCheckerTest {
             ZoneId.of("UTC"),
             43_200,
             2,
-            new Operation.Settings(minMovers), List.of(), upperLimitWatts, state, false, !upperLimitWatts.isEmpty());
+            new Operation.Settings(minMovers),
+            List.of(),
+            upperLimitWatts,
+            state,
+            false,
+            !upperLimitWatts.isEmpty());
     reducer.recordRun(run);
     return run;
   }

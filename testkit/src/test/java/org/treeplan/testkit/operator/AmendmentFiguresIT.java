@@ -1,6 +1,5 @@
 package org.treeplan.testkit.operator;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.microsoft.playwright.assertions.PlaywrightAssertions;
@@ -11,6 +10,7 @@ import java.time.LocalTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -85,7 +85,7 @@ class AmendmentFiguresIT {
       browser.assertText("#state", "joining");
       verifyMissedDaysFilter();
       verifyDiscardedRuns(cluster);
- verifyInfeasibleCap(cluster, writeCap(base, 1));
+      verifyInfeasibleCap(cluster, writeCap(base, 1));
       assertThat(browser.scriptErrors).isEmpty();
     }
   }
