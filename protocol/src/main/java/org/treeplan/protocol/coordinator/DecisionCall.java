@@ -47,7 +47,8 @@ final class DecisionCall {
     }
     sendTask(
         task,
-        run.lease.getDecisionTerm(hasRounds && task.sums().isPresent(), uncommittedNanos),
+        run.lease.getDecisionTerm(
+            hasRounds && task.sums().isPresent(), uncommittedNanos, run.zones.getZoneCount()),
         result -> {
           scheduler.cancel();
           onResult.accept(result);
@@ -56,7 +57,7 @@ final class DecisionCall {
 
   /** The answer may wait for a decision, so it gets the relaxed term. */
   void startRelaxed(RoleTask task, Consumer<RoleResult> onResult) {
-    sendTask(task, run.lease.getDecisionTerm(false, 0), onResult);
+    sendTask(task, run.lease.getDecisionTerm(false, 0, run.zones.getZoneCount()), onResult);
   }
 
   private void sendTask(RoleTask task, RootLease.Term term, Consumer<RoleResult> onResult) {

@@ -102,7 +102,7 @@ final class RootElection {
     long id = run.allocateRequestId();
     invitedByRequestId.put(id, agent);
     invitations.schedule(
-        run.lease.getDecisionTerm(false, 0).getNanos(), () -> invitedByRequestId.remove(id));
+        run.lease.getDecisionTerm(false, 0, 1).getNanos(), () -> invitedByRequestId.remove(id));
     run.sendRequest(
         new Call.RoleRequest(
             run.spec.key(), id, agent, Optional.empty(), 0, new RoleTask.Invite()));

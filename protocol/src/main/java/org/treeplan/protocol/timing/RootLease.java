@@ -11,6 +11,9 @@ public final class RootLease {
   /** A root with a long uncommitted search is awaited for this share of it. */
   private static final double LONG_SEARCH_SHARE = 0.25;
 
+  /** A decision about 2,000 zones takes a server's core up to 3 s before its code is compiled. */
+  private static final long NANOS_PER_ZONE = 4_000_000;
+
   /** The time for one answer. */
   public record Term(AdaptiveTimeout timeout, long extraNanos) {
     public long getNanos() {
@@ -27,8 +30,10 @@ public final class RootLease {
   private final AdaptiveTimeout idleTimeout = new AdaptiveTimeout();
   private final AdaptiveTimeout probeTimeout = new AdaptiveTimeout();
 
-  public Term getDecisionTerm(boolean isSearching, long uncommittedNanos) {
-    return createTerm(isSearching ? searchTimeout : idleTimeout, isSearching, uncommittedNanos);
+  public Term getDecisionTerm(boolean isSearching, long uncommittedNanos, int zoneCount) {
+    Term term =
+        createTerm(isSearching ? searchTimeout : idleTimeout, isSearching, uncommittedNanos);
+    return new Term(term.timeout(), Math.max(term.extraNanos(), NANOS_PER_ZONE * zoneCount));
   }
 
   public Term getProbeTerm(boolean isSearching, long uncommittedNanos) {

@@ -11,8 +11,14 @@ public final class CohortTree {
   private final int[] heights;
   private final int[] depths;
   private final int fanout;
+  private final int poolsPerNode;
 
   public CohortTree(int cohortCount, int fanout) {
+    this(cohortCount, fanout, fanout);
+  }
+
+  CohortTree(int cohortCount, int fanout, int poolsPerNode) {
+    this.poolsPerNode = poolsPerNode;
     parents = new int[cohortCount];
     subtreeSizes = new int[cohortCount];
     heights = new int[cohortCount];
@@ -68,7 +74,8 @@ public final class CohortTree {
 
   /**
    * Returns the node that opens each of {@code poolCount} pools. Each level costs a round trip, so
-   * they are spread evenly over the highest one whose nodes get at most {@code fanout} pools each.
+   * they are spread evenly over the highest one whose nodes get at most {@code poolsPerNode} pools
+   * each.
    */
   public int[] assignPools(int poolCount) {
     return assignPools(poolCount, new int[] {0});
@@ -77,7 +84,7 @@ public final class CohortTree {
   /** Like {@link #assignPools(int)}, but from the level {@code highestNodes} downwards. */
   public int[] assignPools(int poolCount, int[] highestNodes) {
     int[] nodes = highestNodes;
-    while ((long) nodes.length * fanout < poolCount) {
+    while ((long) nodes.length * poolsPerNode < poolCount) {
       int[] children = Arrays.stream(nodes).flatMap(node -> getChildren(node).stream()).toArray();
       if (children.length <= nodes.length) {
         break;

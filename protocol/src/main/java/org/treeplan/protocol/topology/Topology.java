@@ -22,6 +22,9 @@ public final class Topology {
    */
   private static final int TARGET_COHORT_COUNT = 512;
 
+  /** Spares 400 zones a level of 144 collectors, and 2,000 one of 1,728. */
+  private static final int SMALL_POOLS_PER_COLLECTOR = 36;
+
   private final ZoneIndex zones;
   private final ZoneCohorts cohorts;
   private final CohortTree tree;
@@ -35,7 +38,15 @@ public final class Topology {
     seed = SplitMix.mix(placement.seed(), layout);
     this.zones = zones;
     cohorts = new ZoneCohorts(zones, settings);
-    tree = new CohortTree(cohorts.countAll(), settings.fanout());
+    int fanout = settings.fanout();
+    // No collector can merge the pools of different zones, so a further level only forwards them.
+    boolean hasManyZones =
+        zones.getZoneCount() > SMALL_POOLS_PER_COLLECTOR && zones.hasSmallZones();
+    tree =
+        new CohortTree(
+            cohorts.countAll(),
+            fanout,
+            hasManyZones ? Math.max(fanout, SMALL_POOLS_PER_COLLECTOR) : fanout);
 
     roles =
         new RoleDraw(placement.roster(), placement.firstHostRank(), placement.hostCount(), seed);

@@ -3,6 +3,7 @@ package org.treeplan.protocol.timing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -22,5 +23,16 @@ class RootLeaseTest {
         new RootLease().getProbeTerm(true, TimeUnit.SECONDS.toNanos(searchSeconds));
 
     assertThat(term.extraNanos()).isEqualTo(TimeUnit.SECONDS.toNanos(expectedSeconds));
+  }
+
+  @Test
+  void decisionAboutManyZonesMayTakeLongerThanAProbe() {
+    RootLease lease = new RootLease();
+
+    assertThat(
+            lease.getDecisionTerm(true, 0, 2000).getNanos()
+                - lease.getDecisionTerm(true, 0, 1).getNanos())
+        .isGreaterThan(TimeUnit.SECONDS.toNanos(7));
+    assertThat(lease.getProbeTerm(true, 0).extraNanos()).isZero();
   }
 }

@@ -82,6 +82,22 @@ class TopologyTest {
         .allMatch(node -> Arrays.stream(nodes).filter(node::equals).count() <= 12);
   }
 
+  @Test
+  void smallZonesHaveOneCohortEachAndOneLevelOfCollectors() {
+    RosterPolicy policy =
+        new RosterPolicy(createRoster(0, 1, 40_000), TreeSettings.create(12, 512, 32, 1));
+    int[] minMovers = IntStream.generate(() -> 5).limit(400).toArray();
+    var zones = new ZoneIndex(40_000, minMovers.length, minMovers, agent -> agent / 100);
+
+    Topology topology = new Topology(policy.createRoleDraw(1), zones, policy.settings(), 0);
+
+    CohortTree tree = topology.getTree();
+    assertThat(tree.getCohortCount()).isEqualTo(400);
+    assertThat(Arrays.stream(tree.assignPools(400)).map(tree::getDepth)).containsOnly(1);
+    assertThat(topology.streamCandidates(Role.HOLDER, 0).map(zones::getZone).distinct().count())
+        .isGreaterThan(20);
+  }
+
   @Property(seed = "2", tries = 50)
   void drawsDistinctEnrolledHomesForEveryRole(
       @ForAll @IntRange(min = 64, max = 300) int enrolledCount, @ForAll long seed) {
