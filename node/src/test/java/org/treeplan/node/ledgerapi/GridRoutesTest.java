@@ -284,6 +284,24 @@ class GridRoutesTest {
   }
 
   @Test
+  void givesTheDeliveryOfANodeToThoseWhoMayReadItsTotal() {
+    runWithSmallZones();
+    String path = "/v1/delivery?from=2027-01-12&to=2027-01-12&node=";
+
+    JsonNode small = readSuccess(replica.sendRequest("GET", path + "small", "")).at("/days/0");
+
+    JsonNode total =
+        readSuccess(replica.sendRequest("GET", RUN_PATH + "/rounds/latest", ""))
+            .at("/nodes/2/total_watts");
+    assertThat(small.findValues("planned_watts")).containsExactlyElementsOf(total);
+    assertThat(small.get("home_count").asInt()).isEqualTo(20);
+    assertThat(replica.getJson(path + "north").get("days")).hasSize(1);
+    for (String nodeId : List.of("small", "feeder", "unknown")) {
+      assertThat(replica.getJson(path + nodeId).get("days")).isEmpty();
+    }
+  }
+
+  @Test
   void refusesFewerThanFiveNodeMovers() {
     assertProblem(
         replica.sendRequest("PUT", PATH, "{'nodes': [], 'min_node_movers': 4}"),
