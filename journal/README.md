@@ -49,6 +49,7 @@ This index has the key decisions. Most other entries record single fixes.
 | Candidates from described devices, and their events | [1621](1621-device-candidates.md), [1622](1622-device-plans.md), [1650](1650-mqtt-commands.md), [1701](1701-generated-candidates-against-a-central-schedule.md) |
 | Enrollment, identity and the first sign-in | [0026](0026-certificates.md), [0031](0031-enrollment.md), [0345](0345-first-sign-in.md) |
 | One reader of time series, with parameters for ambiguous files | [0120](0120-one-time-series-reader.md), [1320](1320-parameters-for-ambiguous-files.md) |
+| **Metered delivery as a run of updates**, and readings on the host | [1860](1860-delivery-runs.md), [1861](1861-readings-on-the-host.md) |
 | The page and MQTT | [0236](0236-household-page.md), [0237](0237-mqtt.md) |
 
 ## Scale

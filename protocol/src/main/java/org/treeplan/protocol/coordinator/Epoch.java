@@ -317,11 +317,7 @@ final class Epoch {
 
   /** Asks the members whose status the last round may have changed, for the final attendance. */
   private void closeRun() {
-    // No home follows a delivery run, so its statuses are not worth a wait for silent homes.
-    long waitNanos =
-        run.spec.request().isDelivery()
-            ? 0
-            : TimeUnit.MILLISECONDS.toNanos(Math.max(1, run.getMillisUntilClose())) / 4;
+    long waitNanos = TimeUnit.MILLISECONDS.toNanos(Math.max(1, run.getMillisUntilClose())) / 4;
     startIteration(
         new Order(
             IterationKind.ROLL_CALL,
