@@ -66,6 +66,8 @@ public record ReadingsParser(DeliveryDay day, long maxWatts) {
   }
 
   /**
+   * Parses one table, whose rows may extend beyond the day.
+   *
    * @param columnName selects one of several columns
    * @param hasStepValues whether the sender states that the values are no cumulative register
    */
