@@ -1,5 +1,7 @@
 package org.treeplan.testkit.simulation.check;
 
+import java.util.Set;
+import java.util.HashSet;
 import static org.treeplan.testkit.simulation.Violation.require;
 
 import java.util.List;
@@ -18,7 +20,15 @@ import org.treeplan.testkit.simulation.Violation.Invariant;
  * Checks that a conditional run shows the operator only totals that satisfy its condition, and that
  * no host keeps a round of one that is cancelled.
  */
-record ConditionChecker(Simulation simulation, RoundChecker rounds) implements Observer {
+final class ConditionChecker implements Observer {
+  private final Simulation simulation;
+  private final RoundChecker rounds;
+  private final Set<Long> dryRunKeys = new HashSet<>();
+
+  ConditionChecker(Simulation simulation, RoundChecker rounds) {
+    this.simulation = simulation;
+    this.rounds = rounds;
+  }
   @Override
   public void onSend(int from, int to, Message message, byte[] bytes) {
     if (message instanceof Message.Forwarded forwarded
@@ -28,7 +38,7 @@ record ConditionChecker(Simulation simulation, RoundChecker rounds) implements O
               || (response.result() instanceof RoleResult.Decision decision
                   && decision.round().flatMap(RoundNotice::certificate).isPresent());
       require(
-          !(revealsFigure && rounds.getRun(response.run()).getRequest().terms().isDryRun()),
+          !(revealsFigure && dryRunKeys.contains(response.run())),
           Invariant.PRIVATE,
           () -> "the root of dry run " + response.run() + " reveals a total or a bound");
     }
@@ -37,6 +47,9 @@ record ConditionChecker(Simulation simulation, RoundChecker rounds) implements O
   /** Requires that {@link RoundChecker} has seen {@code command}. */
   @Override
   public void onCommit(Command command, Reply reply, byte[] entry) {
+    simulation.getLog().getCommittedState().listUnfinishedSpecs().stream()
+        .filter(spec -> spec.request().terms().isDryRun())
+        .forEach(spec -> dryRunKeys.add(spec.key()));
     if (!(command instanceof Command.RecordTokens record && reply instanceof Reply.Done)) {
       return;
     }
