@@ -16,6 +16,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.treeplan.node.devices.Dispatch;
 import org.treeplan.node.http.Json;
+import org.treeplan.protocol.run.RunTerms;
 
 /** The host plans described devices by itself, and revises the plans after an event. */
 class DevicesTest extends HomeRoutesFixture {
@@ -385,6 +386,19 @@ class DevicesTest extends HomeRoutesFixture {
     sendRequest("DELETE", "devices/car", "");
     assertThat(sumKwh(12, 36)).isZero();
 
+    ledger.openRun();
+    assertThat(listDispatches(7)).containsExactly(createDispatch(20, 21, CAR_WATTS));
+  }
+
+  @Test
+  void aConditionalRunLeavesReservedPlansReserved() throws IOException {
+    selectNight();
+    submitPlans(200, TODAY, "?next_run=true", planCharge(TODAY, 11, "P_deferrable7", 20));
+
+    ledger.discardRun(RunTerms.Condition.NEVER);
+    ledger.discardRun(RunTerms.Condition.LIMITS_MET);
+
+    assertThat(listDispatches(7)).isEmpty();
     ledger.openRun();
     assertThat(listDispatches(7)).containsExactly(createDispatch(20, 21, CAR_WATTS));
   }

@@ -29,6 +29,7 @@ import org.treeplan.protocol.member.TestTokens;
 import org.treeplan.protocol.member.TokenResolver;
 import org.treeplan.protocol.run.Amendment;
 import org.treeplan.protocol.run.RunRequest;
+import org.treeplan.protocol.run.RunTerms;
 import org.treeplan.protocol.run.TreeSettings;
 import org.treeplan.protocol.token.Token;
 import org.treeplan.protocol.token.TokenTable;
@@ -120,6 +121,12 @@ final class TestRounds {
     runs.push(run);
     home.homePlans.prepareRun(run.request, run.openedAtMillis, Runnable::run).join();
     return this;
+  }
+
+  /** Prepares the host for a run that ends without a round. */
+  void discardRun(RunTerms.Condition condition) {
+    RunRequest request = runs.element().request.withTerms(RunTerms.create(condition, "test"));
+    home.homePlans.prepareRun(request, home.host.openedAtMillis + 1, Runnable::run).join();
   }
 
   TestRounds openRun() {

@@ -11,6 +11,7 @@ import java.util.function.IntToDoubleFunction;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.treeplan.core.cost.Cost;
+import org.treeplan.core.cost.Limits;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.optimize.RecommendationChooser;
 import org.treeplan.core.plan.Aggregate;
@@ -28,6 +29,9 @@ public final class FollowRule {
 
   /** Prices whose deviations from their mean have a smaller norm are flat. The largest is 1. */
   private static final double MIN_PRICE_NORM = 1e-6;
+
+  /** A waiting home assumes that this share of the homes answers a price as it does. */
+  private static final double HERD_SHARE = 0.05;
 
   private final RunSlots slots;
   private final Candidates candidates;
@@ -177,6 +181,10 @@ public final class FollowRule {
         streamAcceptedIndexes()
             .filter(
                 index ->
+                    keepsLimits(
+                        total.get(), spliced.getWatts(nearestIndex), spliced.getWatts(index)))
+            .filter(
+                index ->
                     computeCost(total.get(), counted, spliced.getWatts(index)).compareTo(maxCost)
                         <= 0),
         index ->
@@ -184,6 +192,31 @@ public final class FollowRule {
                 + IntStream.range(0, prices.length)
                     .mapToDouble(slot -> prices[slot] * spliced.getWatts(index)[slot])
                     .sum());
+  }
+
+  /**
+   * Returns whether many homes could go from {@code nearestWatts} to {@code watts}. A cap lowers
+   * the total of its slots and so their prices, which would otherwise draw the waiting homes into
+   * them.
+   */
+  private boolean keepsLimits(RoundTotal total, int[] nearestWatts, int[] watts) {
+    Limits limits = total.objective().limits();
+    long herdCount = 1 + (long) (HERD_SHARE * total.objective().weights().agentCount());
+    for (int slot = 0; slot < watts.length; slot++) {
+      long rise = (long) watts[slot] - nearestWatts[slot];
+      long herdWatts = total.watts()[slot] + herdCount * rise;
+      if ((rise > 0 && (herdWatts > limits.getUpperWatts(slot) || hasNodeCap(slot)))
+          || (rise < 0 && herdWatts < limits.getLowerWatts(slot))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** A home knows neither its node nor that node's total. */
+  private boolean hasNodeCap(int slot) {
+    return slots.getRequest().terms().nodeCaps().stream()
+        .anyMatch(cap -> slot >= cap.firstSlot() && slot < cap.getEndSlot());
   }
 
   /** Returns the offered candidates whose local cost the household accepts, the start first. */

@@ -8,6 +8,7 @@ import static org.treeplan.protocol.member.TestPlans.createPlans;
 import static org.treeplan.protocol.member.TestPlans.createRequest;
 import static org.treeplan.protocol.member.TestPlans.createWatts;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
@@ -15,8 +16,11 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.treeplan.core.cost.Limits;
 import org.treeplan.core.cost.Objective;
+import org.treeplan.core.cost.Weights;
 import org.treeplan.core.plan.Freeze;
 import org.treeplan.core.plan.PlanSet;
+import org.treeplan.protocol.run.NodeCap;
+import org.treeplan.protocol.run.RunTerms;
 
 class FollowRuleTest {
   private static final RunSlots SLOTS = new RunSlots(createRequest(32));
@@ -60,6 +64,33 @@ class FollowRuleTest {
         createPrices(slot -> slot == 13 ? 9 : 30).withLimits(new Limits(new long[0], upperWatts));
 
     assertThat(chooseIndex(REVISED, COUNTED, createTotal(capped))).isOne();
+  }
+
+  @Test
+  void avoidsALimitThatManyEqualHomesWouldBreak() {
+    long[] upperWatts = LongStream.range(0, DAY).map(slot -> 20_000).toArray();
+    Objective capped =
+        createPrices(slot -> slot == 13 ? 9 : 30).withLimits(new Limits(new long[0], upperWatts));
+
+    assertThat(chooseIndex(REVISED, COUNTED, createTotal(capped))).isEqualTo(2);
+    assertThat(
+            chooseIndex(
+                REVISED, COUNTED, createTotal(capped.withWeights(new Weights(0, 0, 1, 1000)))))
+        .isOne();
+  }
+
+  @Test
+  void addsNoLoadUnderTheCapOfANode() {
+    var terms =
+        RunTerms.DEFAULT.withCaps(Optional.empty(), List.of(new NodeCap("a", 13, new long[1])));
+    var rule =
+        new FollowRule(
+            new RunSlots(createRequest(32).withTerms(terms)), Candidates.of(REVISED), false);
+
+    assertThat(
+            rule.chooseWaitingIndex(
+                createIdentity(0), COUNTED, createTotal(createPrices(slot -> slot == 13 ? 9 : 30))))
+        .isOne();
   }
 
   @Test

@@ -1,10 +1,10 @@
 package org.treeplan.testkit.simulation.check;
 
-import java.util.Set;
-import java.util.HashSet;
 import static org.treeplan.testkit.simulation.Violation.require;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.treeplan.protocol.message.Call;
 import org.treeplan.protocol.message.Command;
@@ -29,6 +29,7 @@ final class ConditionChecker implements Observer {
     this.simulation = simulation;
     this.rounds = rounds;
   }
+
   @Override
   public void onSend(int from, int to, Message message, byte[] bytes) {
     if (message instanceof Message.Forwarded forwarded
