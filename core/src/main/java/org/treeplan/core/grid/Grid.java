@@ -65,6 +65,10 @@ public record Grid(List<Node> nodes, List<Integer> zoneNodes) {
       return Math.max(-maxWatts, Math.min(limitWatts - getOtherLoadWatts(slot), maxWatts));
     }
 
+    public Node withId(String other) {
+      return new Node(other, parentIndex, importLimitWatts, exportLimitWatts, slots);
+    }
+
     public Node withParent(int index) {
       return new Node(id, index, importLimitWatts, exportLimitWatts, slots);
     }

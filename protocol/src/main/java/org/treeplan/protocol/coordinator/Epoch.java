@@ -202,7 +202,7 @@ final class Epoch {
             run.spec.getStartAtMillis() - nowMillis,
             run.getState().getGateClosureMillis(run.spec.key()) - nowMillis,
             run.getMillisUntilClose(),
-            baseline.map(unused -> run.spec.getGrid()));
+            baseline.map(unused -> run.spec.createRootGrid()));
     String title =
         iteration == null
             ? "LOAD"

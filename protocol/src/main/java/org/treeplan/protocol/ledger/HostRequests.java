@@ -277,9 +277,10 @@ final class HostRequests {
     int[] indexes = Arrays.stream(numbers).map(run.getRosterIndex()::findIndex).toArray();
     int[] zoned = spec.getGrid().getZoneCount() > 1 ? indexes : new int[0];
     return new Reply.Spec(
-        spec.withAgents(
-            index.compactRoster(),
-            spec.runGrid().toHostCopy(new OwnZones(0, new int[0], new int[0]))),
+        spec.withRequest(spec.request().toHostCopy())
+            .withAgents(
+                index.compactRoster(),
+                spec.runGrid().toHostCopy(new OwnZones(0, new int[0], new int[0]))),
         state.getFirstEnrolledHost(),
         Grant.computeCommitment(environment.key().deriveSeedShare(spec.key())),
         indexes,
@@ -355,7 +356,7 @@ final class HostRequests {
     return new Reply.Tokens(
         spec.key(),
         spec.id(),
-        spec.request(),
+        spec.request().toHostCopy(),
         round.number(),
         round.isFinal(),
         numbers,

@@ -5,6 +5,7 @@ import java.time.LocalDate;
 import java.time.ZoneId;
 import java.time.ZonedDateTime;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.treeplan.core.calendar.DeliveryDay;
@@ -155,6 +156,13 @@ public record RunRequest(
     return IntStream.range(0, getSlotCount())
         .map(slot -> fallbackWatts[start.plusSeconds((long) slot * slotSeconds).getHour()])
         .toArray();
+  }
+
+  /** Returns what homes get. A node's cap would tell them its total. */
+  public RunRequest toHostCopy() {
+    return terms.nodeCaps().isEmpty()
+        ? this
+        : withTerms(terms.withCaps(terms.reduction(), List.of()));
   }
 
   public RunRequest withProfileShape(int[] shape) {

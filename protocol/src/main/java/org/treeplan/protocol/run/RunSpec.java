@@ -2,6 +2,7 @@ package org.treeplan.protocol.run;
 
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.treeplan.core.grid.Grid;
 import org.treeplan.protocol.timing.Timeouts;
@@ -66,6 +67,16 @@ public record RunSpec(
 
   public List<Shortfall> listShortfalls(List<long[]> zoneTotals) {
     return Shortfall.listShortfalls(request, getGrid(), zoneTotals);
+  }
+
+  /** Returns the grid for the root, which holds every total. Only a reduction's node has its id. */
+  public Grid createRootGrid() {
+    Optional<String> reducedId = request.terms().reduction().flatMap(RunTerms.Reduction::nodeId);
+    return new Grid(
+        getGrid().nodes().stream()
+            .map(node -> node.withId(reducedId.filter(node.id()::equals).orElse("")))
+            .toList(),
+        getGrid().zoneNodes());
   }
 
   public int getZone(int rosterIndex) {

@@ -5,9 +5,11 @@ import static org.treeplan.testkit.simulation.EventQueue.SECOND;
 import static org.treeplan.testkit.simulation.scenario.StressGrid.FEEDER_ZONE;
 import static org.treeplan.testkit.simulation.scenario.StressGrid.ZONE_COUNT;
 
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -19,9 +21,12 @@ import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.run.Amendment;
+import org.treeplan.protocol.run.NodeCap;
 import org.treeplan.protocol.run.Round;
 import org.treeplan.protocol.run.RunRequest;
+import org.treeplan.protocol.run.RunTerms;
 import org.treeplan.protocol.run.TreeSettings;
+import org.treeplan.protocol.runtime.Peers;
 import org.treeplan.testkit.privacy.PrivacyAudit;
 import org.treeplan.testkit.simulation.check.CheckedCluster;
 import org.treeplan.testkit.simulation.check.RunTruth;
@@ -129,6 +134,29 @@ class GridRunTest {
     assertThat(run.getLatestRound().standardProfileCount()).isZero();
     assertThat(findViolations(run, run.getLatestRound())).isEmpty();
     return run;
+  }
+
+  @Test
+  void sendsNoHomeTheIdOrTheCapOfANode() {
+    List<String> leakingMessages = new ArrayList<>();
+    simulation.addObserver(
+        new Observer() {
+          @Override
+          public void onSend(int from, int to, Message message, byte[] bytes) {
+            if (Peers.isHost(to)
+                && new String(bytes, StandardCharsets.ISO_8859_1).contains("feeder")) {
+              leakingMessages.add(message.getClass().getSimpleName());
+            }
+          }
+        });
+    List<NodeCap> caps = List.of(new NodeCap("feeder", 0, new long[] {9_000_000}));
+
+    executeFirstRun(
+        createRequest(true, 2).withTerms(RunTerms.DEFAULT.withCaps(Optional.empty(), caps)),
+        9,
+        agent -> true);
+
+    assertThat(leakingMessages).isEmpty();
   }
 
   private RunTruth executeFirstRun(RunRequest request, double headroom, IntPredicate hasPlans) {
