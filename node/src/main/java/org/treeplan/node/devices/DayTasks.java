@@ -107,6 +107,20 @@ public record DayTasks(
         .orElse(baseWatts.length);
   }
 
+  /**
+   * Returns what a device has drawn before a date's first plans: only a heat pump runs by itself.
+   */
+  public int getUnplannedWatts(int device, int minute) {
+    for (Task task : tasks) {
+      if (task instanceof PausableTask pump
+          && pump.device() == device
+          && minute >= pump.startMinute()) {
+        return pump.watts();
+      }
+    }
+    return 0;
+  }
+
   /** Returns the setpoint in the middle of each minute of the plans. */
   public int[] toSchedule(List<Dispatch> dispatches) {
     int[] schedule = new int[baseWatts.length];

@@ -276,8 +276,11 @@ record DevicePlanner(
     var setpoints = new ArrayList<Setpoint>();
     for (int device = 0; device < names.size(); device++) {
       int[] own = new int[draft.tasks().getSetpointEnd(device)];
-      for (int minute = nowMinute; device < candidate.length && minute < own.length; minute++) {
-        own[minute] = candidate[device][minute];
+      for (int minute = 0; device < candidate.length && minute < own.length; minute++) {
+        own[minute] =
+            minute < nowMinute
+                ? draft.tasks().getUnplannedWatts(device, minute)
+                : candidate[device][minute];
         watts[minute] += own[minute];
       }
       setpoints.add(new Setpoint(names.get(device), StepSeries.ofSlots(own, 60)));

@@ -404,6 +404,19 @@ class DevicesTest extends HomeRoutesFixture {
   }
 
   @Test
+  void aHeatPumpKeepsRunningWhenItsHostReturnsAfterDays() throws IOException {
+    putDevice(
+        "pump",
+        "{'type':'heat_pump','power_watts':1000,'max_power_watts':2000,'max_pause':'PT2H'}");
+    setHour(3 * 24 + 19);
+    restartHost();
+
+    api.checkTime();
+
+    assertThat(sendRequest("GET", "devices/pump", "").get("power_watts").asInt()).isEqualTo(1000);
+  }
+
+  @Test
   void anEditDuringAPauseKeepsItsRecovery() throws IOException {
     String pump =
         "{'type':'heat_pump','power_watts':1000,'max_power_watts':2000,'max_pause':'PT2H'}";
