@@ -45,8 +45,8 @@ This index has the key decisions. Most other entries record single fixes.
 | Decision | Entries |
 | --- | --- |
 | **The host never guesses a load** | [1380](1380-no-guessed-loads.md) |
-| Nights that two dates share | [1620](1620-nights-of-two-dates.md) |
-| Candidates from described devices, and their events | [1621](1621-device-candidates.md), [1622](1622-device-plans.md), [1650](1650-mqtt-commands.md), [1701](1701-generated-candidates-against-a-central-schedule.md) |
+| Nights that two dates share | [1620](1620-nights-of-two-dates.md), [1880](1880-night-cases.md) |
+| Candidates from described devices, and their events | [1621](1621-device-candidates.md), [1622](1622-device-plans.md), [1650](1650-mqtt-commands.md), [1701](1701-generated-candidates-against-a-central-schedule.md), [1881](1881-device-sessions.md) |
 | Enrollment, identity and the first sign-in | [0026](0026-certificates.md), [0031](0031-enrollment.md), [0345](0345-first-sign-in.md) |
 | One reader of time series, with parameters for ambiguous files | [0120](0120-one-time-series-reader.md), [1320](1320-parameters-for-ambiguous-files.md) |
 | **Metered delivery as a run of updates**, and readings on the host | [1860](1860-delivery-runs.md), [1861](1861-readings-on-the-host.md) |
