@@ -271,7 +271,7 @@ record LogDirectory(Path root) {
       return LogPosition.EMPTY;
     }
     try {
-      MD5FileUtil.verifySavedMD5(snapshot, MD5FileUtil.computeMd5ForFile(snapshot));
+      MD5FileUtil.verifySavedMD5(snapshot, SnapshotDigest.computeDigest(snapshot.toPath()));
     } catch (IOException e) {
       throw new CorruptLogException(snapshot + " failed verification: " + e.getMessage());
     }

@@ -115,7 +115,7 @@ final class SnapshotStore extends SimpleStateMachineStorage {
     if (capture != null && syncedFile == null) {
       Path file = writeSnapshot(capture.snapshot(), capture.position());
       unwrittenCapture = null;
-      MD5FileUtil.saveMD5File(file.toFile(), MD5FileUtil.computeMd5ForFile(file.toFile()));
+      MD5FileUtil.saveMD5File(file.toFile(), SnapshotDigest.computeDigest(file));
       DurableFiles.syncFile(file);
       syncedFile = file;
     }
