@@ -10,7 +10,9 @@ import java.security.MessageDigest;
 import org.apache.ratis.io.MD5Hash;
 import org.apache.ratis.util.MD5FileUtil;
 
-/** Replaces {@link MD5FileUtil#computeMd5ForFile}, whose offset overflows at 2 GiB in Ratis 3.3.1. */
+/**
+ * Replaces {@link MD5FileUtil#computeMd5ForFile}, whose offset overflows at 2 GiB in Ratis 3.3.1.
+ */
 final class SnapshotDigest {
   private SnapshotDigest() {}
 

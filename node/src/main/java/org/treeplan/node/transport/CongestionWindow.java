@@ -26,7 +26,7 @@ final class CongestionWindow {
     UNKNOWN
   }
 
-  private static final int MIN_SIZE_PER_SHARD = 256;
+  private static final int MIN_SIZE_PER_SHARD = 384;
   private static final int MIN_TRIAL_SIZE = 96;
 
   /** The links of homes lose 1-2% at any rate. The size rises up to this loss. */

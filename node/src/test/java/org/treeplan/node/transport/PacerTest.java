@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.treeplan.node.transport.CongestionWindow.Outcome;
 
-/** Sends bursts through a queue of 300 messages, followed by a round trip of 40 ms. */
+/** Sends bursts through a queue of 400 messages, followed by a round trip of 40 ms. */
 class PacerTest {
   private static final int BURST_SIZE = 16_000;
 
@@ -31,7 +31,7 @@ class PacerTest {
       new Pacer(window, () -> nowNanos, (host, listener) -> sampleListener = listener);
   private @Nullable Consumer<Outcome> sampleListener;
   private int messagesPerSecond = 6_000;
-  private long queueCapacity = 300;
+  private long queueCapacity = 400;
   private double linkLossShare;
   private double offlineShare;
   private long queueEndNanos;
@@ -56,6 +56,31 @@ class PacerTest {
     measureRate(20);
 
     assertThat(measureRate(5)).isGreaterThan(60_000);
+  }
+
+  @Test
+  void followsTheCapacityOfTheNetworkDownAndUp() {
+    // A burst begins with a whole window at once, so the queue must hold a round trip of messages.
+    queueCapacity = 2_000;
+    for (int capacity : new int[] {40_000, 8_000, 40_000}) {
+      messagesPerSecond = capacity;
+      measureRate(10);
+      droppedCount = 0;
+
+      assertThat(measureRate(5)).isBetween(0.7 * capacity, 1.2 * capacity);
+      assertThat(droppedCount).isLessThan(5 * BURST_SIZE / 20);
+    }
+  }
+
+  @Test
+  void sendsNoMoreThanItsWindowIntoAStalledNetwork() {
+    measureRate(5);
+    droppedCount = 0;
+    queueEndNanos = nowNanos + Duration.ofMillis(300).toNanos();
+    double size = window.getSize();
+
+    assertThat(measureRate(1)).isGreaterThan(0.7 * messagesPerSecond);
+    assertThat(droppedCount).isLessThan((int) size + BURST_SIZE / 20);
   }
 
   @Test
@@ -87,7 +112,7 @@ class PacerTest {
             sendMessage();
           });
     }
-    assertThat(sent).hasSize(384);
+    assertThat(sent).hasSize(576);
 
     runEvents();
     assertThat(sent).isEqualTo(numbers);
