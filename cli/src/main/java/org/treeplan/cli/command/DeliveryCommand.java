@@ -2,6 +2,8 @@ package org.treeplan.cli.command;
 
 import java.io.IOException;
 import java.time.LocalDate;
+import java.time.OffsetDateTime;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -73,7 +75,14 @@ public final class DeliveryCommand implements Callable<Integer> {
     var ledger = new DeliveryClient(client.createClient());
     if (collectsReadings) {
       for (DeliveryView day : listDays(ledger, from, to)) {
-        ledger.collectReadings(day.date(), run -> {});
+        // A period may include days that have not ended. For --date, the ledger refuses those.
+        if (date != null
+            || day.slots()
+                .get(day.slots().size() - 1)
+                .end()
+                .isBefore(OffsetDateTime.now(ZoneOffset.UTC))) {
+          ledger.collectReadings(day.date(), run -> {});
+        }
       }
     }
     var export = new DeliveryExport(listDays(ledger, from, to));

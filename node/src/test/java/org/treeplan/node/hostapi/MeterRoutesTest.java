@@ -19,6 +19,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.node.http.Json;
+import org.treeplan.node.mqtt.TestMeterFeed;
 import org.treeplan.node.storage.DurableFiles;
 
 /** A home's readings, its statement and its forecast. It is 23:01 unless a test sets the time. */
@@ -103,6 +104,32 @@ class MeterRoutesTest extends HomeRoutesFixture {
     }
     assertThat(fetchStatus("GET", "statements/2027-13", "")).isEqualTo(400);
     assertThat(directory.resolve("meter")).doesNotExist();
+  }
+
+  @Test
+  void mqttSamplesBecomeSlotsUnlessTheyAreInvalidRetainedOrNotAccepted() throws IOException {
+    var feed = new TestMeterFeed(AGENT, api.getMeters(), true);
+    List<String> samples =
+        List.of(
+            "{'value':'0.4','unit':'kW'}",
+            "{'value':'unavailable','unit':'W'}",
+            "{'value':1,'unit':'kWh'}",
+            "7");
+    for (int step = 0; step < 6 * samples.size(); step++) {
+      setHour(step / 6.0 - 0.1);
+      feed.publishMessage("meter", false, samples.get(step / 6));
+    }
+    String schedule =
+        "{'start':'2027-02-02T0%s:00+01:00','duration':'PT1H','unit':'W','values':[900]}";
+    String topic = "meter/" + TODAY.date();
+    setHour(23);
+    feed.publishMessage(topic, false, schedule.formatted(4));
+    feed.publishMessage(topic, true, schedule.formatted(5));
+    feed.publishMessage("meter/../x", false, schedule.formatted(5));
+    new TestMeterFeed(AGENT, api.getMeters(), false)
+        .publishMessage(topic, false, schedule.formatted(6));
+
+    assertThat(listHourlyValues(TODAY, 7)).containsExactly(400, null, null, null, 900, null, null);
   }
 
   /** The plan moves one hour of 4 kW from 18:00 to 02:00, and the home moves 3 kW of it. */

@@ -163,10 +163,18 @@ class DeliveryTest {
   }
 
   private RunStatus collectReadings() {
+    return collectReadings(cluster);
+  }
+
+  /** Executes a delivery run for the date of the latest planning run. */
+  static RunStatus collectReadings(CheckedCluster cluster) {
+    Simulation simulation = cluster.getSimulation();
+    DeliveryChecker deliveries = cluster.getRounds().getDeliveries();
+    String date = cluster.getLatestRun().getRequest().date();
+    int runCount = deliveries.getRuns().size();
     cluster.executeCommand(
-        new Command.OpenDelivery(
-            random.nextLong(), date, simulation.getWallClockMillis() + 300_000));
-    RunTruth run = getLatestDelivery();
+        new Command.OpenDelivery(runCount, date, simulation.getWallClockMillis() + 300_000));
+    RunTruth run = deliveries.getRuns().get(runCount);
     simulation.getEvents().runUntil(run::isFinal, simulation.getEvents().getNanos() + 20 * SECOND);
     assertThat(run.isFinal()).as("final after 20 s").isTrue();
     return deliveries.getStatus(run);

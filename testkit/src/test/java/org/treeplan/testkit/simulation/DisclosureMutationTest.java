@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.treeplan.testkit.simulation.EventQueue.SECOND;
 
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.function.BiPredicate;
@@ -15,6 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.plan.PlanSet;
+import org.treeplan.protocol.member.MeterReadings;
 import org.treeplan.protocol.message.CohortPoll;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.RoleResult;
@@ -86,6 +88,28 @@ class DisclosureMutationTest {
     date.executeRun(createPrices(EVENING));
 
     assertThat(date.getLatestRound().total()[0]).isPositive();
+    assertAudit(isMutated);
+  }
+
+  /** All homes move, and the meters of all but one show the default plan. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void readingsNeedHomesLeftOut(boolean isMutated) {
+    hideSeenTokens(isMutated, (agent, token) -> true);
+    date.executeRun(createPrices(EVENING));
+    date.simulation.advanceWallClock(Duration.ofDays(2));
+    for (int agent = 1; agent < AGENT_COUNT; agent++) {
+      date.cluster
+          .getRounds()
+          .getDeliveries()
+          .submitReadings(
+              agent,
+              date.cluster.getLatestRun().getRequest().date(),
+              new MeterReadings(createPlans(agent).getWatts(0)));
+    }
+
+    DeliveryTest.collectReadings(date.cluster);
+
     assertAudit(isMutated);
   }
 

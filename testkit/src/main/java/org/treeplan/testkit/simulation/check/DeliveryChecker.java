@@ -8,15 +8,18 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.ledger.LedgerState;
 import org.treeplan.protocol.member.MeterReadings;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.Reply;
+import org.treeplan.protocol.privacy.RosterPolicy;
 import org.treeplan.protocol.run.Round;
 import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.run.RunStatus;
+import org.treeplan.protocol.runtime.AgentFaults;
 import org.treeplan.testkit.simulation.Simulation;
 import org.treeplan.testkit.simulation.Violation;
 import org.treeplan.testkit.simulation.Violation.Invariant;
@@ -66,6 +69,51 @@ public final class DeliveryChecker {
         .filter(status -> status.number() == run.getNumber())
         .findAny()
         .orElseThrow();
+  }
+
+  /**
+   * Requires that the fault-free, final {@code run} has left out fewer healthy homes of each zone
+   * than a random split needs.
+   */
+  public void checkCoverage(RunTruth run) {
+    int[] counts = new int[run.getGrid().grid().getZoneCount()];
+    IntStream.range(0, run.getAgentCount())
+        .filter(agent -> isHealthy(run, agent) && hasUncountedReadings(run, agent))
+        .forEach(agent -> counts[run.getGrid().getZone(agent)]++);
+    for (int zone = 0; zone < counts.length; zone++) {
+      int count = counts[zone];
+      require(
+          count < 2 * Math.max(run.getSpec().getMinMovers(zone), WaitingChecker.MIN_SPLIT_SIZE),
+          Invariant.LIVE,
+          () ->
+              "run %s lacks the readings of %s healthy homes of one zone"
+                  .formatted(run.getId(), count));
+    }
+  }
+
+  private boolean isHealthy(RunTruth run, int agent) {
+    int minMovers = run.getSpec().getMinMovers(run.getGrid().getZone(agent));
+    var policy =
+        new RosterPolicy(state.createRosterIndex(run.getSpec().roster()), run.getRequest().tree());
+    return policy.protectsAgent(agent)
+        && policy.countsTowardMinMovers(agent)
+        && simulation.getHost(agent).isRunning()
+        && !simulation.getHost(agent).getDisk().isDamaged()
+        && !simulation.getDeviceFaults().isFaulty(agent)
+        && !simulation.getPopulation().mayRefuse(agent, minMovers)
+        && simulation.getAgentFaults().getDelayNanos(agent) != AgentFaults.OFFLINE;
+  }
+
+  private boolean hasUncountedReadings(RunTruth run, int agent) {
+    int[] planned = getResult(run).getCountedPlan(agent).getWatts();
+    return simulation
+        .getHost(agent)
+        .getDisk()
+        .findReadings(agent, run.getRequest().date())
+        .filter(latest -> !latest.isEmpty())
+        .map(latest -> toAggregate(latest.fillGaps(planned), Optional.of(latest)))
+        .filter(latest -> !Arrays.equals(latest, toAggregate(run.getCountedPlan(agent))))
+        .isPresent();
   }
 
   void recordRestore() {

@@ -20,10 +20,12 @@ import org.treeplan.testkit.simulation.check.RunTruth;
 
 /**
  * Draws what follows a delivery day: missing, repeated, late and corrected readings, and up to
- * three delivery runs under faults, some of which a restore of the ledger loses.
+ * three delivery runs under faults, some of which a restore of the ledger loses. A last run without
+ * faults must count all the readings that the disclosure rule permits.
  */
 final class RandomDeliveries {
   private static final long CUTOFF_NANOS = RandomScenario.FAULT_NANOS + 40 * SECOND;
+  private static final long RECONNECTION_NANOS = 15 * SECOND;
   private static final int MAX_NOISE_WATTS = 400;
 
   private final CheckedCluster cluster;
@@ -60,6 +62,8 @@ final class RandomDeliveries {
         events.runFor(5 * SECOND);
       }
     }
+    events.runFor(RECONNECTION_NANOS);
+    checker.checkCoverage(collectReadings(date));
     return events.getNanos();
   }
 
@@ -67,7 +71,6 @@ final class RandomDeliveries {
     EventQueue events = simulation.getEvents();
     String date = result.getRequest().date();
     submitReadings(result, random.nextBoolean() ? 0.95 : random.nextDouble());
-    long cutoffMillis = simulation.getWallClockMillis() + CUTOFF_NANOS / MILLISECOND;
     long endNanos = events.getNanos() + RandomScenario.FAULT_NANOS;
     events.schedule(
         RandomFaults.drawLogUniform(random, 10 * MILLISECOND, 3 * SECOND),
@@ -78,6 +81,14 @@ final class RandomDeliveries {
       faults.addNoise();
       faults.addTemporaryFaults();
     }
+    collectReadings(date);
+    events.runUntil(() -> false, endNanos);
+  }
+
+  /** Opens a delivery run, and returns it once it is final. */
+  private RunTruth collectReadings(String date) {
+    EventQueue events = simulation.getEvents();
+    long cutoffMillis = simulation.getWallClockMillis() + CUTOFF_NANOS / MILLISECOND;
     int earlierCount = checker.getRuns().size();
     var command = new Command.OpenDelivery(random.nextLong(), date, cutoffMillis);
     long deadlineNanos = events.getNanos() + CUTOFF_NANOS;
@@ -95,7 +106,7 @@ final class RandomDeliveries {
         isFinal.getAsBoolean(),
         Violation.Invariant.LIVE,
         () -> "the delivery run of " + date + " is not final at its cutoff");
-    events.runUntil(() -> false, endNanos);
+    return checker.getRuns().get(earlierCount);
   }
 
   /** A fifth of the submissions repeat the stored readings. */
