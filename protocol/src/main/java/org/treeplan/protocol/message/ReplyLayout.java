@@ -7,6 +7,7 @@ import org.treeplan.core.optimize.PlanChooser;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.protocol.privacy.Change;
 import org.treeplan.protocol.privacy.Part;
+import org.treeplan.protocol.privacy.PartCounts;
 import org.treeplan.protocol.privacy.SumSize;
 import org.treeplan.protocol.privacy.UpdateSelection;
 import org.treeplan.protocol.token.LinearChecksum;
@@ -24,10 +25,11 @@ import org.treeplan.protocol.token.Token;
  * </pre>
  *
  * <p>A word holds three counts of a {@link SumSize}, in 21 bits each. The operator opens those of
- * movers, anonymous members and move replies per cohort. The hidden ones are {@link
- * SumSize#energyOrNightMoverCount}, and those of members that are anonymous in the lookahead, and
- * lookahead movers. Anonymity is summed in fractions of a member, and rounded down when it is
- * opened.
+ * movers, anonymous members and move replies per cohort. The hidden word gives a holder the {@link
+ * PartCounts}: it has the lookahead's two counts, and the energy movers of an update or the members
+ * that move only in the lookahead. Each of the latter adds 1 to both open counts, so the load's
+ * counts follow by subtraction. Anonymity is summed in fractions of a member, and rounded down when
+ * it is opened.
  */
 public final class ReplyLayout {
   public static final int STATISTICS_WIDTH = PlanChooser.STATISTIC_COUNT + 2;
@@ -185,17 +187,25 @@ public final class ReplyLayout {
     long word = (maskedCount - Arrays.stream(countMasks).sum()) * COUNT_FACTOR_INVERSE;
     return hasCountsUpTo(word, replyCount)
         ? Optional.of(
-            new SumSize(
-                0, 0, getCount(word, 2), getCount(word, 0), getAnonymousCount(word), 0, 0, 0))
+            new SumSize(0, 0, getCount(word, 2), getCount(word, 0), getAnonymousCount(word)))
         : Optional.empty();
   }
 
-  /** Returns the hidden counts of {@code replyCount} replies, or empty if the word is damaged. */
-  public static Optional<SumSize> decodeHiddenCounts(long word, int replyCount) {
+  /**
+   * Returns {@code open} with the parts in the hidden {@code word}, or empty if that is damaged.
+   */
+  public static Optional<SumSize> addHiddenCounts(SumSize open, long word, int replyCount) {
+    int energyCount = open.isUpdate() ? getCount(word, 0) : 0;
+    int nightCount = open.isUpdate() ? 0 : getCount(word, 0);
     return hasCountsUpTo(word, replyCount)
         ? Optional.of(
-            new SumSize(
-                0, 0, 0, 0, 0, getCount(word, 0), getCount(word, 2), getAnonymousCount(word)))
+            open.withParts(
+                new PartCounts(
+                    open.moverCount() - nightCount,
+                    open.anonymousCount() - nightCount,
+                    energyCount,
+                    getCount(word, 2),
+                    getAnonymousCount(word))))
         : Optional.empty();
   }
 

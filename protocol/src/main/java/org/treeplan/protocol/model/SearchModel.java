@@ -370,7 +370,7 @@ public final class SearchModel {
   private SumSize countSum(int cohort, Map<Integer, Batch> batches) {
     int memberCount = cohortMembers.get(cohort).size();
     int count = Objects.requireNonNull(batches.get(cohort)).movers().size();
-    return new SumSize(memberCount, 0, memberCount, count, count, 0, 0, 0);
+    return new SumSize(memberCount, 0, memberCount, count, count);
   }
 
   /** An iteration that awaits every agent loses none. */

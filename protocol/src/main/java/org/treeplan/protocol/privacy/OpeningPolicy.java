@@ -32,18 +32,19 @@ public record OpeningPolicy(int minMovers) {
    * by its {@link UpdateSelection}, and the energy of moves is exempt.
    */
   public boolean canOpenDelta(SumSize size) {
+    PartCounts parts = size.parts();
     if (size.isUpdate()) {
-      return IntStream.of(
-              size.moverCount(), size.energyOrNightMoverCount(), size.lookaheadMoverCount())
+      return IntStream.of(size.moverCount(), parts.energyMoverCount(), parts.lookaheadMoverCount())
           .allMatch(count -> count == 0 || count >= minMovers);
     }
-    int nightCount = size.energyOrNightMoverCount();
     return canOpenStatistics(size)
         && hidesMovers(size.moverCount(), size.anonymousCount())
-        && (size.moverCount() == nightCount
-            || hidesMovers(size.moverCount() - nightCount, size.anonymousCount() - nightCount))
-        && (size.lookaheadMoverCount() == 0
-            || hidesMovers(size.lookaheadMoverCount(), size.lookaheadAnonymousCount()));
+        && hidesPart(parts.loadMoverCount(), parts.loadAnonymousCount())
+        && hidesPart(parts.lookaheadMoverCount(), parts.lookaheadAnonymousCount());
+  }
+
+  private boolean hidesPart(int moverCount, int anonymousCount) {
+    return moverCount == 0 || hidesMovers(moverCount, anonymousCount);
   }
 
   private boolean hidesMovers(int moverCount, int anonymousCount) {

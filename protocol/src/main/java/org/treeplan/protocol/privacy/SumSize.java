@@ -3,16 +3,15 @@ package org.treeplan.protocol.privacy;
 import java.util.Arrays;
 
 /**
- * What a masked sum consists of. Only holders know the last three counts.
+ * What a masked sum consists of.
  *
  * @param memberCount the replies that count toward {@code min_movers}
  * @param lateCount those of {@code memberCount} that answer an earlier poll
  * @param moveReplyCount the replies, of any member, that are not updates
- * @param moverCount the members that change their {@link Part#LOAD}
- * @param anonymousCount the members that are {@link Change#isAnonymous} in their load
- * @param energyOrNightMoverCount in an update, the members that change their {@link Part#ENERGY}.
- *     In a sum of moves, those that change only their {@link Part#LOOKAHEAD}; each of them is also
- *     in {@code moverCount} and {@code anonymousCount}
+ * @param moverCount the members that move, or that change their {@link Part#LOAD} in an update
+ * @param anonymousCount what the coordinator knows of the anonymity: the members that are {@link
+ *     Change#isAnonymous} in their load, and those whose move keeps it
+ * @param parts {@link PartCounts#ZERO} unless a holder has counted them
  */
 public record SumSize(
     int memberCount,
@@ -20,13 +19,17 @@ public record SumSize(
     int moveReplyCount,
     int moverCount,
     int anonymousCount,
-    int energyOrNightMoverCount,
-    int lookaheadMoverCount,
-    int lookaheadAnonymousCount) {
+    PartCounts parts) {
   public static final SumSize EMPTY = ofMembers(0, 0);
 
+  /** Creates a size with the counts that the operator knows. */
+  public SumSize(
+      int memberCount, int lateCount, int moveReplyCount, int moverCount, int anonymousCount) {
+    this(memberCount, lateCount, moveReplyCount, moverCount, anonymousCount, PartCounts.ZERO);
+  }
+
   public static SumSize ofMembers(int memberCount, int lateCount) {
-    return new SumSize(memberCount, lateCount, 0, 0, 0, 0, 0, 0);
+    return new SumSize(memberCount, lateCount, 0, 0, 0);
   }
 
   /** Reverses {@link #toWords}. */
@@ -36,7 +39,12 @@ public record SumSize(
           "words has length " + words.length + ", expected " + EMPTY.toWords().length);
     }
     return new SumSize(
-        words[0], words[1], words[2], words[3], words[4], words[5], words[6], words[7]);
+        words[0],
+        words[1],
+        words[2],
+        words[3],
+        words[4],
+        new PartCounts(words[5], words[6], words[7], words[8], words[9]));
   }
 
   public int[] toWords() {
@@ -46,9 +54,11 @@ public record SumSize(
       moveReplyCount,
       moverCount,
       anonymousCount,
-      energyOrNightMoverCount,
-      lookaheadMoverCount,
-      lookaheadAnonymousCount
+      parts.loadMoverCount(),
+      parts.loadAnonymousCount(),
+      parts.energyMoverCount(),
+      parts.lookaheadMoverCount(),
+      parts.lookaheadAnonymousCount()
     };
   }
 
@@ -56,9 +66,8 @@ public record SumSize(
     return moveReplyCount == 0;
   }
 
-  /** Returns the counts that the operator knows. */
-  public SumSize withoutHiddenCounts() {
-    return new SumSize(memberCount, lateCount, moveReplyCount, moverCount, anonymousCount, 0, 0, 0);
+  public SumSize withParts(PartCounts counts) {
+    return new SumSize(memberCount, lateCount, moveReplyCount, moverCount, anonymousCount, counts);
   }
 
   public SumSize add(SumSize other) {

@@ -21,6 +21,7 @@ import org.treeplan.protocol.message.Scope;
 import org.treeplan.protocol.message.Sealed;
 import org.treeplan.protocol.message.SealedContent;
 import org.treeplan.protocol.privacy.OpeningPolicy;
+import org.treeplan.protocol.privacy.PartCounts;
 import org.treeplan.protocol.privacy.SumSize;
 import org.treeplan.protocol.topology.Role;
 import org.treeplan.protocol.topology.Topology;
@@ -141,9 +142,8 @@ public final class Holder {
     return ReplyLayout.openCounts(task.maskedCount(), task.countMasks(), replyCount)
         .flatMap(
             counts ->
-                ReplyLayout.decodeHiddenCounts(
-                        task.maskedHiddenCounts() - own.hiddenMask(), replyCount)
-                    .map(counts::add))
+                ReplyLayout.addHiddenCounts(
+                    counts, task.maskedHiddenCounts() - own.hiddenMask(), replyCount))
         .map(SumSize.ofMembers(hidingRows.length, lateCount)::add);
   }
 
@@ -191,7 +191,7 @@ public final class Holder {
         context.getKey().seal(task.scope(), task.collector(), pad),
         new byte[0],
         opensDelta,
-        asksForDelta ? size.lookaheadMoverCount() : 0,
+        asksForDelta ? size.parts().lookaheadMoverCount() : 0,
         Optional.of(new SealedContent.MaskSum(masks.words(), residual).subtractPad(pad)));
   }
 
@@ -200,7 +200,7 @@ public final class Holder {
     return switch (task.release()) {
       case FORWARD -> true;
       case STATISTICS -> policy.canOpenStatistics(size);
-      case DELTA -> policy.canOpenDelta(size.withoutHiddenCounts());
+      case DELTA -> policy.canOpenDelta(size.withParts(PartCounts.ZERO));
     };
   }
 

@@ -61,7 +61,10 @@ class OpeningPolicyTest {
   })
   void opensAnUpdateOnlyWithNoneOrEnoughMoversInEachPart(
       int load, int energy, int lookahead, boolean expected) {
-    assertThat(policy.canOpenDelta(new SumSize(load + 1, 0, 0, load, 0, energy, lookahead, 0)))
+    assertThat(
+            policy.canOpenDelta(
+                new SumSize(
+                    load + 1, 0, 0, load, 0, new PartCounts(load, 0, energy, lookahead, 0))))
         .isEqualTo(expected);
   }
 
@@ -77,7 +80,13 @@ class OpeningPolicyTest {
   void movesAfterMidnightHideNoMoveOfTheDay(int dayMovers, int dayAnonymous, boolean expected) {
     assertThat(
             policy.canOpenDelta(
-                new SumSize(1000, 0, 1000, 50 + dayMovers, 50 + dayAnonymous, 50, 50, 50)))
+                new SumSize(
+                    1000,
+                    0,
+                    1000,
+                    50 + dayMovers,
+                    50 + dayAnonymous,
+                    new PartCounts(dayMovers, dayAnonymous, 0, 50, 50))))
         .isEqualTo(expected);
   }
 
@@ -89,7 +98,7 @@ class OpeningPolicyTest {
   @ParameterizedTest
   @CsvSource({"68, true", "69, false"})
   void lateRepliesNeedMinMoversPunctualOnes(int lateCount, boolean expected) {
-    assertThat(policy.canOpenStatistics(new SumSize(100, lateCount, 100, 100, 100, 0, 0, 0)))
+    assertThat(policy.canOpenStatistics(new SumSize(100, lateCount, 100, 100, 100)))
         .isEqualTo(expected);
   }
 
@@ -99,6 +108,12 @@ class OpeningPolicyTest {
 
   private static SumSize createMoves(
       int movers, int anonymous, int lookaheadMovers, int lookaheadAnonymous) {
-    return new SumSize(1000, 0, 1000, movers, anonymous, 0, lookaheadMovers, lookaheadAnonymous);
+    return new SumSize(
+        1000,
+        0,
+        1000,
+        movers,
+        anonymous,
+        new PartCounts(movers, anonymous, 0, lookaheadMovers, lookaheadAnonymous));
   }
 }

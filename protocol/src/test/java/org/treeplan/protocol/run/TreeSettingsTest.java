@@ -61,10 +61,7 @@ class TreeSettingsTest {
     assertThat(
             settings
                 .toOpeningPolicy()
-                .formPools(
-                    List.of(1, 1),
-                    count -> new SumSize(count, 0, count, count, count, 0, 0, 0),
-                    128))
+                .formPools(List.of(1, 1), count -> new SumSize(count, 0, count, count, count), 128))
         .containsExactly(List.of(1), List.of(1));
   }
 
@@ -72,7 +69,7 @@ class TreeSettingsTest {
   void openingPolicyRequiresMinMovers() {
     OpeningPolicy policy = TreeSettings.create(12, 512, 20, 1).toOpeningPolicy();
 
-    assertThat(policy.canOpenDelta(new SumSize(512, 0, 512, 20, 20, 0, 0, 0))).isTrue();
-    assertThat(policy.canOpenDelta(new SumSize(512, 0, 512, 19, 19, 0, 0, 0))).isFalse();
+    assertThat(policy.canOpenDelta(new SumSize(512, 0, 512, 20, 20))).isTrue();
+    assertThat(policy.canOpenDelta(new SumSize(512, 0, 512, 19, 19))).isFalse();
   }
 }

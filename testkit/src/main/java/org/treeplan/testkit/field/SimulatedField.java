@@ -11,6 +11,8 @@ import org.treeplan.core.cost.Objective;
 import org.treeplan.core.grid.Grid;
 import org.treeplan.core.optimize.SearchSettings;
 import org.treeplan.core.plan.PlanSet;
+import org.treeplan.protocol.attendance.AgentStatus;
+import org.treeplan.protocol.attendance.RunAttendance;
 import org.treeplan.protocol.grid.GridDefinition;
 import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.message.Message;
@@ -19,6 +21,7 @@ import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunStatus;
 import org.treeplan.protocol.run.TreeSettings;
 import org.treeplan.protocol.runtime.Peers;
+import org.treeplan.protocol.timing.Timeouts;
 import org.treeplan.testkit.simulation.ClusterShape;
 import org.treeplan.testkit.simulation.LinkModel;
 import org.treeplan.testkit.simulation.Observer;
@@ -168,13 +171,7 @@ public final class SimulatedField {
         Violation.Invariant.LIVE,
         () -> "run " + run.getId() + " is not final at its cutoff");
     List<RunTruth.CommittedRound> rounds = run.getRounds();
-    FieldScore score =
-        new FieldScore(
-            plans,
-            agent ->
-                conditions.homes().get(agent).offlineSeconds().isPresent()
-                    || simulation.getDeviceFaults().isFaulty(agent),
-            grid);
+    FieldScore score = new FieldScore(plans, this::isFixed, grid);
     Map<String, Number> figures =
         score.computeFigures(
             new FieldScore.Result(
@@ -198,7 +195,7 @@ public final class SimulatedField {
             .getLedger()
             .getLocalState()
             .getRun(run.getId());
-    figures.put("reported_waiting", status.waitingCount());
+    figures.put("unreported", countUnreportedHomes(run));
     figures.put("iterations", status.health().iterationCount());
     figures.put("rounds", rounds.size());
     figures.put("zones", run.getGrid().grid().getZoneCount());
@@ -226,6 +223,28 @@ public final class SimulatedField {
           }
         });
     return injector;
+  }
+
+  /**
+   * Counts the healthy homes that wait without that status, although even a slow one has had the
+   * time to report its plans.
+   */
+  private long countUnreportedHomes(RunTruth run) {
+    RunAttendance attendance = simulation.getLog().getCommittedState().getAttendance(run.getId());
+    double reportSeconds =
+        (run.getSpec().getCloseAtMillis() - request.startAtMillis()) / 1000.0
+            - 2.0 * Timeouts.MAX_LATENCY_NANOS / SECOND;
+    return IntStream.range(0, plans.size())
+        .filter(
+            agent ->
+                !isFixed(agent) && conditions.homes().get(agent).submitSeconds() < reportSeconds)
+        .filter(agent -> run.isWaiting(agent) && attendance.getStatus(agent) != AgentStatus.WAITING)
+        .count();
+  }
+
+  private boolean isFixed(int agent) {
+    return conditions.homes().get(agent).offlineSeconds().isPresent()
+        || simulation.getDeviceFaults().isFaulty(agent);
   }
 
   private void scheduleHome(int agent) {

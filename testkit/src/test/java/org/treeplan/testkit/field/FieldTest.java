@@ -35,6 +35,7 @@ class FieldTest {
         new SimulatedField(seed, plans, TreeSettings.create(12, 128, MIN_MOVERS, seed)).execute();
     assertThat(figures.get("slow").intValue()).isGreaterThan(30);
     assertThat(figures.get("not_counted_exactly").intValue()).isLessThan(3 * MIN_MOVERS);
+    assertThat(figures.get("unreported").intValue()).isZero();
     assertThat(figures.get("polls_p95").intValue()).isPositive();
     assertThat(figures.get("named_faulty").intValue()).isPositive();
     assertThat(figures.get("gap_percent").doubleValue()).isLessThan(maxGapPercent);
@@ -52,7 +53,8 @@ class FieldTest {
 
     assertThat(figures.get("committed_gap_percent").doubleValue()).isLessThan(2);
     assertThat(figures.get("not_counted_exactly").intValue()).isBetween(1, 31);
-    assertThat(figures.get("reported_waiting").intValue()).isPositive();
+    assertThat(figures.get("unreported").intValue()).isZero();
+    assertThat(figures.get("gap_percent").doubleValue()).isLessThan(4);
   }
 
   private static Map<String, Number> executeWithDefaults(long seed) {

@@ -22,12 +22,12 @@ class RemainingExposureTest {
       IntStream.range(0, 500).mapToObj(agent -> HomeGenerator.generateHome(1, agent)).toList();
 
   @Test
-  void aYearExposesAHabitualLatecomerButNoReply() {
+  void aYearExposesNoReplyAndNoVaryingLoadInFull() {
     var figures =
         new YearlyExposure(SEED, plans, TreeSettings.create(12, 128, 8, SEED)).computeFigures();
 
     assertThat(figures.get("exposed_percent_with_0_percent").doubleValue()).isZero();
-    assertThat(figures.get("constant_latecomer_r_squared").doubleValue()).isGreaterThan(0.9);
+    assertThat(figures.get("varying_latecomer_r_squared").doubleValue()).isLessThan(0.95);
     // Each date is one equation.
     assertThat(figures.get("punctual_r_squared").doubleValue())
         .isLessThan(1.1 * 365 / plans.size());

@@ -14,6 +14,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.core.search.StopReason;
@@ -56,10 +57,19 @@ class EarlierResultTest {
    */
   @Test
   void allButASplitFollowAlternatingPrices() {
-    LongStream.rangeClosed(1, 4).forEach(EarlierResultTest::assertMostHomesFollow);
+    LongStream.rangeClosed(1, 4).forEach(seed -> assertCarsFollow(seed, 40 / 3));
   }
 
-  private static void assertMostHomesFollow(long seed) {
+  /** About 116 homes move, so {@code min_movers} random ones include about 11 of the 40 cars. */
+  @Test
+  @ExpectedToFail(
+      value = "the coin keeps up to twice min_movers homes from returning",
+      withExceptions = AssertionError.class)
+  void mostHomesFollowAlternatingPrices() {
+    LongStream.rangeClosed(1, 4).forEach(seed -> assertCarsFollow(seed, 26));
+  }
+
+  private static void assertCarsFollow(long seed, int minCarCount) {
     List<PlanSet> homes = new ArrayList<>(WorkloadRun.generateHomes(150));
     Collections.fill(homes.subList(0, 40), CAR_PLANS);
     var date = new SimulatedDate(seed, homes, 0, LinkModel.DATA_CENTER);
@@ -70,7 +80,7 @@ class EarlierResultTest {
               .filter(agent -> hasCheaperPlan(date, agent, freeSlot))
               .count();
       assertThat(costlierCount).isLessThan(2 * TreeSettings.DEFAULT_MIN_MOVERS);
-      assertThat(countCharges(date, 40, freeSlot)).isGreaterThanOrEqualTo(40 / 3);
+      assertThat(countCharges(date, 40, freeSlot)).isGreaterThanOrEqualTo(minCarCount);
       assertThat(costlierCount == 0 || date.getStopReport().reason() != StopReason.OPTIMAL)
           .isTrue();
     }
