@@ -33,6 +33,10 @@ public record ApproximateCost(long nodeViolationWatts, long limitViolationWatts,
                         Aggregate.getLocalCost(total), Aggregate.getSquaredLocalCost(total)));
   }
 
+  public double sumViolationWatts() {
+    return (double) nodeViolationWatts + (double) limitViolationWatts;
+  }
+
   public boolean meetsLimits() {
     return nodeViolationWatts == 0 && limitViolationWatts == 0;
   }

@@ -11,12 +11,17 @@ package org.treeplan.core.optimize;
  * @param inheritedPlanPrice in an amendment, what a move from the inherited plan must gain
  */
 public record ChoiceRule(
-    float noise, float threshold, float damping, float inheritedPlanPrice, LogitRule logit) {
+    float noise,
+    float threshold,
+    float damping,
+    float inheritedPlanPrice,
+    LogitRule logit,
+    RateRule rate) {
   /** Chooses the cheapest plan. */
   public static final ChoiceRule NONE = new ChoiceRule(0, 0, 0, 0);
 
   public ChoiceRule(float noise, float threshold, float damping, float inheritedPlanPrice) {
-    this(noise, threshold, damping, inheritedPlanPrice, LogitRule.NONE);
+    this(noise, threshold, damping, inheritedPlanPrice, LogitRule.NONE, RateRule.NONE);
   }
 
   ChoiceRule multiplyPrices(double factor) {
@@ -25,6 +30,7 @@ public record ChoiceRule(
         (float) (factor * threshold),
         (float) (factor * damping),
         (float) (factor * inheritedPlanPrice),
-        logit.multiplyPrices(factor));
+        logit.multiplyPrices(factor),
+        rate.multiplyPrices(factor));
   }
 }

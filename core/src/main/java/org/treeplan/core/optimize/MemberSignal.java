@@ -9,6 +9,7 @@ import org.treeplan.core.plan.Aggregate;
  *
  * @param prices per watt in each slot, at most 2^20 in magnitude
  * @param boundWeights see {@link Signal}
+ * @param curvature in the unit of {@code prices}, which include its own
  * @param total in a classic run the working total plus the subtree's change; otherwise empty
  */
 public record MemberSignal(
@@ -16,7 +17,8 @@ public record MemberSignal(
     int[] boundWeights,
     ChoiceRule rule,
     LocalCostPrices localCostPrices,
-    long[] total) {
+    long[] total,
+    Curvature curvature) {
   /** Keeps the price of a plan of 1,440 slots of 10^9 W below 2^61. */
   private static final int MAX_PRICE = 1 << 20;
 
@@ -32,11 +34,13 @@ public record MemberSignal(
         new SplittableRandom(
             new SplittableRandom(randomSeed).nextLong() + cohort / signal.cohortsPerDraw());
     double[] prices = new double[signal.prices().length];
+    float[] curved = zone.curvature().prices();
     double maxPrice = 0;
     for (int slot = 0; slot < prices.length; slot++) {
       prices[slot] =
           (double) signal.prices()[slot]
               + (zone.prices().length == 0 ? 0 : zone.prices()[slot])
+              + (curved.length == 0 ? 0 : curved[slot])
               + signal.priceNoise() * random.nextDouble(-1, 1);
       maxPrice = Math.max(maxPrice, Math.abs(prices[slot]));
     }
@@ -52,6 +56,17 @@ public record MemberSignal(
         signal.localCostPrices().multiplyPrices(scale),
         signal.total().length == 0
             ? signal.total()
-            : Aggregate.sum(List.of(signal.total(), subtreeDelta)));
+            : Aggregate.sum(List.of(signal.total(), subtreeDelta)),
+        scaleCurvature(signal, zone.curvature(), scale));
+  }
+
+  private static Curvature scaleCurvature(Signal signal, Curvature curvature, double scale) {
+    if (!(curvature.widthWatts() > 0)) {
+      return Curvature.NONE;
+    }
+    float[] prices = curvature.prices().length == 0 ? signal.prices() : curvature.prices();
+    return new Curvature(
+        Vectors.toFloats(Vectors.createVector(prices.length, slot -> scale * prices[slot])),
+        curvature.widthWatts());
   }
 }

@@ -14,6 +14,11 @@ import org.treeplan.core.plan.PlanSet;
  */
 final class PriceChooser implements MemberChooser {
   private static final double MIN_DAMPING_FACTOR = 0.1;
+
+  /** The range of the noise of a {@link RateRule} in temperatures. It separates equal members. */
+  private static final double RATE_NOISE = 0.3;
+
+  private static final double LOG_2 = StrictMath.log(2);
   private static final int MAX_CACHED_PLAN_COUNT = 20;
   private static final int MAX_CACHED_ENTRY_COUNT = 640;
   private static final int INTS_PER_CACHE_LINE = 16;
@@ -140,6 +145,10 @@ final class PriceChooser implements MemberChooser {
     int bestIndex = workingIndex;
     boolean isInherited = hasSameWatts(workingIndex, inheritedIndex);
     double bestScore = isInherited ? -rule.inheritedPlanPrice() : 0;
+    RateRule rate = rule.rate();
+    if (rate.temperature() > 0) {
+      bestScore += rate.temperature() * (rate.bias() - approximateLog(1 - random.nextFloat()));
+    }
     int plan = workingIndex;
     do {
       // Both sums are exact up to a constant, and share one loop because its exit is mispredicted.
@@ -168,11 +177,23 @@ final class PriceChooser implements MemberChooser {
       if (noisePrice > 0) {
         score += noisePrice * (workingNoise - noise.getValue(logit.clock(), plan));
       }
+      if (plan != workingIndex && rate.temperature() > 0) {
+        double logNorm = approximateLog(getSquaredDistance(plan, workingIndex)) / 2;
+        score +=
+            rate.temperature()
+                * (rate.sizeExponent() * logNorm + RATE_NOISE * random.nextDouble(-1, 1));
+      }
       if (plan != workingIndex && score - maxNoiseGain < bestScore) {
         float distance = getSquaredDistance(plan, workingIndex);
         score +=
             damping * distance
                 + Math.sqrt(distance) * (threshold + rule.noise() * random.nextDouble(-1, 1));
+        if (score < bestScore && distance > 0 && signal.curvature().widthWatts() > 0) {
+          score +=
+              signal
+                  .curvature()
+                  .computeSurcharge(plans.getWatts(workingIndex), plans.getWatts(plan));
+        }
         // A mover with unchanged watts would count toward min_movers without hiding any other.
         if (distance > 0
             && !(refusesHigherLocalCost && localCosts[plan] > localCosts[workingIndex])
@@ -185,6 +206,11 @@ final class PriceChooser implements MemberChooser {
     } while (plan != workingIndex);
     statistics[0] = PlanChooser.toRegretUnits(regret);
     return bestIndex;
+  }
+
+  /** Returns the natural logarithm within 0.06, from the exponent and the mantissa. */
+  private static double approximateLog(float value) {
+    return (Float.floatToRawIntBits(value) * 0x1p-23 - Float.MAX_EXPONENT) * LOG_2;
   }
 
   private boolean hasSameWatts(int plan, int other) {

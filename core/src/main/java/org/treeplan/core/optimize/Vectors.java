@@ -90,6 +90,10 @@ public final class Vectors {
     return Math.scalb(Math.rint(Math.scalb(value, -exponent)), exponent);
   }
 
+  public static double interpolateGeometrically(double from, double to, double share) {
+    return from * StrictMath.pow(to / from, share);
+  }
+
   public static double[][] interpolateRows(double[][] from, double[][] to, double share) {
     return IntStream.range(0, from.length)
         .mapToObj(row -> interpolate(from[row], to[row], share))

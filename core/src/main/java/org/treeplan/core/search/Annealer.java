@@ -3,8 +3,7 @@ package org.treeplan.core.search;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Consumer;
-import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.treeplan.core.optimize.LogitRule;
 import org.treeplan.core.optimize.Vectors;
 
@@ -105,10 +104,7 @@ final class Annealer {
   /** The answer of missing homes is extrapolated from no smaller share of the polled ones. */
   private static final double MIN_ATTENDANCE = 0.5;
 
-  /** A zone without a proposal has this share of the mean size, which keeps its prices finite. */
-  private static final double MIN_SIZE_RATIO = 0.01;
-
-  private final CostTerms costTerms;
+  private final PeakTerm term;
   private final LocalCostPricer localCostPricer;
   private final HessianEstimator hessian;
   private final int slotCount;
@@ -119,7 +115,7 @@ final class Annealer {
   private Stage stage = Stage.COOLING;
   private CohortSample sample;
   private LogitPoint point;
-  private double[][] boundPrices;
+  private double[] boundPrices;
   private double clock;
   private double redrawnShare;
   private double inverseFreezeWatts;
@@ -135,7 +131,7 @@ final class Annealer {
   /** The prices of the last sweep, and then their mean over all cohorts. */
   private LogitPoint sweptPoint;
 
-  private double[][] sweptBoundPrices;
+  private double[] sweptBoundPrices;
 
   /** Whether the next poll awaits the slow homes. They take no part in any other. */
   private boolean isAwaited;
@@ -163,13 +159,10 @@ final class Annealer {
 
   /** The temperature of {@code saved} is that of an earlier annealing, or 0. */
   Annealer(
-      int[] zoneCohortCounts,
-      CostTerms costTerms,
-      LocalCostPricer localCostPricer,
-      LogitPoint saved) {
-    this.costTerms = costTerms;
+      int[] zoneCohortCounts, PeakTerm term, LocalCostPricer localCostPricer, LogitPoint saved) {
+    this.term = term;
     this.localCostPricer = localCostPricer;
-    slotCount = saved.prices()[0].length;
+    slotCount = saved.prices().length;
     hessian = new HessianEstimator(slotCount);
     zoneSizes = new double[zoneCohortCounts.length];
     sample = new CohortSample(zoneCohortCounts, 1);
@@ -180,7 +173,7 @@ final class Annealer {
   }
 
   /** Starts to cool from {@code prices}. {@code isCold} says that no search has found them. */
-  void startCooling(double[][] prices, List<long[]> zoneTotals, boolean isCold, Progress progress) {
+  void startCooling(double[] prices, List<long[]> zoneTotals, boolean isCold, Progress progress) {
     boolean isRepeated = point.temperature() > 0;
     stage = Stage.COOLING;
     isAwaited = false;
@@ -274,7 +267,7 @@ final class Annealer {
     return point;
   }
 
-  double[][] getBoundPrices() {
+  double[] getBoundPrices() {
     return boundPrices;
   }
 
@@ -299,14 +292,10 @@ final class Annealer {
   /**
    * Learns from the answer to the last prices, and takes a step.
    *
-   * @param addDither adds secret noise to the watts of each zone
-   * @param createTerms returns the terms near given watts of the zones
+   * @param addDither returns given watts plus secret noise
    */
   void recordOutcome(
-      IterationOutcome outcome,
-      double initialCost,
-      Consumer<double[][]> addDither,
-      Function<double[][], List<PriceTerm>> createTerms) {
+      IterationOutcome outcome, double initialCost, UnaryOperator<double[]> addDither) {
     double attendance =
         Math.max(MIN_ATTENDANCE, outcome.computeAttendance(sample.computePolledShare()));
     if (!isAwaited) {
@@ -335,7 +324,7 @@ final class Annealer {
     if (hessian.isEmpty()) {
       return;
     }
-    double[][] weights = point.computeWeights(costTerms, expected.length);
+    double[] weights = point.computeWeights();
     if (stage != Stage.CORRECTING && sample.isComplete()) {
       recordSweep(weights, offered);
     }
@@ -343,31 +332,25 @@ final class Annealer {
       expected[zone] =
           Vectors.interpolate(baseFeatures[zone], expected[zone], 1 / getMovingShare(zone));
     }
-    double[][] watts = Arrays.stream(expected).map(Features::copyWatts).toArray(double[][]::new);
-    addDither.accept(watts);
-    AnnealingGains gains = AnnealingGains.select(stage);
-    double[] sizeShares = computeSizeShares();
+    double[] total = Features.sumRows(expected);
+    double[] watts = addDither.apply(Features.copyWatts(total));
     LogitModel model =
         new LogitModel(
-            costTerms,
-            createTerms.apply(watts),
+            term,
             point,
-            hessian.computeMatrix(Features.combineRows(weights, sizeShares), gains.stepGain()),
-            sizeShares,
+            hessian.computeMatrix(weights, AnnealingGains.select(stage).stepGain()),
             Arrays.stream(zoneSizes).sum());
     switch (stage) {
-      case COOLING -> coolModel(model, watts, Features.sumRows(expected), initialCost);
+      case COOLING -> coolModel(model, watts, total, initialCost);
       case SETTLING -> settleModel(model, watts);
       case SWEEPING, CORRECTING -> correctModel(model, watts);
     }
   }
 
   /** Takes the gains of successive sweeps as a geometric series. */
-  private void recordSweep(double[][] weights, double[][] offered) {
-    double gain = 0;
-    for (int zone = 0; zone < weights.length; zone++) {
-      gain -= Vectors.computeDot(weights[zone], offered[zone]) / Arrays.stream(zoneSizes).sum();
-    }
+  private void recordSweep(double[] weights, double[][] offered) {
+    double gain =
+        -Vectors.computeDot(weights, Features.sumRows(offered)) / Arrays.stream(zoneSizes).sum();
     double ratio = sweepGain > gain && sweepGain < Double.POSITIVE_INFINITY ? gain / sweepGain : 1;
     hasMissedGain = gain > 0 && ratio * gain > MAX_MISSED_GAIN;
     sweepGain = gain;
@@ -375,12 +358,10 @@ final class Annealer {
 
   /** {@code falls} has each zone's fall that the last step has caused in the sample. */
   private void updateHessian(ProposalSpread spread, double[][] falls) {
-    double[] factors = Vectors.createVector(falls.length, zone -> 1 / getMovingShare(zone));
-    lastStep.ifPresent(
-        step ->
-            hessian.addSecant(
-                Features.combineRows(step.rises(), computeSizeShares()),
-                Features.combineRows(falls, factors)));
+    double[] fall =
+        Features.combineRows(
+            falls, Vectors.createVector(falls.length, zone -> 1 / getMovingShare(zone)));
+    lastStep.ifPresent(step -> hessian.addSecant(step.rises(), fall));
     if (spread.moveWatts() == 0 || (lastStep.isEmpty() && !hessian.isEmpty())) {
       return;
     }
@@ -392,20 +373,15 @@ final class Annealer {
     hessian.addSamples(
         spread,
         lastStep
-            .map(step -> estimateScale(step, spread, falls))
+            .map(step -> estimateScale(step, spread, fall))
             .orElse(firstResponse / spread.moveWatts()),
         AnnealingGains.select(stage).keptShare());
   }
 
   /** Returns the factor with which the covariance predicts the response along {@code step}. */
-  private double estimateScale(LogitModel.Step step, ProposalSpread spread, double[][] falls) {
-    double[] sizeShares = computeSizeShares();
-    double observed = 0;
-    double variance = 0;
-    for (int zone = 0; zone < falls.length; zone++) {
-      observed += Vectors.computeDot(step.rises()[zone], falls[zone]) / getMovingShare(zone);
-      variance += sizeShares[zone] * spread.computeVariance(step.rises()[zone]);
-    }
+  private double estimateScale(LogitModel.Step step, ProposalSpread spread, double[] fall) {
+    double observed = Vectors.computeDot(step.rises(), fall);
+    double variance = spread.computeVariance(step.rises());
     double covarianceShare = 2 * redrawnShare + COVARIANCE_PER_STEP * step.length();
     if (variance == 0 || covarianceShare == 0) {
       return firstResponse / spread.moveWatts();
@@ -415,13 +391,11 @@ final class Annealer {
         expected / MAX_SCALE_ERROR, Math.min(expected * MAX_SCALE_ERROR, observed / variance));
   }
 
-  private void coolModel(
-      LogitModel model, double[][] zoneWatts, double[] total, double initialCost) {
-    double[] watts = Features.copyWatts(total);
+  private void coolModel(LogitModel model, double[] watts, double[] total, double initialCost) {
     double saving =
         Math.max(
             Math.max(
-                initialCost - Vectors.computeDot(point.prices()[0], watts),
+                initialCost - Vectors.computeDot(point.prices(), watts),
                 MIN_REALIZED_SHARE * (initialCost - Vectors.findMax(watts))),
             MIN_SAVING_SHARE * Math.abs(initialCost) + 1);
     double finalTemperature =
@@ -430,7 +404,7 @@ final class Annealer {
     double temperature =
         Math.min(
             point.temperature(), Math.max(finalTemperature, point.temperature() / COOLING_FACTOR));
-    LogitModel.Step step = model.solveStep(zoneWatts, zone -> 1, comfortPrice, temperature);
+    LogitModel.Step step = model.solveStep(watts, 1, comfortPrice, temperature);
     boolean hasFinalComfort = COMFORT_TOLERANCE * point.comfortPrice() >= comfortPrice;
     takeStep(model, step, 1);
     if (hasFinalComfort
@@ -438,22 +412,21 @@ final class Annealer {
         && step.length() < MAX_FINAL_STEP) {
       stage = Stage.SETTLING;
       settlingCount = (int) (-SETTLING_RATE * StrictMath.log(sample.computePolledShare()));
-      sweepIfSettled(model, zoneWatts);
+      sweepIfSettled(model, watts);
     }
   }
 
-  private void settleModel(LogitModel model, double[][] zoneWatts) {
-    takeStep(
-        model, model.solveStep(zoneWatts, zone -> 1, point.comfortPrice(), point.temperature()), 1);
+  private void settleModel(LogitModel model, double[] watts) {
+    takeStep(model, model.solveStep(watts, 1, point.comfortPrice(), point.temperature()), 1);
     settlingCount--;
-    sweepIfSettled(model, zoneWatts);
+    sweepIfSettled(model, watts);
   }
 
-  private void sweepIfSettled(LogitModel model, double[][] zoneWatts) {
+  private void sweepIfSettled(LogitModel model, double[] watts) {
     if (settlingCount > 0) {
       return;
     }
-    extrapolateBoundPrices(model, zoneWatts);
+    extrapolateBoundPrices(model, watts);
     stage = Stage.SWEEPING;
     if (!sample.isComplete() || punctualShare < 1) {
       clock -= redrawnShare;
@@ -462,17 +435,17 @@ final class Annealer {
     }
   }
 
-  private void correctModel(LogitModel model, double[][] zoneWatts) {
+  private void correctModel(LogitModel model, double[] watts) {
     LogitModel.Step step =
-        model.solveStep(zoneWatts, this::getMovingShare, point.comfortPrice(), point.temperature());
+        model.solveStep(watts, computeMovingShare(), point.comfortPrice(), point.temperature());
     double share =
         Math.max(MIN_SHRINK_SHARE, Vectors.roundCoarsely(step.length()) / CORRECTION_STEP);
     CohortSample smaller =
         sample.resize(Math.max(MIN_COHORT_COUNT, share * sample.getNominalSize()));
     if (smaller.share() < sample.share() && !hasMissedGain) {
-      for (int zone = 0; zone < zoneWatts.length; zone++) {
+      for (int zone = 0; zone < pendingFeatures.length; zone++) {
         double droppedShare = 1 - smaller.getZoneShare(zone) / sample.getZoneShare(zone);
-        Vectors.addScaled(zoneWatts[zone], -droppedShare, pendingFeatures[zone]);
+        Vectors.addScaled(watts, -droppedShare, pendingFeatures[zone]);
         Vectors.addScaled(pendingFeatures[zone], -droppedShare, pendingFeatures[zone]);
       }
       if (stage == Stage.SWEEPING) {
@@ -482,15 +455,14 @@ final class Annealer {
       stage = Stage.CORRECTING;
       sample = smaller;
       step =
-          model.solveStep(
-              zoneWatts, this::getMovingShare, point.comfortPrice(), point.temperature());
+          model.solveStep(watts, computeMovingShare(), point.comfortPrice(), point.temperature());
     }
     takeStep(model, step, punctualShare * sample.computePolledShare());
     if (stage == Stage.CORRECTING) {
-      averagePrices(model, zoneWatts);
+      averagePrices(model, watts);
     }
     if (sample.isComplete()) {
-      extrapolateBoundPrices(model, zoneWatts);
+      extrapolateBoundPrices(model, watts);
     }
   }
 
@@ -498,16 +470,14 @@ final class Annealer {
    * Each cohort stays at the prices of its last poll. Responses are linear, so the mean of those
    * prices is the one at which all cohorts would give the corrected total.
    */
-  private void averagePrices(LogitModel model, double[][] zoneWatts) {
+  private void averagePrices(LogitModel model, double[] watts) {
     double share = punctualShare * sample.computePolledShare();
     LogitModel atMean = model.withOrigin(sweptPoint);
-    double[][] rises = Features.addRows(point.prices(), -1, model.origin().prices());
-    sweptPoint =
-        new LogitPoint(
-            Features.addRows(sweptPoint.prices(), share, rises),
-            point.comfortPrice(),
-            point.temperature());
-    extrapolateBoundPrices(atMean, zoneWatts);
+    double[] prices = sweptPoint.prices().clone();
+    Vectors.addScaled(prices, share, point.prices());
+    Vectors.addScaled(prices, -share, model.origin().prices());
+    sweptPoint = new LogitPoint(prices, point.comfortPrice(), point.temperature());
+    extrapolateBoundPrices(atMean, watts);
     sweptBoundPrices = boundPrices;
   }
 
@@ -525,12 +495,12 @@ final class Annealer {
     lastStep = Optional.of(step);
   }
 
-  private void extrapolateBoundPrices(LogitModel model, double[][] zoneWatts) {
+  private void extrapolateBoundPrices(LogitModel model, double[] watts) {
     boundPrices =
         model
             .solveStep(
-                zoneWatts,
-                zone -> 1,
+                watts,
+                1,
                 BOUND_TEMPERATURE_SHARE * point.comfortPrice(),
                 BOUND_TEMPERATURE_SHARE * point.temperature())
             .end()
@@ -547,10 +517,10 @@ final class Annealer {
     return punctualShare * sample.getZoneShare(zone);
   }
 
-  private double[] computeSizeShares() {
-    double sum = Arrays.stream(zoneSizes).sum();
-    return Vectors.createVector(
-        zoneSizes.length,
-        zone -> Math.max(zoneSizes[zone] / sum, MIN_SIZE_RATIO / zoneSizes.length));
+  /** Returns the mean of {@link #getMovingShare}, weighted by the sizes of the homes. */
+  private double computeMovingShare() {
+    return Vectors.computeDot(
+            zoneSizes, Vectors.createVector(zoneSizes.length, this::getMovingShare))
+        / Arrays.stream(zoneSizes).sum();
   }
 }

@@ -1,12 +1,13 @@
 package org.treeplan.core.search;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.stream.IntStream;
 import org.treeplan.core.optimize.ChoiceRule;
+import org.treeplan.core.optimize.RateRule;
 import org.treeplan.core.optimize.Signal;
 import org.treeplan.core.optimize.Vectors;
 import org.treeplan.core.optimize.ZoneSignal;
@@ -20,28 +21,25 @@ import org.treeplan.core.search.SignalPolicy.AnnealingStatus;
  */
 record AnnealingPolicy(
     SearchProblem problem,
+    SearchParts parts,
     Annealer annealer,
-    Certifier certifier,
-    CostTerms costTerms,
     ResponseModel response,
     PriceEstimator estimator,
-    LocalCostPricer localCostPricer,
-    double scaleWatts,
     double[] committedWatts) {
   /** The first prices fall by e to this power from the peak to the mean load, down to a floor. */
   private static final double FIRST_PRICE_SLOPE = 8;
 
   private static final double FIRST_PRICE_FLOOR = 0.02;
 
-  /** See {@link Gains#approvalSmoothing}. Proposals are rejected only once all homes are cold. */
+  /**
+   * See {@link DescentGains#approvalSmoothing}. Proposals are rejected only once all homes are
+   * cold.
+   */
   private static final double APPROVAL_SMOOTHING = 0.004;
 
   /** {@code followsSearch} says whether the estimator has prices for the present homes. */
   void startCooling(List<long[]> zoneTotals, boolean followsSearch, Progress progress) {
-    double[][] prices = estimator.getAveragePrices().clone();
-    if (!followsSearch) {
-      prices[0] = createFirstPrices();
-    }
+    double[] prices = followsSearch ? estimator.getAveragePrices() : createFirstPrices();
     annealer.startCooling(prices, zoneTotals, !followsSearch, progress);
   }
 
@@ -71,32 +69,30 @@ record AnnealingPolicy(
     private final boolean isAwaited = annealer.isAwaited();
     private final boolean isCold = annealer.isCold();
     private final LogitPoint point = annealer.getPoint();
-    private final double priceUnit = costTerms.computePriceUnit(point.prices()[0]);
+
     private final List<long[]> zoneTotals;
     private final double initialCost;
     private final Signal signal;
     private final List<ZoneSignal> zoneSignals;
+    private boolean hasViolatedLimit;
 
     AnnealingStep(List<long[]> zoneTotals, Schedule schedule, Progress progress) {
       this.zoneTotals = zoneTotals;
       initialCost = progress.initial().value();
-      int[][] weights = certifier.selectWeights(schedule, annealer.getBoundPrices());
+      int[] weights = parts.selectCostWeights(schedule, annealer.getBoundPrices());
       signal =
           new Signal(
               new long[0],
-              Vectors.toFloats(point.prices()[0]),
+              Vectors.toFloats(point.prices()),
               /* priceNoise= */ 0,
               /* cohortsPerDraw= */ 1,
-              weights[0],
-              localCostPricer.createUnweightedPrices(point.comfortPrice(), weights[0].length));
-      ChoiceRule rule = new ChoiceRule(0, 0, 0, 0, annealer.getRule());
+              weights,
+              parts.localCostPricer().createUnweightedPrices(point.comfortPrice(), weights.length));
+      ChoiceRule rule = new ChoiceRule(0, 0, 0, 0, annealer.getRule(), RateRule.NONE);
       // The Hessian and the approval of a correction need one proposal per cohort.
       zoneSignals =
           IntStream.range(0, zoneTotals.size())
-              .mapToObj(
-                  zone ->
-                      costTerms.createZoneSignal(
-                          zone, point.prices(), weights, rule, problem.zoneMinMovers()[zone]))
+              .mapToObj(zone -> ZoneSignal.createUnpriced(rule, problem.zoneMinMovers()[zone]))
               .toList();
     }
 
@@ -111,8 +107,13 @@ record AnnealingPolicy(
     }
 
     @Override
-    public Optional<CohortSample> findSample() {
-      return Optional.of(sample).filter(polled -> !polled.isComplete());
+    public BitSet findSkippedCohorts() {
+      return sample.findSkippedCohorts();
+    }
+
+    @Override
+    public double computePolledShare() {
+      return sample.computePolledShare();
     }
 
     @Override
@@ -127,18 +128,16 @@ record AnnealingPolicy(
         all.set(0, proposals.size());
         return all;
       }
-      double[][] zoneWatts = Vectors.convertAllWatts(zoneTotals);
-      List<PriceTerm> terms = createTerms(zoneWatts);
-      double stiffness = priceUnit / (APPROVAL_SMOOTHING * scaleWatts);
-      List<SubsetSearch.Envelope> envelopes =
-          IntStream.range(0, terms.size())
-              .mapToObj(
-                  term ->
-                      new SubsetSearch.Envelope(terms.get(term), point.prices()[term], stiffness))
-              .toList();
+      List<SubsetSearch.Term> terms = new ArrayList<>(parts.limits());
+      terms.add(
+          new SubsetSearch.Envelope(
+              problem.listAllZones(),
+              new PeakTerm(problem.getCostFunction()),
+              point.prices(),
+              parts.computePriceUnit(point.prices()) / (APPROVAL_SMOOTHING * parts.scaleWatts())));
       return new SubsetSearch(
-              envelopes,
-              zoneWatts,
+              terms,
+              Vectors.convertAllWatts(zoneTotals),
               proposals,
               delta -> point.comfortPrice() * (double) Aggregate.getLocalCost(delta))
           .findSubset();
@@ -149,34 +148,25 @@ record AnnealingPolicy(
       if (outcome.replyCount() == 0) {
         return OptionalDouble.empty();
       }
-      response.recordProposals(outcome, new BitSet());
-      annealer.recordOutcome(
-          outcome, initialCost, watts -> estimator.addDither(watts, outcome), this::createTerms);
+      response.recordProposals(outcome, /* needsMovers= */ false);
+      hasViolatedLimit = !problem.computeCost(outcome.zoneTotals()).meetsLimits();
+      annealer.recordOutcome(outcome, initialCost, watts -> estimator.addDither(watts, outcome));
       // The prices of a correction hold only for its sample.
       if (annealer.getStage() != Annealer.Stage.CORRECTING) {
         estimator.replacePrices(annealer.getPoint().prices());
       }
-      return certifier.findBoundPrices().filter(unused -> sample.isComplete()).stream()
-          .mapToDouble(
-              prices -> costTerms.computeLowerBound(zoneTotals, prices, response, priceUnit))
-          .findFirst();
+      return sample.isComplete() ? parts.estimateBound(zoneTotals) : OptionalDouble.empty();
     }
 
     @Override
     public AnnealingStatus getAnnealingStatus() {
-      boolean hasCooledNow = !hasCooled && annealer.hasCooled();
-      if (annealer.lacksProposals()
-          || (hasCooledNow && costTerms.hasBindingLimits(annealer.getPoint().prices()))) {
+      if (annealer.lacksProposals() || (hasCooled && hasViolatedLimit)) {
         return AnnealingStatus.UNUSABLE;
       }
       if (!hasCooled || !annealer.isCold()) {
         return AnnealingStatus.COOLING;
       }
       return annealer.hasSmallestSample() ? AnnealingStatus.CONVERGING : AnnealingStatus.COLD;
-    }
-
-    private List<PriceTerm> createTerms(double[][] zoneWatts) {
-      return costTerms.createTerms(zoneWatts, response, priceUnit, /* marginFactor= */ 1);
     }
   }
 }

@@ -127,6 +127,10 @@ final class Certifier {
     return violatedLimits.stream().anyMatch(this::isProven);
   }
 
+  int countViolatedLimits() {
+    return violatedLimits.size();
+  }
+
   boolean hasUntestedLimit() {
     return findUntestedLimit().isPresent();
   }
@@ -155,17 +159,23 @@ final class Certifier {
     double maxWeightSum = Math.min(0x1p30, 0x1p32 * PlanChooser.REGRET_UNIT / agentCount);
     double priceSum = Arrays.stream(sentPrices).mapToDouble(Vectors::sumMagnitudes).sum();
     weightsPerPrice = priceSum > 0 ? maxWeightSum / priceSum : 1;
-    sentWeights =
-        Arrays.stream(sentPrices)
-            .map(prices -> Arrays.stream(prices).mapToInt(price -> (int) (price * weightsPerPrice)))
-            .map(IntStream::toArray)
-            .toArray(int[][]::new);
+    sentWeights = new int[sentPrices.length][slotCount];
+    for (int term = 0; term < sentWeights.length; term++) {
+      for (int slot = 0; slot < slotCount; slot++) {
+        sentWeights[term][slot] = (int) (sentPrices[term][slot] * weightsPerPrice);
+      }
+    }
     return sentWeights;
   }
 
   /** Returns the prices that the last weights stand for, unless they test a limit. */
   Optional<double[][]> findBoundPrices() {
     return testedLimit.isPresent() ? Optional.empty() : Optional.of(sentPrices);
+  }
+
+  /** Returns the slack term of the last weights, in the unit of the cost. */
+  double computeSlackTerm(List<long[]> zoneTotals) {
+    return sumSlack(zoneTotals).doubleValue() / weightsPerPrice;
   }
 
   /** Returns the members' summed regret in the unit of the cost. */
@@ -216,20 +226,24 @@ final class Certifier {
     for (int slot = 0; slot < slotCount; slot++) {
       sum = sum.add(multiply(total[slot], sentWeights[0][slot]));
     }
-    for (NodeLimit limit : limits) {
-      sum =
-          streamExcesses(limit, zoneTotals)
-              .filter(excess -> excess.signum() < 0)
-              .reduce(sum, BigInteger::add);
-    }
-    return divideUp(sum, sentWeights[0]);
+    return divideUp(sum.add(sumSlack(zoneTotals)), sentWeights[0]);
+  }
+
+  private BigInteger sumSlack(List<long[]> zoneTotals) {
+    return IntStream.range(0, limits.size())
+        .filter(index -> Arrays.stream(sentWeights[1 + index]).anyMatch(weight -> weight != 0))
+        .boxed()
+        .flatMap(index -> streamExcesses(limits.get(index), sentWeights[1 + index], zoneTotals))
+        .filter(excess -> excess.signum() < 0)
+        .reduce(BigInteger.ZERO, BigInteger::add);
   }
 
   private void recordProof(
       NodeLimit limit, List<long[]> zoneTotals, BigInteger regret, IterationOutcome outcome) {
     Optional<Long> shortfallWatts =
         divideUp(
-                streamExcesses(limit, zoneTotals).reduce(regret.negate(), BigInteger::add),
+                streamExcesses(limit, getWeights(limit), zoneTotals)
+                    .reduce(regret.negate(), BigInteger::add),
                 getWeights(limit))
             .filter(watts -> watts > 0);
     if (shortfallWatts.isPresent() && outcome.isComplete()) {
@@ -248,8 +262,8 @@ final class Certifier {
   /**
    * Returns each weight times the distance beyond its limit, which is negative within the limit.
    */
-  private Stream<BigInteger> streamExcesses(NodeLimit limit, List<long[]> zoneTotals) {
-    int[] weights = getWeights(limit);
+  private Stream<BigInteger> streamExcesses(
+      NodeLimit limit, int[] weights, List<long[]> zoneTotals) {
     long[] total = limit.sumTotals(zoneTotals);
     return IntStream.range(0, slotCount)
         .filter(slot -> weights[slot] != 0)

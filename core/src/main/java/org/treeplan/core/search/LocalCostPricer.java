@@ -16,7 +16,7 @@ record LocalCostPricer(SearchProblem problem, long initialLocalCost) {
    * {@code weightShare} scales the weighted local terms.
    */
   LocalCostPrices createPrices(
-      long[] total, double comfortValue, double weightShare, Schedule.Phase phase) {
+      long[] total, double comfortValue, double weightShare, boolean pricesUnfairness) {
     Weights weights = problem.getObjective().weights();
     CostFunction function = problem.getObjective().getCostFunction();
     double sum = (double) Aggregate.getLocalCost(total);
@@ -25,7 +25,7 @@ record LocalCostPricer(SearchProblem problem, long initialLocalCost) {
         (float)
             (weightShare * function.getScale(Aggregate.getSlotCount(total), weights.unitWatts()));
     // The slope of the unfairness is infinite where all local costs are equal, as at the start.
-    if (weights.alpha() == 0 || phase == Schedule.Phase.DESCENT) {
+    if (weights.alpha() == 0 || !pricesUnfairness) {
       return new LocalCostPrices(comfortPrice, weightedPrice, 0, 0);
     }
     double mean = sum / weights.agentCount();

@@ -1,67 +1,48 @@
 package org.treeplan.core.search;
 
 import java.util.Arrays;
-import java.util.List;
-import java.util.function.IntToDoubleFunction;
 import org.treeplan.core.optimize.Vectors;
 
 /**
- * The linear model of one Newton step: a zone's {@link Features} fall by its share of the sizes,
- * times {@code hessian}, times the rise of its weights since {@code origin}.
+ * The linear model of one Newton step: the {@link Features} of the total fall by {@code hessian}
+ * times the rise of the weights since {@code origin}.
  *
- * @param sizeShares each zone's share of {@code sizeWatts}
  * @param sizeWatts estimates the sum of the homes' sizes
  */
-record LogitModel(
-    CostTerms costTerms,
-    List<PriceTerm> terms,
-    LogitPoint origin,
-    double[][] hessian,
-    double[] sizeShares,
-    double sizeWatts) {
+record LogitModel(PeakTerm term, LogitPoint origin, double[][] hessian, double sizeWatts) {
   /** The Hessian has hardly any ridge, so the solver needs many steps. */
   private static final int SOLVER_STEP_COUNT = 400;
 
   /**
    * A step to {@code end}.
    *
-   * @param rises of each zone's weights
+   * @param rises of the weights
    * @param length the deviation of the change of a home's scores, in units of its noise
    */
-  record Step(LogitPoint end, double[][] rises, double length) {}
+  record Step(LogitPoint end, double[] rises, double length) {}
 
   /**
    * Returns the step to the optimal prices at {@code comfortPrice} and {@code temperature}, if the
-   * zones have {@code zoneWatts} at the origin and only {@code movingShares} of each respond.
+   * total has {@code watts} at the origin and only {@code movingShare} of the homes respond.
    */
-  Step solveStep(
-      double[][] zoneWatts,
-      IntToDoubleFunction movingShares,
-      double comfortPrice,
-      double temperature) {
-    double[][] rises = computeRises(new LogitPoint(origin.prices(), comfortPrice, temperature));
-    double[] shares =
-        Vectors.createVector(
-            rises.length, zone -> sizeShares[zone] * movingShares.applyAsDouble(zone));
-    double[][] watts = new double[rises.length][];
-    for (int zone = 0; zone < watts.length; zone++) {
-      watts[zone] = zoneWatts[zone].clone();
-      Vectors.addScaled(watts[zone], -shares[zone], Vectors.multiplyMatrix(hessian, rises[zone]));
-    }
+  Step solveStep(double[] watts, double movingShare, double comfortPrice, double temperature) {
+    double[] rises = computeRises(new LogitPoint(origin.prices(), comfortPrice, temperature));
+    double[] startWatts = watts.clone();
+    Vectors.addScaled(startWatts, -movingShare, Vectors.multiplyMatrix(hessian, rises));
     PriceSolver solver =
         new PriceSolver(
-            terms,
+            term,
             Arrays.stream(hessian, 0, hessian.length - 1)
                 .map(Features::copyWatts)
                 .toArray(double[][]::new),
-            Vectors.multiplyVector(shares, 1 / temperature),
+            movingShare / temperature,
             SOLVER_STEP_COUNT);
     return createStep(
-        new LogitPoint(solver.solvePrices(origin.prices(), watts), comfortPrice, temperature));
+        new LogitPoint(solver.solvePrices(origin.prices(), startWatts), comfortPrice, temperature));
   }
 
   LogitModel withOrigin(LogitPoint newOrigin) {
-    return new LogitModel(costTerms, terms, newOrigin, hessian, sizeShares, sizeWatts);
+    return new LogitModel(term, newOrigin, hessian, sizeWatts);
   }
 
   Step shortenStep(Step step, double maxLength) {
@@ -74,27 +55,19 @@ record LogitModel(
 
   /** Returns the root mean square of the change of a slot, if all homes answer {@code step}. */
   double predictChangeWatts(Step step) {
-    double[] change =
-        Features.copyWatts(
-            Vectors.multiplyMatrix(hessian, Features.combineRows(step.rises(), sizeShares)));
+    double[] change = Features.copyWatts(Vectors.multiplyMatrix(hessian, step.rises()));
     return Math.sqrt(Vectors.computeDot(change, change) / change.length);
   }
 
   private Step createStep(LogitPoint end) {
-    double[][] rises = computeRises(end);
-    double square = 0;
-    for (int zone = 0; zone < rises.length; zone++) {
-      square +=
-          sizeShares[zone]
-              * Vectors.computeDot(rises[zone], Vectors.multiplyMatrix(hessian, rises[zone]));
-    }
+    double[] rises = computeRises(end);
+    double square = Vectors.computeDot(rises, Vectors.multiplyMatrix(hessian, rises));
     return new Step(end, rises, Math.sqrt(Math.max(0, square) / sizeWatts));
   }
 
-  private double[][] computeRises(LogitPoint end) {
-    return Features.addRows(
-        end.computeWeights(costTerms, sizeShares.length),
-        -1,
-        origin.computeWeights(costTerms, sizeShares.length));
+  private double[] computeRises(LogitPoint end) {
+    double[] rises = end.computeWeights();
+    Vectors.addScaled(rises, -1, origin.computeWeights());
+    return rises;
   }
 }

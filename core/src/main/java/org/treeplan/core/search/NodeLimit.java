@@ -12,10 +12,27 @@ import org.treeplan.core.plan.Aggregate;
  * @param initialShortfallWatts of the worst slot when the search began. If the limit was violated
  *     then, no round has a worse slot, even if that would lower the summed shortfall
  */
-record NodeLimit(int nodeIndex, BitSet zones, Limits limits, long initialShortfallWatts) {
+record NodeLimit(int nodeIndex, BitSet zones, Limits limits, long initialShortfallWatts)
+    implements SubsetSearch.Term {
   static NodeLimit create(int nodeIndex, BitSet zones, Limits limits, List<long[]> zoneTotals) {
     long shortfallWatts = new NodeLimit(nodeIndex, zones, limits, 0).findMaxShortfall(zoneTotals);
     return new NodeLimit(nodeIndex, zones, limits, shortfallWatts);
+  }
+
+  @Override
+  public BitSet getZones() {
+    return zones;
+  }
+
+  @Override
+  public double computeShortfall(double[] watts) {
+    double sum = 0;
+    for (int slot = 0; slot < watts.length; slot++) {
+      double aboveWatts = watts[slot] - (double) limits.getUpperWatts(slot);
+      double belowWatts = (double) limits.getLowerWatts(slot) - watts[slot];
+      sum += aboveWatts > 0 ? aboveWatts : belowWatts > 0 ? belowWatts : 0;
+    }
+    return sum;
   }
 
   boolean permitsRound(List<long[]> zoneTotals) {

@@ -1,11 +1,10 @@
 package org.treeplan.core.search;
 
-import java.util.BitSet;
 import org.treeplan.core.cost.CostFunction;
 import org.treeplan.core.optimize.Vectors;
 
 /** The peak. Its prices are not negative and add up to 1. */
-record PeakTerm(BitSet getZones, CostFunction function) implements PriceTerm {
+record PeakTerm(CostFunction function) implements PriceTerm {
   @Override
   public double[] stepPrices(double[] prices, double[] watts, double stiffness) {
     double[] next = prices.clone();

@@ -17,9 +17,6 @@ final class PhaseSelector {
   /** A rise of the regret by this share of the saving starts a descent. */
   private static final double MIN_JUMP_SHARE = 0.005;
 
-  /** With fewer proposals to combine, a second descent loses more than it gains. */
-  private static final int MIN_DESCENT_COHORT_COUNT = 8;
-
   /**
    * A separable search with a regret ends after this many iterations in a row without a move: one
    * that forbids changes of the lookahead, one whose pools have too few of them, and its
@@ -52,15 +49,27 @@ final class PhaseSelector {
       new Schedule(Phase.ANNEALING, RESUMED_SHARE / 2, COLD_ANNEALING.length());
   private static final Schedule RESUMED_ANNEALING =
       new Schedule(Phase.ANNEALING, RESUMED_SHARE, ANNEALING.length());
-  private static final Schedule CYCLE = new Schedule(Phase.REFINEMENT, 0, 46);
-
-  private static final Schedule REPEATED_CYCLE = new Schedule(Phase.REFINEMENT, 0, 58);
+  private static final Schedule CYCLE = new Schedule(Phase.REFINEMENT, 0, 56);
 
   /** A small roster has few proposals per iteration, so its loads must freeze more slowly. */
-  private static final Schedule SLOW_CYCLE = new Schedule(Phase.REFINEMENT, 0, 3 * CYCLE.length());
+  private static final Schedule SLOW_CYCLE = new Schedule(Phase.REFINEMENT, 0, 120);
 
   /** With the prices of an earlier cycle, a refinement starts later and is faster. */
-  private static final Schedule RESUMED_CYCLE = new Schedule(Phase.REFINEMENT, RESUMED_SHARE, 28);
+  private static final Schedule RESUMED_CYCLE = new Schedule(Phase.REFINEMENT, 0.4, 36);
+
+  /** An amendment runs only this last share of a refinement, so that it moves few homes. */
+  private static final double AMENDMENT_SHARE = 0.51;
+
+  private static final double AMENDMENT_LENGTH = 60;
+
+  /** A repair lasts half as long as the search so far, so that proofs become ever rarer. */
+  private static final int MIN_REPAIR_LENGTH = 20;
+
+  /** An iteration of a repair counts toward {@code max_iterations} by at least this share. */
+  private static final double MIN_ITERATION_COST = 0.25;
+
+  /** Proofs poll every home once per limit, so more of them wait for a repair that stalls. */
+  private static final int MAX_EARLY_PROOF_COUNT = 2;
 
   /** The reason is present once the last iterations, which only prove bounds, have begun. */
   record State(Schedule schedule, Progress progress, Optional<StopReason> reason) {}
@@ -79,6 +88,7 @@ final class PhaseSelector {
       OptionalDouble lowerBound,
       double regret,
       double attendance,
+      double polledShare,
       boolean hasMoved,
       boolean hasMoreReplies,
       boolean isComplete,
@@ -109,6 +119,7 @@ final class PhaseSelector {
   private int unmovedCount;
   private boolean hasResumedTowardCost;
   private boolean hasRefinementGained;
+  private double unpaidIterationCount;
   private SlowHomes slowHomes = SlowHomes.NONE_MISSED;
 
   PhaseSelector(SearchProblem problem, Certifier certifier, boolean canAnneal, State state) {
@@ -126,9 +137,22 @@ final class PhaseSelector {
         canAnneal
             && problem.skipsDescent()
             && problem.settings().maxIterations() >= AnnealingMonitor.MIN_ITERATION_COUNT;
-    Schedule first = problem.isAmendment() ? CYCLE : DESCENT;
+    Schedule first = selectFirst(problem, initial);
     return new State(
-        skipsDescent ? COLD_ANNEALING : first, Progress.create(initial), Optional.empty());
+        skipsDescent && first.equals(DESCENT) ? COLD_ANNEALING : first,
+        Progress.create(initial),
+        Optional.empty());
+  }
+
+  private static Schedule selectFirst(SearchProblem problem, ApproximateCost cost) {
+    if (problem.isSeparable()
+        || problem.settings().isClassic()
+        || (problem.canDescend() && cost.meetsLimits())) {
+      return DESCENT;
+    }
+    return problem.isAmendment()
+        ? new Schedule(Phase.REFINEMENT, 1 - AMENDMENT_SHARE, (int) AMENDMENT_LENGTH)
+        : CYCLE;
   }
 
   State getState() {
@@ -181,16 +205,10 @@ final class PhaseSelector {
     timeLimitCount = iterationCount;
   }
 
-  /**
-   * Replaces a descent that has not begun, if {@code share} of the homes are slow. A violated limit
-   * is likely to bind, which would end the annealing.
-   */
+  /** Replaces a descent that has not begun, if {@code share} of the homes are slow. */
   void setSlowShare(double share) {
     slowShare = share;
-    if (schedule.equals(DESCENT)
-        && share > MAX_DESCENT_SLOW_SHARE
-        && progress.best().meetsLimits()
-        && canStartAnnealing()) {
+    if (schedule.equals(DESCENT) && share > MAX_DESCENT_SLOW_SHARE && canStartAnnealing()) {
       schedule = COLD_ANNEALING;
     }
   }
@@ -223,9 +241,12 @@ final class PhaseSelector {
     progress =
         progress.restartAt(problem.settings().isClassic() ? progress.iterationCount() : 0, cost);
     reason = Optional.empty();
-    if (schedule.phase() != Phase.DESCENT
-        && schedule.phase() != Phase.ANNEALING
-        && schedule.share() > RESUMED_CYCLE.share()) {
+    boolean hasPricesOfLimits =
+        schedule.phase() != Phase.DESCENT && schedule.phase() != Phase.ANNEALING;
+    if (!hasPricesOfLimits && !cost.meetsLimits()) {
+      schedule = selectFirst(problem, cost);
+    } else if (schedule.phase() == Phase.REPAIR
+        || (hasPricesOfLimits && schedule.share() > selectResumedCycle().share())) {
       schedule = selectResumedCycle();
     }
   }
@@ -255,7 +276,9 @@ final class PhaseSelector {
 
   void recordIteration(Measurement measurement) {
     double previousCost = progress.best().value();
-    isAnnealingUnusable = measurement.annealingStatus() == SignalPolicy.AnnealingStatus.UNUSABLE;
+    if (schedule.isSearching()) {
+      isAnnealingUnusable = measurement.annealingStatus() == SignalPolicy.AnnealingStatus.UNUSABLE;
+    }
     double previousBound = progress.lowerBound();
     boolean isJump = recordProgress(measurement);
     boundRise =
@@ -272,6 +295,13 @@ final class PhaseSelector {
     }
     hasRefinementGained |=
         schedule.phase() == Phase.REFINEMENT && progress.best().value() < previousCost;
+    if (schedule.phase() == Phase.REPAIR) {
+      unpaidIterationCount += 1 - Math.max(MIN_ITERATION_COST, measurement.polledShare());
+    }
+    if (unpaidIterationCount >= 1) {
+      unpaidIterationCount--;
+      progress = progress.refundIteration();
+    }
     if (slowHomes == SlowHomes.NONE_MISSED && schedule.isSearching() && !measurement.isComplete()) {
       slowHomes = SlowHomes.MISSED;
     }
@@ -288,10 +318,10 @@ final class PhaseSelector {
       schedule = endCycle();
     } else if (isJump && countRemaining() > 0) {
       reason = Optional.empty();
-      schedule = selectRestart();
+      schedule = selectFirst(problem, progress.best());
     } else if (schedule.phase() == Phase.ANNEALING && measurement.attendance() > 0) {
       schedule = advanceAnnealing(measurement, isGaining);
-    } else if (measurement.lowerBound().isPresent() || !schedule.isSearching()) {
+    } else if (measurement.attendance() > 0 || !schedule.isSearching()) {
       schedule = selectNext(measurement.attendance(), isGaining);
     }
   }
@@ -360,7 +390,6 @@ final class PhaseSelector {
           (schedule.share() == 1 && !isGaining)
                   || (canStartAnnealing()
                       && boundRise > 0
-                      && progress.best().meetsLimits()
                       && isEstimatedWithinGap(progress.best().value(), ANNEALING_START_GAP))
                   || progress.isWithinShare(progress.computeGap(), StopPolicy.GOOD_GAP)
               ? leaveDescent(attendance)
@@ -369,6 +398,10 @@ final class PhaseSelector {
           schedule.share() == 1 || stopPolicy.isAmendmentDone(progress)
               ? endCycle()
               : schedule.advanceShare(attendance, countRemaining());
+      case REPAIR ->
+          schedule.share() == 1 || progress.best().meetsLimits()
+              ? endCycle()
+              : schedule.advanceShare(attendance, Integer.MAX_VALUE);
       case PROOF -> endCycle();
       case PROBE -> endProbe();
       case BOUND -> endBound();
@@ -389,6 +422,7 @@ final class PhaseSelector {
 
   private boolean canStartAnnealing() {
     return canAnneal
+        && progress.best().meetsLimits()
         && !isAnnealingUnusable
         && countRemaining() >= AnnealingMonitor.MIN_ITERATION_COUNT;
   }
@@ -415,10 +449,7 @@ final class PhaseSelector {
       }
       case ABANDON -> {
         canAnneal = false;
-        boolean hasDescended =
-            (!problem.skipsDescent() && slowShare <= MAX_DESCENT_SLOW_SHARE)
-                || progress.isWithinShare(progress.computeGap(), StopPolicy.GOOD_GAP);
-        yield hasDescended ? CYCLE : DESCENT;
+        yield CYCLE;
       }
     };
   }
@@ -435,20 +466,31 @@ final class PhaseSelector {
       progress = progress.endCycle();
       return stopFor(found.get());
     }
-    return progress.best().meetsLimits() || !certifier.hasUntestedLimit()
-        ? repeatCycle()
-        : Schedule.createFixed(Phase.PROOF);
-  }
-
-  private Schedule repeatCycle() {
+    if (needsProof()) {
+      return Schedule.createFixed(Phase.PROOF);
+    }
+    boolean isGood = progress.isWithinShare(progress.computeGap(), StopPolicy.GOOD_GAP);
     progress = progress.endCycle();
     reason = Optional.empty();
-    boolean needsSlowCycle =
-        hasRefinementGained
-            && progress.best().meetsLimits()
-            && StopPolicy.isWithinPollBudget(progress, 1)
-            && !progress.isWithinShare(progress.computeGap(), StopPolicy.GOOD_GAP);
-    return needsSlowCycle ? SLOW_CYCLE : REPEATED_CYCLE;
+    if (!progress.best().meetsLimits()) {
+      return new Schedule(
+          Phase.REPAIR, 0, Math.max(MIN_REPAIR_LENGTH, progress.totalIterationCount() / 2));
+    }
+    if (problem.isAmendment()) {
+      return selectFirst(problem, progress.best());
+    }
+    return hasRefinementGained && !isGood && StopPolicy.isWithinPollBudget(progress, 1)
+        ? SLOW_CYCLE
+        : CYCLE;
+  }
+
+  private boolean needsProof() {
+    boolean hasStalled =
+        progress.best().sumViolationWatts() > progress.cycleEnd().sumViolationWatts() / 2;
+    return certifier.hasUntestedLimit()
+        && (hasStalled
+            || schedule.phase() == Phase.PROOF
+            || certifier.countViolatedLimits() <= MAX_EARLY_PROOF_COUNT);
   }
 
   private Schedule endProbe() {
@@ -491,30 +533,28 @@ final class PhaseSelector {
     slowHomes = SlowHomes.AWAITED;
     reason = Optional.empty();
     progress = progress.restartAt(0, progress.best());
-    return problem.isAmendment() ? CYCLE : DESCENT;
+    return selectFirst(problem, progress.best());
   }
 
   private Schedule resumeCycle() {
     reason = Optional.empty();
     return !problem.isAmendment() && stopPolicy.hasGapGrownBy(progress, StopPolicy.GOOD_GAP)
-        ? selectRestart()
+        ? selectFirst(problem, progress.best())
         : selectResumedCycle();
   }
 
   private Schedule selectResumedCycle() {
-    return canStartAnnealing() ? RESUMED_ANNEALING : RESUMED_CYCLE;
-  }
-
-  private Schedule selectRestart() {
-    if (problem.countCohorts() >= MIN_DESCENT_COHORT_COUNT) {
-      return DESCENT;
+    if (problem.isAmendment()) {
+      return selectFirst(problem, progress.best());
     }
-    return schedule.phase() == Phase.DESCENT ? schedule : CYCLE;
+    return canStartAnnealing() ? RESUMED_ANNEALING : RESUMED_CYCLE;
   }
 
   private Optional<StopReason> selectReason() {
     return stopPolicy.selectReason(
-        progress, schedule.share() == 1, certifier.provesAllViolations());
+        progress,
+        schedule.phase() == Phase.REPAIR ? !problem.isAmendment() : schedule.share() == 1,
+        certifier.provesAllViolations());
   }
 
   /** The other limits may be violated only because of one that is infeasible. */

@@ -4,12 +4,11 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
-import java.util.function.Function;
-import java.util.stream.IntStream;
 import org.treeplan.core.optimize.ChoiceRule;
 import org.treeplan.core.optimize.Vectors;
+import org.treeplan.core.plan.Aggregate;
 
-/** The prices of all terms, and their Newton step after an iteration. Not thread-safe. */
+/** The prices of a descent, and their Newton step after an iteration. Not thread-safe. */
 final class PriceEstimator {
   static final double AVERAGE_RATE = 0.39;
 
@@ -19,118 +18,95 @@ final class PriceEstimator {
   /** The prices respond to the total plus this share of the rejected proposals. */
   private static final double REJECTED_SHARE = 0.14;
 
-  /**
-   * Each zone's {@code watts} without the {@code priceRises}, and the predicted fall along those.
-   */
-  private record Prediction(double[][] watts, double[][] priceRises, double weightedFall) {}
+  /** The {@code watts} without the {@code priceRises}, and the predicted fall along those. */
+  private record Prediction(double[] watts, double[] priceRises, double weightedFall) {}
 
-  private final CostTerms costTerms;
+  private final SearchParts parts;
   private final ResponseModel response;
-  private double[][] prices;
-  private double[][] averagePrices;
+  private double[] prices;
+  private double[] averagePrices;
 
-  /** The root mean square of the last change of each zone's prices. */
-  private double[] priceChanges;
+  /** The root mean square of the last change of the prices. */
+  private double priceChange;
 
   private Optional<Prediction> prediction = Optional.empty();
 
   /** A hash of all proposals, which only the root knows. */
   private long ditherSeed;
 
-  PriceEstimator(CostTerms costTerms, ResponseModel response, int slotCount, PriceState state) {
-    this.costTerms = costTerms;
+  PriceEstimator(
+      SearchParts parts, ResponseModel response, double[] prices, double[] averagePrices) {
+    this.parts = parts;
     this.response = response;
-    prices = TermPrices.expandAll(state.prices(), slotCount);
-    averagePrices = TermPrices.expandAll(state.averagePrices(), slotCount);
-    priceChanges = new double[state.zones().size()];
+    this.prices = prices;
+    this.averagePrices = averagePrices;
   }
 
-  double[][] getPrices() {
+  /**
+   * Returns {@code watts} plus secret noise of up to {@code rangeWatts} in each slot. Prices are
+   * public, and would otherwise be an invertible function of the working total.
+   */
+  static double[] addDither(double[] watts, long secretSeed, double rangeWatts) {
+    SplittableRandom random = new SplittableRandom(secretSeed);
+    return Vectors.createVector(
+        watts.length, slot -> watts[slot] + rangeWatts * random.nextDouble(-1, 1));
+  }
+
+  double[] getPrices() {
     return prices;
   }
 
-  double[][] getAveragePrices() {
+  double[] getAveragePrices() {
     return averagePrices;
   }
 
   /** Takes prices that have been found otherwise, as both the latest and the average ones. */
-  void replacePrices(double[][] newPrices) {
-    prices = newPrices.clone();
-    averagePrices = newPrices.clone();
+  void replacePrices(double[] newPrices) {
+    prices = newPrices;
+    averagePrices = newPrices;
     prediction = Optional.empty();
   }
 
-  /** Restarts the cost's prices. Those of a peak mislead a descent if they were for other homes. */
-  void resetPrices(double[] neutralPrices) {
-    prices[0] = neutralPrices;
-    averagePrices[0] = neutralPrices;
-    prediction = Optional.empty();
-  }
+  /** Learns from the answer to {@link #getPrices}, which was given at {@code previousWatts}. */
+  void updatePrices(double[] previousWatts, IterationOutcome outcome, List<ChoiceRule> rules) {
 
-  /**
-   * Learns from the answer to {@link #getPrices}, which the zones gave at {@code previousWatts}.
-   *
-   * @param createTerms returns the terms near given watts of the zones
-   */
-  void updatePrices(
-      double[][] previousWatts,
-      IterationOutcome outcome,
-      Gains gains,
-      List<ChoiceRule> rules,
-      Function<double[][], List<PriceTerm>> createTerms) {
-    double[][] offered = Arrays.stream(previousWatts).map(double[]::clone).toArray(double[][]::new);
+    double[] offered = previousWatts.clone();
     for (IterationOutcome.Proposal proposal : outcome.proposals()) {
-      Vectors.addScaled(offered[proposal.zone()], 1, Vectors.convertWatts(proposal.delta()));
+      Vectors.addScaled(offered, 1, Vectors.convertWatts(proposal.delta()));
     }
     prediction
         .filter(last -> last.weightedFall() > 0 && !outcome.proposals().isEmpty())
         .ifPresent(
             last ->
                 response.recordResponseRatio(
-                    sumWeightedFalls(last.priceRises(), last.watts(), offered)
+                    computeWeightedFall(last.priceRises(), last.watts(), offered)
                         / last.weightedFall()));
-    double[][] expected =
-        Vectors.interpolateRows(
-            Vectors.convertAllWatts(outcome.zoneTotals()), offered, REJECTED_SHARE);
-    addDither(expected, outcome);
-    double[][] start = Vectors.interpolateRows(prices, averagePrices, RETURN_SHARE);
-    PriceSolver solver =
-        response.createSolver(createTerms.apply(expected), gains, rules, priceChanges);
-    double[][] next = solver.solvePrices(start, expected);
-    double[][] rises = costTerms.sumZoneRises(start, next);
-    double[][] predicted = solver.predictWatts(start, next, expected);
+    double[] watts = Vectors.convertWatts(Aggregate.sum(outcome.zoneTotals()));
+    double[] expected = addDither(Vectors.interpolate(watts, offered, REJECTED_SHARE), outcome);
+    double[] start = Vectors.interpolate(prices, averagePrices, RETURN_SHARE);
+    PriceSolver solver = response.createSolver(parts.createCostTerm(expected), rules, priceChange);
+    double[] next = solver.solvePrices(start, expected);
+    double[] rises = Vectors.createVector(next.length, slot -> next[slot] - start[slot]);
+    double[] predicted = solver.predictWatts(start, next, expected);
     prediction =
-        Optional.of(new Prediction(expected, rises, sumWeightedFalls(rises, expected, predicted)));
-    priceChanges =
-        Arrays.stream(costTerms.sumZoneRises(prices, next))
-            .mapToDouble(rise -> Math.sqrt(Vectors.computeDot(rise, rise) / rise.length))
-            .toArray();
+        Optional.of(
+            new Prediction(expected, rises, computeWeightedFall(rises, expected, predicted)));
+    priceChange = Math.sqrt(Vectors.computeSquaredDistance(prices, next) / next.length);
     prices = next;
-    averagePrices = Vectors.interpolateRows(averagePrices, prices, AVERAGE_RATE);
+    averagePrices = Vectors.interpolate(averagePrices, prices, AVERAGE_RATE);
   }
 
-  /**
-   * Adds secret noise of the size of one home's move. Prices are public, and would otherwise be an
-   * invertible function of the working total.
-   */
-  void addDither(double[][] zoneWatts, IterationOutcome outcome) {
+  /** Returns {@code watts} plus secret noise of the size of one home's move. */
+  double[] addDither(double[] watts, IterationOutcome outcome) {
     for (IterationOutcome.Proposal proposal : outcome.proposals()) {
       ditherSeed = 31 * ditherSeed + Arrays.hashCode(proposal.delta());
     }
-    SplittableRandom random = new SplittableRandom(ditherSeed++);
-    for (int zone = 0; zone < zoneWatts.length; zone++) {
-      double[] watts = zoneWatts[zone];
-      double rangeWatts = response.getZones().get(zone).moveWatts() / Math.sqrt(watts.length);
-      Arrays.setAll(watts, slot -> watts[slot] + rangeWatts * random.nextDouble(-1, 1));
-    }
+    double moveWatts =
+        Arrays.stream(parts.zones()).mapToDouble(ZoneState::moveWatts).average().orElseThrow();
+    return addDither(watts, ditherSeed++, moveWatts / Math.sqrt(watts.length));
   }
 
-  private static double sumWeightedFalls(double[][] weights, double[][] from, double[][] to) {
-    return IntStream.range(0, weights.length)
-        .mapToDouble(
-            zone ->
-                Vectors.computeDot(weights[zone], from[zone])
-                    - Vectors.computeDot(weights[zone], to[zone]))
-        .sum();
+  private static double computeWeightedFall(double[] weights, double[] from, double[] to) {
+    return Vectors.computeDot(weights, from) - Vectors.computeDot(weights, to);
   }
 }

@@ -1,14 +1,9 @@
 package org.treeplan.core.search;
 
-import java.util.BitSet;
 import org.treeplan.core.optimize.Vectors;
 
-/**
- * One convex term of the cost, as a function of the sum of some zones. It has one price per slot,
- * and a home pays the sum of the prices of all terms above its zone. Immutable.
- */
+/** The convex cost of the total, for a Newton step on its prices. Immutable. */
 interface PriceTerm {
-  BitSet getZones();
 
   /**
    * Returns the prices after a proximal step of {@code stiffness}, in price per watt, from {@code

@@ -12,8 +12,7 @@ import org.treeplan.core.optimize.ApproximateCost;
  * @param regret of the last iteration
  * @param cycleEnd the value of {@code best} when the last refinement ended
  * @param cycleEndGap the gap at that time
- * @param cycleCount the refinements that have ended since the homes last changed
- * @param missedCycleCount all refinements that have ended with a limit violated
+ * @param cycleCount the refinements that have met the limits since the homes last changed
  */
 record Progress(
     int iterationCount,
@@ -24,13 +23,12 @@ record Progress(
     double regret,
     ApproximateCost cycleEnd,
     double cycleEndGap,
-    int cycleCount,
-    int missedCycleCount) {
+    int cycleCount) {
   private static final ApproximateCost WORST =
       new ApproximateCost(Long.MAX_VALUE, Long.MAX_VALUE, Double.MAX_VALUE);
 
   static Progress create(ApproximateCost initial) {
-    return new Progress(0, 0, initial, initial, -Double.MAX_VALUE, 0, WORST, 0, 0, 0);
+    return new Progress(0, 0, initial, initial, -Double.MAX_VALUE, 0, WORST, 0, 0);
   }
 
   double computeGap() {
@@ -56,8 +54,21 @@ record Progress(
         newRegret,
         cycleEnd,
         cycleEndGap,
-        cycleCount,
-        missedCycleCount);
+        cycleCount);
+  }
+
+  /** Does not count the last iteration toward {@code max_iterations}. */
+  Progress refundIteration() {
+    return new Progress(
+        iterationCount - 1,
+        totalIterationCount,
+        initial,
+        best,
+        lowerBound,
+        regret,
+        cycleEnd,
+        cycleEndGap,
+        cycleCount);
   }
 
   Progress endCycle() {
@@ -70,8 +81,7 @@ record Progress(
         regret,
         best,
         computeGap(),
-        cycleCount + 1,
-        missedCycleCount + (best.meetsLimits() ? 0 : 1));
+        cycleCount + (best.meetsLimits() ? 1 : 0));
   }
 
   /** Forgets what held only for the earlier homes. */
@@ -85,7 +95,6 @@ record Progress(
         regret,
         WORST,
         cycleEndGap,
-        0,
-        missedCycleCount);
+        0);
   }
 }

@@ -2,10 +2,10 @@ package org.treeplan.core.search;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.treeplan.core.optimize.ChoiceRule;
 import org.treeplan.core.optimize.Vectors;
 import org.treeplan.core.plan.Aggregate;
@@ -23,10 +23,14 @@ final class ResponseModel {
   private static final double STEP_FACTOR_RATE = 0.15;
   private static final double MAX_STEP_FACTOR = 6;
 
-  /** The shares of the last price change and of the inherited plan's price in a marginal gain. */
+  /** The share of the last price change in a marginal gain. */
   private static final double PRICE_CHANGE_SHARE = 0.3;
 
-  private static final double INHERITED_PRICE_SHARE = 0.05;
+  /** Multiplies the Newton step. */
+  private static final double STEP_GAIN = 7.6;
+
+  /** See {@link MoveCovariance#computeMatrix}. */
+  private static final double RIDGE = 0.14;
 
   /**
    * So few movers cannot correct each slot separately: the ridge is then as large as the
@@ -39,29 +43,25 @@ final class ResponseModel {
   private static final int SOLVER_STEP_COUNT = 60;
 
   private final int[] zoneMinMovers;
-  private final int slotCount;
+
   private final MoveCovariance covariance;
   private final ZoneState[] zones;
   private double stepFactor;
 
-  ResponseModel(int[] zoneMinMovers, int slotCount, List<ZoneState> zones, double stepFactor) {
+  ResponseModel(int[] zoneMinMovers, int slotCount, ZoneState[] zones, double stepFactor) {
     this.zoneMinMovers = zoneMinMovers;
-    this.slotCount = slotCount;
-    this.zones = zones.toArray(ZoneState[]::new);
+
+    this.zones = zones;
     this.stepFactor = stepFactor;
     covariance = new MoveCovariance(slotCount);
-  }
-
-  List<ZoneState> getZones() {
-    return List.of(zones);
   }
 
   double getStepFactor() {
     return stepFactor;
   }
 
-  /** Learns from an iteration in which each of {@code requiredZones} should have had a proposal. */
-  void recordProposals(IterationOutcome outcome, BitSet requiredZones) {
+  /** {@code needsMovers} says whether each zone should have had a proposal. */
+  void recordProposals(IterationOutcome outcome, boolean needsMovers) {
     List<double[]> samples = new ArrayList<>();
     int independentCount = 0;
     int openedMoverCount = outcome.proposals().stream().mapToInt(Proposal::moverCount).sum();
@@ -70,10 +70,10 @@ final class ResponseModel {
     int moversPerUnopenedZone =
         (int)
             (Math.max(0, outcome.moverCount() - openedMoverCount) / Math.max(1, unopenedZoneCount));
+    Map<Integer, List<Proposal>> zoneProposals =
+        outcome.proposals().stream().collect(Collectors.groupingBy(Proposal::zone));
     for (int zone = 0; zone < zones.length; zone++) {
-      int index = zone;
-      List<Proposal> proposals =
-          outcome.proposals().stream().filter(proposal -> proposal.zone() == index).toList();
+      List<Proposal> proposals = zoneProposals.getOrDefault(zone, List.of());
       int moverCount = proposals.stream().mapToInt(Proposal::moverCount).sum();
       if (moverCount > 0) {
         double[] sum =
@@ -95,8 +95,7 @@ final class ResponseModel {
             meanWatts > deviationWatts ? Collections.nCopies(proposals.size(), sum) : deviations);
         independentCount += count;
       }
-      double target =
-          requiredZones.get(zone) ? zones[zone].computeMoverTarget(zoneMinMovers[zone]) : 0;
+      double target = needsMovers ? zones[zone].computeMoverTarget(zoneMinMovers[zone]) : 0;
       zones[zone] =
           zones[zone].recordMovers(
               proposals.isEmpty() ? moversPerUnopenedZone : moverCount, target);
@@ -119,48 +118,28 @@ final class ResponseModel {
     Arrays.setAll(zones, zone -> zones[zone].resetRelaxation());
   }
 
-  /**
-   * Returns the solver for {@code terms}.
-   *
-   * @param priceChanges the root mean square of the last change of each zone's prices
-   */
-  PriceSolver createSolver(
-      List<PriceTerm> terms, Gains gains, List<ChoiceRule> rules, double[] priceChanges) {
-    double[] responses =
-        Vectors.createVector(
-            zones.length,
-            zone -> {
-              ChoiceRule rule = rules.get(zone);
-              double moveWatts = zones[zone].moveWatts();
-              double marginalGain =
-                  rule.noise()
-                      + rule.threshold() / 2
-                      + rule.damping() * moveWatts
-                      + INHERITED_PRICE_SHARE * rule.inheritedPlanPrice() / moveWatts
-                      + PRICE_CHANGE_SHARE * priceChanges[zone];
-              return countMovers(zone) * moveWatts / (marginalGain * stepFactor * gains.stepGain());
-            });
-    double moverCount = IntStream.range(0, zones.length).mapToDouble(this::countMovers).sum();
-    double ridge = gains.ridge() + RIDGE_MOVER_COUNT / moverCount;
+  /** {@code priceChange} is the root mean square of the last change of the prices. */
+  PriceSolver createSolver(PriceTerm term, List<ChoiceRule> rules, double priceChange) {
+    double response = 0;
+    double moverCount = 0;
+    for (int zone = 0; zone < zones.length; zone++) {
+      ChoiceRule rule = rules.get(zone);
+      double moveWatts = zones[zone].moveWatts();
+      double count = zones[zone].estimateMovers(zoneMinMovers[zone]);
+      double marginalGain =
+          rule.noise()
+              + rule.threshold() / 2
+              + rule.damping() * moveWatts
+              + PRICE_CHANGE_SHARE * priceChange;
+      response += count * moveWatts / (marginalGain * stepFactor * STEP_GAIN);
+      moverCount += count;
+    }
     return new PriceSolver(
-        terms,
-        covariance.computeMatrix(ridge, DIAGONAL_RIDGE_FACTOR * gains.ridge()),
-        responses,
+        term,
+        covariance.computeMatrix(
+            RIDGE + RIDGE_MOVER_COUNT / moverCount, DIAGONAL_RIDGE_FACTOR * RIDGE),
+        response,
         SOLVER_STEP_COUNT);
-  }
-
-  /** Returns the deviation per slot of the sum of the next proposals of {@code nodeZones}. */
-  double computeNoiseWatts(BitSet nodeZones) {
-    return Math.sqrt(
-        nodeZones.stream()
-                .mapToDouble(
-                    zone -> countMovers(zone) * zones[zone].moveWatts() * zones[zone].moveWatts())
-                .sum()
-            / slotCount);
-  }
-
-  private double countMovers(int zone) {
-    return Math.max(zones[zone].moverCount(), zones[zone].computeMoverTarget(zoneMinMovers[zone]));
   }
 
   /** Returns each proposal less its share of {@code sum}; a sole proposal as it is. */

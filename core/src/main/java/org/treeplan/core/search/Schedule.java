@@ -6,7 +6,7 @@ package org.treeplan.core.search;
  * <pre>
  * DESCENT -> ANNEALING -> BOUND, for a large roster; REFINEMENT if a gap or a violation remains
  * DESCENT -> REFINEMENT -> PROOF, per violated limit -> BOUND -> STOPPED -> PROBE
- * REFINEMENT, PROOF -> REFINEMENT, for another cycle
+ * REFINEMENT, PROOF, REPAIR -> REPAIR while a limit is violated; REFINEMENT for another cycle
  * PROBE -> PROOF, BOUND or STOPPED, if the result still holds; else REFINEMENT or DESCENT
  * any phase -> DESCENT, if the regret jumps;  any phase -> BOUND, at the deadline
  * </pre>
@@ -20,8 +20,10 @@ record Schedule(Phase phase, double share, int length) {
     DESCENT,
     /** The {@link Annealer} sets the prices and the sample. */
     ANNEALING,
-    /** All homes follow the same prices. Their moves freeze from the largest to the smallest. */
+    /** A local search on the cost and the limits. Moves freeze from the largest to the smallest. */
     REFINEMENT,
+    /** The same for the violated limits alone. Only their zones are polled. */
+    REPAIR,
     /** Awaits every home's regret at the prices of one violated limit. */
     PROOF,
     /** Awaits every home's regret at the prices of the best lower bound. */
@@ -36,7 +38,10 @@ record Schedule(Phase phase, double share, int length) {
   }
 
   boolean isSearching() {
-    return phase == Phase.DESCENT || phase == Phase.ANNEALING || phase == Phase.REFINEMENT;
+    return phase == Phase.DESCENT
+        || phase == Phase.ANNEALING
+        || phase == Phase.REFINEMENT
+        || phase == Phase.REPAIR;
   }
 
   boolean startsPhaseAfter(Schedule previous) {

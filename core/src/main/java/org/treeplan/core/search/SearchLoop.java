@@ -111,7 +111,7 @@ public final class SearchLoop {
 
   /** Returns the cohorts that the next iteration does not poll. */
   public BitSet getSkippedCohorts() {
-    return getStep().findSample().map(CohortSample::findSkippedCohorts).orElseGet(BitSet::new);
+    return getStep().findSkippedCohorts();
   }
 
   /** Returns whether the next iteration is for a proof, and so must await every connected home. */
@@ -167,7 +167,7 @@ public final class SearchLoop {
   }
 
   public void recordOutcome(IterationOutcome outcome) {
-    double polledShare = getStep().findSample().map(CohortSample::computePolledShare).orElse(1.0);
+    double polledShare = getStep().computePolledShare();
     OptionalDouble boundWithoutRegret = getStep().recordOutcome(outcome);
     if (polledShare == 1) {
       certifier.recordRegrets(
@@ -176,9 +176,10 @@ public final class SearchLoop {
           needsAllReplies() || getStep().getSlowHomeRule() == SlowHomeRule.AWAIT);
     }
     certifier.recordTotals(outcome.zoneTotals());
-    // An annealing has more replies whenever it widens its sample or awaits the slow homes.
+    // The replies also rise whenever a sample widens, or an annealing awaits the slow homes.
     boolean isAnnealing = phases.getSchedule().phase() == Schedule.Phase.ANNEALING;
-    double replyCount = isAnnealing ? outcome.activeAgentCount() : outcome.replyCount();
+    double replyCount =
+        isAnnealing || polledShare < 1 ? outcome.activeAgentCount() : outcome.replyCount();
     zoneTotals = copyTotals(outcome.zoneTotals());
     boolean isHot =
         isAnnealing && getStep().getAnnealingStatus() == SignalPolicy.AnnealingStatus.COOLING;
@@ -200,6 +201,7 @@ public final class SearchLoop {
             boundWithoutRegret.stream().map(bound -> bound - regret).findFirst(),
             regret,
             attendance,
+            polledShare,
             hasApproved,
             replyCount > (1 + MIN_REPLY_RISE) * recentReplyCount,
             outcome.isComplete() || polledShare < 1,

@@ -4,7 +4,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.treeplan.core.cost.CostFunction;
 import org.treeplan.core.cost.Limits;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.grid.Grid;
@@ -21,6 +22,7 @@ import org.treeplan.core.plan.Aggregate;
 public record SearchProblem(
     SearchSettings settings,
     Grid grid,
+    int[] zoneSizes,
     int[] zoneCohortCounts,
     int[] zoneMinMovers,
     boolean isAmendment,
@@ -31,19 +33,32 @@ public record SearchProblem(
   /** With fewer homes, the noise of the last corrections exceeds the gap of a refinement. */
   private static final int MIN_ANNEALED_AGENT_COUNT = 12_000;
 
+  /** With fewer proposals to combine, a descent gains little. */
+  private static final int MIN_DESCENT_COHORT_COUNT = 8;
+
   /** With more cohorts, annealing a sample reaches a good total sooner than a descent. */
   private static final int MAX_DESCENT_COHORT_COUNT = 160;
 
   /** The Hessian has the square of this many entries. */
   private static final int MAX_ANNEALED_SLOT_COUNT = 400;
 
-  public SearchProblem(
-      SearchSettings settings,
-      Grid grid,
-      int[] zoneCohortCounts,
-      int[] zoneMinMovers,
-      boolean isAmendment) {
-    this(settings, grid, zoneCohortCounts, zoneMinMovers, isAmendment, 0);
+  int countAgents() {
+    return getObjective().weights().agentCount();
+  }
+
+  int countAgents(BitSet zones) {
+    return zones.stream().map(zone -> zoneSizes[zone]).sum();
+  }
+
+  CostFunction getCostFunction() {
+    return getObjective().getCostFunction();
+  }
+
+  /** Returns whether a descent is faster than a refinement, given that the limits are met. */
+  boolean canDescend() {
+    return getObjective().weights().isZero()
+        && !isAmendment
+        && countCohorts() >= MIN_DESCENT_COHORT_COUNT;
   }
 
   int findHighestMinMovers() {
@@ -94,6 +109,12 @@ public record SearchProblem(
   List<NodeLimit> listLimits(List<long[]> zoneTotals) {
     int slotCount = Aggregate.getSlotCount(zoneTotals.get(0));
     List<NodeLimit> limits = new ArrayList<>();
+    List<BitSet> nodeZones = Stream.generate(BitSet::new).limit(grid.nodes().size()).toList();
+    for (int zone = 0; zone < grid.getZoneCount(); zone++) {
+      for (int node : grid.findPath(zone)) {
+        nodeZones.get(node).set(zone);
+      }
+    }
     for (int index = 0; index < grid.nodes().size(); index++) {
       Grid.Node node = grid.nodes().get(index);
       long[] lowerWatts = new long[slotCount];
@@ -106,25 +127,18 @@ public record SearchProblem(
           upperWatts, slotCount - frozenLookaheadCount, slotCount, Objective.MAX_CURVE_VALUE);
       limits.add(
           NodeLimit.create(
-              index, findZones(index), new Limits(lowerWatts, upperWatts), zoneTotals));
+              index, nodeZones.get(index), new Limits(lowerWatts, upperWatts), zoneTotals));
     }
     if (!getObjective().limits().isEmpty()) {
       limits.add(
-          NodeLimit.create(
-              Grid.NO_NODE, findZones(Grid.NO_NODE), getObjective().limits(), zoneTotals));
+          NodeLimit.create(Grid.NO_NODE, listAllZones(), getObjective().limits(), zoneTotals));
     }
     return limits;
   }
 
-  /** Returns the zones that {@code node} supplies; all for {@link Grid#NO_NODE}. */
-  BitSet findZones(int node) {
+  BitSet listAllZones() {
     BitSet zones = new BitSet();
-    IntStream.range(0, grid.getZoneCount())
-        .filter(
-            zone ->
-                node == Grid.NO_NODE
-                    || Arrays.stream(grid.findPath(zone)).anyMatch(other -> other == node))
-        .forEach(zones::set);
+    zones.set(0, grid.getZoneCount());
     return zones;
   }
 }

@@ -23,9 +23,13 @@ interface SignalPolicy {
      */
     OptionalDouble recordOutcome(IterationOutcome outcome);
 
-    /** Returns the cohorts to poll, unless those are all. */
-    default Optional<CohortSample> findSample() {
-      return Optional.empty();
+    default BitSet findSkippedCohorts() {
+      return new BitSet();
+    }
+
+    /** Returns the share of the homes that are polled, which is 1 only if no cohort is skipped. */
+    default double computePolledShare() {
+      return 1;
     }
 
     default SlowHomeRule getSlowHomeRule() {
@@ -39,10 +43,7 @@ interface SignalPolicy {
   }
 
   enum AnnealingStatus {
-    /**
-     * The proposals are too few, or limits bind. A zone at its limit responds unlike the others,
-     * whose Hessian it would have to share (journal/1501-annealing-under-limits.md).
-     */
+    /** The proposals are too few, or a limit binds, for which an annealing has no prices. */
     UNUSABLE,
     /** Some homes do not yet follow the final temperature. */
     COOLING,

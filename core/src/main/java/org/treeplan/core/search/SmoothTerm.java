@@ -1,6 +1,5 @@
 package org.treeplan.core.search;
 
-import java.util.BitSet;
 import org.treeplan.core.cost.CostFunction;
 import org.treeplan.core.optimize.Vectors;
 
@@ -9,12 +8,10 @@ import org.treeplan.core.optimize.Vectors;
  *
  * @param curvature the same in all directions; 0 for a linear cost
  */
-record SmoothTerm(
-    BitSet getZones, double[] center, double value, double[] gradient, double curvature)
+record SmoothTerm(double[] center, double value, double[] gradient, double curvature)
     implements PriceTerm {
   /** Measures the curvature over a change of {@code smoothingWatts} per slot. */
-  static SmoothTerm create(
-      BitSet zones, CostFunction function, double[] center, double smoothingWatts) {
+  static SmoothTerm create(CostFunction function, double[] center, double smoothingWatts) {
     double[] gradient = new double[center.length];
     double value = function.computeSurrogate(center, smoothingWatts, gradient);
     double[] probe =
@@ -25,7 +22,7 @@ record SmoothTerm(
     double curvature =
         Math.sqrt(Vectors.computeSquaredDistance(probeGradient, gradient) / center.length)
             / smoothingWatts;
-    return new SmoothTerm(zones, center, value, gradient, curvature);
+    return new SmoothTerm(center, value, gradient, curvature);
   }
 
   @Override

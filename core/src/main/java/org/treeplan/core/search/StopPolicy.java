@@ -17,6 +17,9 @@ record StopPolicy(SearchProblem problem) {
   /** A search that ends a cycle at a smaller gap is optimal. */
   static final double OPTIMAL_GAP = 0.0015;
 
+  /** Below this gap, another refinement would gain too little for its polls. */
+  private static final double FINAL_GAP = 0.01;
+
   /** Nobody notices a smaller change of the gap, nor this excess of the peak over its bound. */
   private static final double NEGLIGIBLE_SHARE = 0.001;
 
@@ -89,6 +92,9 @@ record StopPolicy(SearchProblem problem) {
 
   /** The first cycle after a resumption has only to restore the earlier gap. */
   private boolean isStalled(Progress progress) {
+    if (progress.isWithinShare(progress.computeGap(), FINAL_GAP)) {
+      return true;
+    }
     if (progress.cycleCount() == 0) {
       return progress.cycleEndGap() > 0 && !hasGapGrown(progress);
     }

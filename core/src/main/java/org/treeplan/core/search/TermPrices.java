@@ -4,7 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.treeplan.core.optimize.Vectors;
 
-/** The prices of one {@link PriceTerm} in a checkpoint; empty if all are 0. */
+/** The prices of the cost or of a limit in a checkpoint; empty if all are 0. */
 record TermPrices(float[] values) {
   static List<TermPrices> compactAll(double[][] prices) {
     return Arrays.stream(prices).map(Vectors::compactVector).map(TermPrices::new).toList();

@@ -1,6 +1,8 @@
 package org.treeplan.core.search;
 
 import org.treeplan.core.optimize.ChoiceRule;
+import org.treeplan.core.optimize.RateRule;
+import org.treeplan.core.optimize.Vectors;
 
 /**
  * How the homes of one zone have responded. Immutable.
@@ -8,9 +10,12 @@ import org.treeplan.core.optimize.ChoiceRule;
  * @param maxMoverCount estimates the homes that can move
  * @param moverCount of the last iteration
  * @param moveWatts the norm of a typical recent move
- * @param relaxation at least 1. It weakens the {@link ChoiceRule} until the zone has enough movers
+ * @param relaxation at least 1. It weakens the {@link ChoiceRule} of a descent until the zone has
+ *     enough movers
+ * @param rateCorrection integrates the error of the mover counts in a refinement
  */
-record ZoneState(int maxMoverCount, int moverCount, double moveWatts, double relaxation) {
+record ZoneState(
+    int maxMoverCount, int moverCount, double moveWatts, double relaxation, double rateCorrection) {
   /**
    * A pool has up to this many times {@code minMovers}. Step matching recovers far fewer changes
    * from larger sums (journal/0263-pool-size-per-population.md).
@@ -31,6 +36,21 @@ record ZoneState(int maxMoverCount, int moverCount, double moveWatts, double rel
   /** The exponent of the relaxation that raises the noise. The remainder lowers the damping. */
   private static final double NOISE_EXPONENT = 0.8;
 
+  /** The rise of {@code rateCorrection} per factor e by which a refinement lacks movers. */
+  private static final double CORRECTION_RATE = 1.1;
+
+  /** The bias is linear in a correction up to this magnitude. */
+  private static final double LINEAR_CORRECTION = 7.2;
+
+  private static final double MAX_CORRECTION = 40;
+
+  /** The weight of a refinement's latest moves in {@code moveWatts}. */
+  private static final double MOVE_WATTS_RATE = 0.26;
+
+  static ZoneState create(double moveWatts) {
+    return new ZoneState(0, 0, moveWatts, 1, 0);
+  }
+
   /** Returns the movers that an opened sum should have once the result is good. */
   int computePoolSize(int minMovers) {
     double factor =
@@ -43,16 +63,48 @@ record ZoneState(int maxMoverCount, int moverCount, double moveWatts, double rel
     return TARGET_POOL_COUNT * computePoolSize(minMovers) - minMovers / 2.0;
   }
 
-  /**
-   * Returns the rule of this zone, where {@code homeWatts} is a home's load summed over the slots.
-   */
-  ChoiceRule createRule(Gains gains, double priceUnit, double scaleWatts, double homeWatts) {
+  double estimateMovers(int minMovers) {
+    return Math.max(moverCount, computeMoverTarget(minMovers));
+  }
+
+  /** Returns the rule of this zone in a descent. */
+  ChoiceRule createRule(DescentGains gains, double priceUnit, double scaleWatts) {
     double noiseFactor = StrictMath.pow(relaxation, NOISE_EXPONENT);
     return new ChoiceRule(
         (float) (priceUnit * gains.noise() * noiseFactor),
         (float) (priceUnit * gains.threshold() / Math.sqrt(relaxation)),
         (float) (priceUnit * gains.damping() / scaleWatts * noiseFactor / relaxation),
-        (float) (priceUnit * gains.inheritedPlanPrice() * homeWatts / relaxation));
+        /* inheritedPlanPrice= */ 0);
+  }
+
+  /**
+   * Returns this zone's part of {@link RateRule#bias}. It grows exponentially with a large
+   * correction, because gains can exceed the temperature by orders of magnitude.
+   */
+  double computeBias() {
+    return LINEAR_CORRECTION * StrictMath.sinh(rateCorrection / LINEAR_CORRECTION);
+  }
+
+  /** Returns the state after a refinement's mover target was {@code ratio} times the movers. */
+  ZoneState correctRate(double ratio) {
+    double correction = rateCorrection + CORRECTION_RATE * StrictMath.log(ratio);
+
+    return new ZoneState(
+        maxMoverCount,
+        moverCount,
+        moveWatts,
+        relaxation,
+        clampMagnitude(correction, MAX_CORRECTION));
+  }
+
+  /** Returns the state after a refinement's moves with a norm of {@code newMoveWatts}. */
+  ZoneState recordSizes(double newMoveWatts, int flexibleCount) {
+    return new ZoneState(
+        Math.max(maxMoverCount, flexibleCount),
+        moverCount,
+        Vectors.interpolateGeometrically(moveWatts, 1 + newMoveWatts, MOVE_WATTS_RATE),
+        relaxation,
+        rateCorrection);
   }
 
   /** Returns the state after an iteration that aimed for {@code moverTarget}. */
@@ -63,7 +115,8 @@ record ZoneState(int maxMoverCount, int moverCount, double moveWatts, double rel
         Math.max(maxMoverCount, newMoverCount),
         newMoverCount,
         moveWatts,
-        Math.max(1, Math.min(MAX_RELAXATION, relaxation * Math.sqrt(ratio))));
+        Math.max(1, Math.min(MAX_RELAXATION, relaxation * Math.sqrt(ratio))),
+        rateCorrection);
   }
 
   /** Returns the state after {@code sampleCount} independent samples of a move's norm. */
@@ -73,11 +126,17 @@ record ZoneState(int maxMoverCount, int moverCount, double moveWatts, double rel
         maxMoverCount,
         moverCount,
         moveWatts * StrictMath.pow((1 + newMoveWatts) / moveWatts, rate),
-        relaxation);
+        relaxation,
+        rateCorrection);
   }
 
   /** Returns the state at the start of a phase, whose own gains supply enough movers. */
   ZoneState resetRelaxation() {
-    return new ZoneState(maxMoverCount, moverCount, moveWatts, 1);
+    return new ZoneState(
+        maxMoverCount, moverCount, moveWatts, 1, clampMagnitude(rateCorrection, LINEAR_CORRECTION));
+  }
+
+  private static double clampMagnitude(double value, double max) {
+    return Math.max(-max, Math.min(max, value));
   }
 }

@@ -40,7 +40,12 @@ class PlanChooserTest {
         new PlanChooser(new PlanSet(watts, new long[planCount], 0), PEAK, 1)
             .choosePlan(
                 new MemberSignal(
-                    prices, weights, ChoiceRule.NONE, LocalCostPrices.NONE, new long[0]),
+                    prices,
+                    weights,
+                    ChoiceRule.NONE,
+                    LocalCostPrices.NONE,
+                    new long[0],
+                    Curvature.NONE),
                 working,
                 NO_PLAN,
                 seed,
@@ -94,7 +99,8 @@ class PlanChooserTest {
             new int[2],
             new ChoiceRule(100, 0, 1, 0),
             LocalCostPrices.NONE,
-            new long[0]);
+            new long[0],
+            Curvature.NONE);
 
     assertThat(
             IntStream.range(0, 100)
@@ -106,8 +112,8 @@ class PlanChooserTest {
   void aLogitChoiceFollowsThePricesAndKeepsItsNoiseUntilTheClockAdvances() {
     PlanSet plans = new PlanSet(new int[][] {{30, 0}, {0, 40}}, new long[2], 0);
     // The second plan is cheaper by 20, which is the temperature times the size of 50 W.
-    ChoiceRule rule = new ChoiceRule(0, 0, 0, 0, new LogitRule(0.4f, 3, 0));
-    ChoiceRule later = new ChoiceRule(0, 0, 0, 0, new LogitRule(0.4f, 3.5f, 0));
+    ChoiceRule rule = new ChoiceRule(0, 0, 0, 0, new LogitRule(0.4f, 3, 0), RateRule.NONE);
+    ChoiceRule later = new ChoiceRule(0, 0, 0, 0, new LogitRule(0.4f, 3.5f, 0), RateRule.NONE);
     int cheaperCount = 0;
     int changedCount = 0;
 
@@ -138,7 +144,8 @@ class PlanChooserTest {
             weights,
             rule,
             new LocalCostPrices(comfortPrice, 0, 0, 0),
-            new long[0]);
+            new long[0],
+            Curvature.NONE);
     return chooser.choosePlan(signal, workingIndex, inheritedIndex, 1, statistics);
   }
 

@@ -184,6 +184,7 @@ class SearchLoopTest {
         new SearchProblem(
             SearchSettings.create(PEAK),
             grid,
+            new int[] {AGENT_COUNT},
             createCohortCounts(grid),
             createMinMovers(grid),
             true,
@@ -334,7 +335,14 @@ class SearchLoopTest {
     SearchSettings settings =
         new SearchSettings(objective, maxIterations, false).withAgentCount(AGENT_COUNT);
     return new SearchLoop(
-        new SearchProblem(settings, grid, createCohortCounts(grid), createMinMovers(grid), false),
+        new SearchProblem(
+            settings,
+            grid,
+            new int[] {AGENT_COUNT},
+            createCohortCounts(grid),
+            createMinMovers(grid),
+            false,
+            0),
         createTotals(watts),
         Optional.empty());
   }

@@ -21,9 +21,11 @@ class UpdateBeforeSearchTest {
         new SearchProblem(
             settings.withAgentCount(512 * cohortCount),
             Grid.NONE,
+            new int[] {512 * cohortCount},
             new int[] {cohortCount},
             new int[] {32},
-            false);
+            false,
+            0);
     SearchLoop loop = new SearchLoop(problem, createTotals(40_000_000, 0), Optional.empty());
 
     loop.replaceTotals(createTotals(39_000_000, 1000));

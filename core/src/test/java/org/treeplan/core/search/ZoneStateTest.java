@@ -9,7 +9,7 @@ class ZoneStateTest {
   @ParameterizedTest
   @CsvSource({"64, 32", "500, 32", "1000, 64", "2000, 128", "25000, 384"})
   void poolSizeGrowsWithTheHomesThatCanMove(int maxMoverCount, int expectedMoverCount) {
-    assertThat(new ZoneState(maxMoverCount, 0, 1, 1).computePoolSize(32))
+    assertThat(new ZoneState(maxMoverCount, 0, 1, 1, 0).computePoolSize(32))
         .isEqualTo(expectedMoverCount);
   }
 }

@@ -476,7 +476,13 @@ public final class SearchModel {
   private SearchLoop createLoop(Optional<SearchState> saved) {
     return new SearchLoop(
         new SearchProblem(
-            search, grid, cohorts.getCohortCounts(), cohorts.getMinMovers(), isAmendment),
+            search,
+            grid,
+            cohorts.getZoneSizes(),
+            cohorts.getCohortCounts(),
+            cohorts.getMinMovers(),
+            isAmendment,
+            /* frozenLookaheadCount= */ 0),
         totals,
         saved);
   }

@@ -305,6 +305,7 @@ final class Search {
         new SearchProblem(
             request.getUnfrozenSearch(),
             spec.getGrid().dropFirstSlots(request.getFrozenSlotCount()),
+            cohorts.getZoneSizes(),
             cohorts.getCohortCounts(),
             cohorts.getMinMovers(),
             request.findBase().isPresent(),

@@ -16,10 +16,12 @@ public final class ZoneCohorts {
 
   private final int[] zonesByCohort;
   private final int[] minMovers;
+  private final int[] zoneSizes;
 
   /** Throws like {@link Topology#computeCohortCount} if a zone is too small. */
   public ZoneCohorts(ZoneIndex zones, TreeSettings settings) {
-    int rosterSize = IntStream.range(0, zones.getZoneCount()).map(zones::getSize).sum();
+    zoneSizes = IntStream.range(0, zones.getZoneCount()).map(zones::getSize).toArray();
+    int rosterSize = Arrays.stream(zoneSizes).sum();
     minMovers = new int[zones.getZoneCount()];
     Arrays.setAll(minMovers, zone -> zones.getMinMovers(zone, settings));
     firstCohorts = new int[minMovers.length + 1];
@@ -44,6 +46,10 @@ public final class ZoneCohorts {
 
   public int getMinMovers(int zone) {
     return minMovers[zone];
+  }
+
+  public int[] getZoneSizes() {
+    return zoneSizes.clone();
   }
 
   public int countAll() {

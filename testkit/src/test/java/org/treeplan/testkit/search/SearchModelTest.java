@@ -15,7 +15,6 @@ import net.jqwik.api.constraints.IntRange;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.cli.generate.HomeGenerator;
 import org.treeplan.core.cost.Limits;
 import org.treeplan.core.cost.Objective;
@@ -116,9 +115,6 @@ class SearchModelTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "4,096 homes take a second refinement, and so about 117 polls",
-      withExceptions = AssertionError.class)
   void stopsOnASmallRosterWithinSeventyFivePolls() {
     assertThat(createModel(HOMES, HOMES.size(), PEAK).runUntilConverged().size()).isLessThan(75);
   }

@@ -12,7 +12,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.cli.generate.HomeGenerator;
 import org.treeplan.core.cost.Limits;
 import org.treeplan.core.cost.Objective;
@@ -36,9 +35,6 @@ class SearchQualityTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "prices do not find the best plans of a few very large sites",
-      withExceptions = AssertionError.class)
   void aFeasibleLimitIsMetWithSixLargeSites() {
     assertLimitIsMet(7);
   }

@@ -1,0 +1,243 @@
+package org.treeplan.core.search;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import org.treeplan.core.cost.CostFunction;
+import org.treeplan.core.cost.Objective;
+import org.treeplan.core.grid.Grid;
+import org.treeplan.core.optimize.Vectors;
+
+/**
+ * A limit in a refinement: a weight times the {@link SoftMaximum} of its excess in each slot. The
+ * weight rises while the limit or its proposals are in violation, and otherwise falls to 0. Prices
+ * are positive at the upper limit and negative at the lower one. Once the limit is met, no approval
+ * violates it again.
+ */
+final class SoftLimit implements SoftTerm {
+  private static final CostFunction PEAK = Objective.of("peak").getCostFunction();
+
+  /** The range of a weight other than 0, and the least one of a violated limit. */
+  private static final double MIN_WEIGHT = 0.049;
+
+  private static final double MAX_WEIGHT = 32;
+  private static final double MIN_VIOLATED_WEIGHT = 2.1;
+
+  /** The change of the weight's logarithm: if violated, if only the proposals are, and else. */
+  private static final double VIOLATED_WEIGHT_RATE = 0.16;
+
+  private static final double BINDING_WEIGHT_RATE = 0.12;
+  private static final double SLACK_WEIGHT_RATE = 0.42;
+
+  /**
+   * Any excess raises a multiplier's logarithm by this, because the dither can hide a small one.
+   */
+  private static final double VIOLATED_SLOT_RATE = 0.16;
+
+  private static final double MULTIPLIER_DECAY = 0.0023;
+  private static final double MULTIPLIER_LOG_RANGE = 14;
+
+  /** The width grows by this share of the removable excess. */
+  private static final double WIDTH_PER_EXCESS = 0.2;
+
+  /** The factors on the removable excess after an iteration with a gain, and without. */
+  private static final double REMOVABLE_GROWTH = 1.2;
+
+  private static final double REMOVABLE_DECAY = 0.4;
+
+  /** An excess counts up to this many widths, or an infeasible slot would take all prices. */
+  private static final double MAX_PRICED_EXCESS = 5;
+
+  /** Factors on a shortfall in an approval: a met limit ranks first, and a node before the run. */
+  private static final double MET_PRIORITY = 0x1p60;
+
+  private static final double NODE_PRIORITY = 0x1p20;
+
+  private final NodeLimit limit;
+  private final int homeCount;
+  private final int slotCount;
+  private SoftMaximum maximum;
+  private double[] prices;
+
+  /** The sum of the prices' magnitudes, relative to {@link #costPriceSum}. */
+  private double weight;
+
+  private double costPriceSum = 1;
+  private double widthWatts;
+  private double approvalWidthWatts;
+  private double shortfallWatts;
+  private double loadWatts = 1;
+
+  /** The part of the highest excess that larger steps may still remove. */
+  private double removableWatts;
+
+  /** The excesses beyond {@link #MAX_PRICED_EXCESS}, as negative values. */
+  private double[] unpricedWatts;
+
+  private int violatedIterationCount;
+  private double reheatedShare;
+  private boolean forbidsRise;
+
+  SoftLimit(NodeLimit limit, int homeCount, int slotCount, double weight) {
+    this.limit = limit;
+    this.homeCount = homeCount;
+    this.slotCount = slotCount;
+    this.weight = weight;
+    maximum = new SoftMaximum(PEAK, 2 * slotCount);
+    prices = new double[slotCount];
+    unpricedWatts = new double[2 * slotCount];
+  }
+
+  int getHomeCount() {
+    return homeCount;
+  }
+
+  boolean isViolated() {
+    return shortfallWatts > 0;
+  }
+
+  int getViolatedIterationCount() {
+    return violatedIterationCount;
+  }
+
+  boolean hasPrices() {
+    return weight > 0;
+  }
+
+  /** Returns whether the limit is violated although its weight can rise no further. */
+  boolean isSaturated() {
+    return isViolated() && weight >= MAX_WEIGHT;
+  }
+
+  double getPriceSum() {
+    return weight * costPriceSum;
+  }
+
+  /** Returns the excess that the next moves should remove, as a share of the load. */
+  double computeRemovableShare() {
+    return Vectors.roundCoarsely(removableWatts / loadWatts + reheatedShare);
+  }
+
+  /**
+   * Takes the exact total before an iteration.
+   *
+   * @param newReheatedShare of the load is treated as a further excess, if there is any
+   * @param newForbidsRise whether no approval may raise the shortfall of a violated limit
+   */
+  void startIteration(
+      double[] watts, double newCostPriceSum, double newReheatedShare, boolean newForbidsRise) {
+    double previousWatts = shortfallWatts;
+    shortfallWatts = limit.computeShortfall(watts);
+    costPriceSum = newCostPriceSum;
+    forbidsRise = newForbidsRise;
+    reheatedShare = isViolated() ? newReheatedShare : 0;
+    violatedIterationCount = isViolated() ? violatedIterationCount + 1 : 0;
+    if (!isViolated()) {
+      removableWatts = 0;
+      return;
+    }
+    double excessWatts = Vectors.findMax(computeExcesses(watts));
+    loadWatts = Math.max(excessWatts, Vectors.computeMeanMagnitude(watts));
+    weight = Math.max(weight, MIN_VIOLATED_WEIGHT);
+    double keptWatts =
+        removableWatts * (shortfallWatts < previousWatts ? REMOVABLE_GROWTH : REMOVABLE_DECAY);
+    removableWatts = previousWatts == 0 ? excessWatts : Math.min(excessWatts, keptWatts);
+  }
+
+  @Override
+  public BitSet getZones() {
+    return limit.zones();
+  }
+
+  @Override
+  public double[] getPrices() {
+    return prices;
+  }
+
+  @Override
+  public double getWidthWatts() {
+    return widthWatts;
+  }
+
+  @Override
+  public void updatePrices(double[] watts, RefinementGains gains, Scales scales) {
+    widthWatts =
+        Vectors.roundCoarsely(
+            gains.computeWidthWatts(scales)
+                + WIDTH_PER_EXCESS * computeRemovableShare() * loadWatts);
+    approvalWidthWatts = gains.computeApprovalWidthWatts(widthWatts, scales);
+    unpricedWatts =
+        Arrays.stream(computeExcesses(watts))
+            .map(excess -> Math.min(0, MAX_PRICED_EXCESS * widthWatts - excess))
+            .toArray();
+    double[] sides = maximum.computePrices(computePricedExcesses(watts), widthWatts);
+    prices =
+        Vectors.createVector(
+            slotCount, slot -> getPriceSum() * (sides[slot] - sides[slotCount + slot]));
+  }
+
+  @Override
+  public double computeValue(double[] watts) {
+    return hasPrices() && approvalWidthWatts > 0
+        ? getPriceSum() * maximum.computeValue(computePricedExcesses(watts), approvalWidthWatts)
+        : 0;
+  }
+
+  @Override
+  public double computeShortfall(double[] watts) {
+    double trialWatts = limit.computeShortfall(watts);
+    if (!isViolated()) {
+      return MET_PRIORITY * trialWatts;
+    }
+    return (limit.nodeIndex() == Grid.NO_NODE ? 1 : NODE_PRIORITY)
+        * (forbidsRise || trialWatts == 0 ? trialWatts : shortfallWatts);
+  }
+
+  @Override
+  public void updateMultipliers(double[] watts, double[] rejectedWatts, RefinementGains gains) {
+    double[] rejected =
+        Vectors.createVector(
+            2 * slotCount,
+            index -> index < slotCount ? rejectedWatts[index] : -rejectedWatts[index - slotCount]);
+    maximum.raiseMultipliers(gains.computeRises(computeExcesses(watts), rejected, widthWatts));
+    maximum.decayMultipliers(MULTIPLIER_DECAY, MULTIPLIER_LOG_RANGE);
+  }
+
+  /** Takes the exact total after an approval. */
+  void updateWeight(double[] watts, double[] rejectedWatts) {
+    double[] offeredWatts = watts.clone();
+    Vectors.addScaled(offeredWatts, 1, rejectedWatts);
+    if (limit.computeShortfall(watts) > 0) {
+      weight *= StrictMath.exp(VIOLATED_WEIGHT_RATE);
+      maximum.raiseMultipliers(
+          Arrays.stream(computeExcesses(watts))
+              .map(excess -> excess > 0 ? VIOLATED_SLOT_RATE : 0)
+              .toArray());
+    } else if (limit.computeShortfall(offeredWatts) > 0) {
+      weight = Math.max(MIN_WEIGHT, weight) * StrictMath.exp(BINDING_WEIGHT_RATE);
+    } else {
+      weight *= StrictMath.exp(-SLACK_WEIGHT_RATE);
+    }
+    weight = Math.min(MAX_WEIGHT, weight);
+    if (hasPrices() && weight < MIN_WEIGHT) {
+      weight = 0;
+      prices = new double[slotCount];
+      maximum = new SoftMaximum(PEAK, 2 * slotCount);
+    }
+  }
+
+  private double[] computePricedExcesses(double[] watts) {
+    double[] excesses = computeExcesses(watts);
+    Vectors.addScaled(excesses, 1, unpricedWatts);
+    return excesses;
+  }
+
+  /** Returns each slot's excess over the upper limit, and then each one's below the lower. */
+  private double[] computeExcesses(double[] watts) {
+    double[] excesses = new double[2 * slotCount];
+    for (int slot = 0; slot < slotCount; slot++) {
+      excesses[slot] = watts[slot] - (double) limit.getPricedWatts(slot, 1);
+      excesses[slotCount + slot] = (double) limit.getPricedWatts(slot, -1) - watts[slot];
+    }
+    return excesses;
+  }
+}
