@@ -4,7 +4,6 @@ import static org.treeplan.core.grid.Grid.NO_NODE;
 
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,14 +32,6 @@ public final class GridPlanner {
     long[] sumProfiles(IntStream numbers);
   }
 
-  /**
-   * The zones of a run.
-   *
-   * @param agentNodes for each roster index, the node of its zone or an unenforced one below that
-   * @param minMovers see {@link RunGrid#zoneMinMovers}
-   */
-  private record Zoning(int[] agentNodes, IntPredicate isEnforced, int[] minMovers) {}
-
   private final NodeTree tree;
   private final RosterPolicy policy;
   private final Homes homes;
@@ -51,6 +42,7 @@ public final class GridPlanner {
   private final int[] connectedNodes;
 
   private final int[] homeCounts;
+  private final LargeZoneBuilder largeZones;
 
   /** Creates a planner for the roster of {@code policy}. */
   public GridPlanner(GridDefinition definition, RosterPolicy policy, Homes homes) {
@@ -61,6 +53,7 @@ public final class GridPlanner {
 
     // Sums are opened within a zone, so a zone must be able to provide min_movers.
     minHomeCount = Math.max(definition.minHomeCount(), 2 * policy.settings().minMovers());
+    largeZones = new LargeZoneBuilder(tree, policy, minHomeCount);
     Map<String, Integer> nodesByAgentId =
         new HashMap<>(
             2 * definition.nodes().stream().mapToInt(entry -> entry.agentIds().size()).sum());
@@ -95,7 +88,7 @@ public final class GridPlanner {
   public RunGrid planRun() {
     Zoning zoning =
         minNodeMovers == 0
-            ? formLargeZones(connectedNodes, node -> true)
+            ? largeZones.formZones(connectedNodes, node -> true)
             : formSmallZones(
                 minNodeMovers,
                 connectedNodes,
@@ -151,7 +144,7 @@ public final class GridPlanner {
             .collect(Collectors.toSet());
     Zoning zoning =
         smallMinMovers == 0
-            ? formLargeZones(placedNodes, isCandidate)
+            ? largeZones.formZones(placedNodes, isCandidate)
             : formSmallZones(
                 smallMinMovers,
                 placedNodes,
@@ -198,57 +191,21 @@ public final class GridPlanner {
     return dividing;
   }
 
-  /**
-   * Agents under no enforced node that are too few for a sum of their own join the zone with the
-   * highest import limit. Otherwise one home that the grid lacks would deselect a whole branch.
-   */
-  private Zoning formLargeZones(int[] agentNodes, IntPredicate isCandidate) {
-    NodeSelector selector = selectNodes(agentNodes, isCandidate);
-    int[] lowestNodes = liftNodes(agentNodes, selector::isEnforcedWithoutRemainder);
-    long remainderCount = Arrays.stream(lowestNodes).filter(node -> node == NO_NODE).count();
-    if (remainderCount == 0
-        || remainderCount >= 2L * policy.settings().minMovers()
-        || remainderCount == agentNodes.length) {
-      return new Zoning(agentNodes, selector::isEnforced, new int[0]);
-    }
-    int host =
-        Arrays.stream(lowestNodes)
-            .filter(node -> node != NO_NODE)
-            .distinct()
-            .boxed()
-            .max(Comparator.comparingLong(node -> tree.nodes().get(node).importLimitWatts()))
-            .orElseThrow();
-    int[] joined = mapAgents(agent -> lowestNodes[agent] == NO_NODE ? host : agentNodes[agent]);
-    return new Zoning(joined, selectNodes(joined, isCandidate)::isEnforced, new int[0]);
-  }
-
   private Zoning formSmallZones(
       int smallMinMovers,
       int[] agentNodes,
       IntPredicate isStrict,
       IntPredicate isCandidate,
       IntPredicate permitsStrictZone) {
-    var builder =
-        new SmallZoneBuilder(
+    return new SmallZoneBuilder(
             tree,
             new SmallZoneBuilder.Rules(smallMinMovers, policy.settings().minMovers(), minHomeCount),
             agentNodes,
             isStrict,
             policy::countsTowardMinMovers,
             isCandidate,
-            permitsStrictZone);
-    int[] zoneNodes = builder.getZoneNodes();
-    int[] counts = tree.countSubtreeAgents(zoneNodes, agent -> true);
-    return new Zoning(
-        zoneNodes, node -> counts[node] > 0 && isCandidate.test(node), builder.getMinMovers());
-  }
-
-  private NodeSelector selectNodes(int[] agentNodes, IntPredicate isCandidate) {
-    var selector =
-        new NodeSelector(
-            tree.nodes(), agentNodes, policy::countsTowardMinMovers, isCandidate, minHomeCount);
-    selector.enforcePublishedNodes(isCandidate);
-    return selector;
+            permitsStrictZone)
+        .getZoning();
   }
 
   /**
@@ -275,7 +232,8 @@ public final class GridPlanner {
     IntPredicate isPublished =
         smallMinMovers == 0
             ? mayPublish
-            : selectNodes(zoning.agentNodes(), zoning.isEnforced().and(mayPublish))::isEnforced;
+            : largeZones.selectNodes(zoning.agentNodes(), zoning.isEnforced().and(mayPublish))
+                ::isEnforced;
     BitSet restricted = new BitSet();
     IntStream.range(0, indexes.length)
         .forEach(node -> restricted.set(node, !isPublished.test(indexes[node])));
@@ -299,14 +257,6 @@ public final class GridPlanner {
 
   private boolean isLarge(int node) {
     return homeCounts[node] >= minHomeCount;
-  }
-
-  /** Replaces each of {@code nodes} by its lowest ancestor that passes {@code filter}. */
-  private int[] liftNodes(int[] nodes, IntPredicate filter) {
-    int[] indexes = IntStream.range(0, tree.nodes().size()).filter(filter).toArray();
-    return Arrays.stream(tree.mapToAncestors(nodes, tree.selectNodes(filter)))
-        .map(node -> node == NO_NODE ? NO_NODE : indexes[node])
-        .toArray();
   }
 
   private static int[] mapZoneNodes(Grid grid, List<Grid.Node> targets) {

@@ -3,12 +3,15 @@ package org.treeplan.protocol.grid;
 import static org.treeplan.core.grid.Grid.NO_NODE;
 
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.treeplan.core.grid.Grid;
 
 /** Ancestry in a list of nodes in which each parent precedes its children. */
@@ -77,5 +80,20 @@ record NodeTree(List<Grid.Node> nodes) {
 
   List<Grid.Node> selectNodes(IntPredicate filter) {
     return IntStream.range(0, nodes.size()).filter(filter).mapToObj(nodes::get).toList();
+  }
+
+  /** Replaces each of {@code indexes} by its lowest ancestor that passes {@code filter}. */
+  int[] liftNodes(int[] indexes, IntPredicate filter) {
+    int[] selected = IntStream.range(0, nodes.size()).filter(filter).toArray();
+    return Arrays.stream(mapToAncestors(indexes, selectNodes(filter)))
+        .map(node -> node == NO_NODE ? NO_NODE : selected[node])
+        .toArray();
+  }
+
+  /** Returns the zone node at which further homes matter least: that with the highest limit. */
+  Optional<Integer> selectHost(Stream<Integer> zoneNodes) {
+    return zoneNodes.max(
+        Comparator.comparingLong(
+            node -> node == NO_NODE ? Long.MAX_VALUE : nodes.get(node).importLimitWatts()));
   }
 }

@@ -4,8 +4,6 @@ import static org.treeplan.core.grid.Grid.NO_NODE;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
@@ -50,6 +48,7 @@ final class SmallZoneBuilder {
 
   private final NodeTree tree;
   private final Rules rules;
+  private final IntPredicate isCandidate;
   private final Group[] agentGroups;
   private final NavigableMap<Integer, Zone> zonesByNode = new TreeMap<>();
 
@@ -69,6 +68,7 @@ final class SmallZoneBuilder {
       IntPredicate permitsStrictZone) {
     this.tree = tree;
     this.rules = rules;
+    this.isCandidate = isCandidate;
     agentGroups = new Group[agentNodes.length];
     // By node index plus 1, the groups of the subtree that have no zone.
     List<List<Group>> pending =
@@ -88,18 +88,17 @@ final class SmallZoneBuilder {
     if (!pending.get(0).isEmpty()) {
       placeRemainder(pending.get(0));
     }
-    lowerZones(isCandidate);
+    lowerZones();
     zonesByNode.forEach((node, zone) -> zone.groups().forEach(group -> group.zoneNode = node));
   }
 
-  /** Returns the node of each agent's zone, or {@code NO_NODE}. */
-  int[] getZoneNodes() {
-    return Arrays.stream(agentGroups).mapToInt(group -> group.zoneNode).toArray();
-  }
-
-  /** Returns the {@code min_movers} of each zone, in ascending order of their nodes. */
-  int[] getMinMovers() {
-    return zonesByNode.values().stream().mapToInt(Zone::minMovers).toArray();
+  Zoning getZoning() {
+    int[] zoneNodes = Arrays.stream(agentGroups).mapToInt(group -> group.zoneNode).toArray();
+    int[] counts = tree.countSubtreeAgents(zoneNodes, agent -> true);
+    return new Zoning(
+        zoneNodes,
+        node -> counts[node] > 0 && isCandidate.test(node),
+        zonesByNode.values().stream().mapToInt(Zone::minMovers).toArray());
   }
 
   private static Group getGroup(List<Group> groups, int node, boolean isStrict) {
@@ -132,22 +131,20 @@ final class SmallZoneBuilder {
   private void placeRemainder(List<Group> remainder) {
     Function<Integer, List<Group>> merge =
         node -> Stream.concat(getZone(node).groups().stream(), remainder.stream()).toList();
-    Comparator<Integer> byLimit =
-        Comparator.comparingLong(
-            node -> node == NO_NODE ? Long.MAX_VALUE : tree.nodes().get(node).importLimitWatts());
+    List<Integer> hosts =
+        zonesByNode.keySet().stream().filter(node -> isLargeEnough(merge.apply(node))).toList();
     Optional<Integer> host =
-        zonesByNode.keySet().stream()
-            .filter(node -> isLargeEnough(merge.apply(node)))
-            .max(
-                Comparator.<Integer, Boolean>comparing(
-                        node -> selectMinMovers(merge.apply(node)) == getZone(node).minMovers())
-                    .thenComparing(byLimit));
+        tree.selectHost(
+                hosts.stream()
+                    .filter(
+                        node -> selectMinMovers(merge.apply(node)) == getZone(node).minMovers()))
+            .or(() -> tree.selectHost(hosts.stream()));
     if (host.isPresent()) {
       putZone(host.get(), merge.apply(host.get()));
       return;
     }
     while (!isLargeEnough(remainder) && !zonesByNode.isEmpty()) {
-      int node = Collections.max(zonesByNode.keySet(), byLimit);
+      int node = tree.selectHost(zonesByNode.keySet().stream()).orElseThrow();
       remainder.addAll(getZone(node).groups());
       zonesByNode.remove(node);
     }
@@ -155,7 +152,7 @@ final class SmallZoneBuilder {
   }
 
   /** Moves each zone to the lowest node without one that has all its agents. */
-  private void lowerZones(IntPredicate isCandidate) {
+  private void lowerZones() {
     for (int node : List.copyOf(zonesByNode.descendingKeySet())) {
       Zone zone = getZone(node);
       int lowest =

@@ -1,6 +1,5 @@
 package org.treeplan.protocol.grid;
 
-
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;

@@ -100,7 +100,8 @@ class GridPlannerTest {
     int enforcedCount = 0;
     for (int trial = 0; trial < 100; trial++) {
       entries.clear();
-      agentCount = 64 * random.nextInt(3);
+      int unlistedCount = random.nextInt(3) * (random.nextBoolean() ? 1 : 64);
+      agentCount = unlistedCount;
       for (int node = 0; node < 15; node++) {
         int homeCount = random.nextBoolean() ? 0 : random.nextInt(1, 1800);
         addNode("" + node, random.nextInt(NO_NODE, node), homeCount, random.nextInt(1000));
@@ -109,7 +110,14 @@ class GridPlannerTest {
       RunGrid grid = planRun(0);
 
       assertThat(Arrays.stream(grid.zoneSizes())).allMatch(size -> size >= 1000);
-      assertThat(grid.coverage().displacedAgents().cardinality()).isLessThan(64);
+      BitSet displaced = grid.coverage().displacedAgents();
+      assertThat(displaced.cardinality())
+          .isLessThan(64)
+          .isEqualTo(grid.coverage().foreignHomeCount());
+      assertThat(IntStream.range(0, unlistedCount))
+          .allMatch(
+              agent ->
+                  displaced.get(agent) == grid.grid().findPath(grid.getZone(agent)).length > 0);
       List<String> enforced = grid.grid().nodes().stream().map(Grid.Node::id).toList();
       enforcedCount += enforced.size();
       assertThat(enforced.size() + grid.listUncheckedNodeIds().size()).isEqualTo(entries.size());
@@ -118,7 +126,7 @@ class GridPlannerTest {
         assertThat(
                 entries.get(node).agentIds().stream()
                     .map(Integer::valueOf)
-                    .filter(agent -> !grid.coverage().displacedAgents().get(agent))
+                    .filter(agent -> !(displaced.get(agent) && expected.isEmpty()))
                     .map(grid::getZone)
                     .distinct())
             .allMatch(
