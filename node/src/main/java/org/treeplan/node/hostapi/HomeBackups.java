@@ -235,16 +235,24 @@ final class HomeBackups {
   }
 
   /**
-   * Undoes what this disk's own night has added to the next day's backup. The step from there to
-   * the true night would not undo a change of the forecast.
+   * Returns the carry-over in the next day's backup, if that has the same submission. It undoes
+   * what this disk's own night has added: the step from there to the true night would not undo a
+   * change of the forecast.
    */
-  private static PlanVersion resetCarryOver(PlanVersion next, Optional<VersionTerms> backedUp) {
+  private static Optional<CarryOver> findBackedUpCarryOver(
+      PlanVersion next, Optional<VersionTerms> backedUp) {
     return backedUp
         .filter(
             terms -> terms.source().submittedMillis() == next.getTerms().source().submittedMillis())
-        .flatMap(VersionTerms::carryOver)
-        .map(carryOver -> next.withTerms(terms -> terms.withCarryOver(carryOver)))
-        .orElse(next);
+        .flatMap(VersionTerms::carryOver);
+  }
+
+  /** A fast clock raises the numbers of all later requests, so the time of the check must agree. */
+  private static boolean isSubmittedWithin(PlanVersion next, long afterMillis, long endMillis) {
+    VersionTerms terms = next.getTerms();
+    long millis = terms.source().submittedMillis();
+    return Math.min(millis, terms.continuation().acceptedMillis()) > afterMillis
+        && millis < endMillis;
   }
 
   /**
@@ -276,22 +284,24 @@ final class HomeBackups {
         (List<PlanVersion> latest) ->
             latest.stream()
                 .map(
-                    next -> {
-                      long millis = next.getTerms().source().submittedMillis();
-                      return millis > backup.numberMillis()
-                              && millis < endMillis
-                              && !next.isRestored()
-                              && !next.getTerms().source().includesServedNight()
-                          ? next.withTerms(
-                              terms ->
-                                  terms.withCarryOver(
-                                      carryOver.withReplacedNight(
-                                          terms
-                                              .carryOver()
-                                              .map(CarryOver::replacedNight)
-                                              .orElse(PlanCurve.EMPTY))))
-                          : resetCarryOver(next, nextBackup);
-                    })
+                    next ->
+                        findBackedUpCarryOver(next, nextBackup)
+                            .or(
+                                () ->
+                                    next.getTerms()
+                                        .carryOver()
+                                        .filter(
+                                            unused ->
+                                                !next.getTerms().source().includesServedNight())
+                                        .filter(
+                                            unused ->
+                                                isSubmittedWithin(
+                                                    next, backup.numberMillis(), endMillis))
+                                        .map(
+                                            own ->
+                                                carryOver.withReplacedNight(own.replacedNight())))
+                            .map(included -> next.withTerms(terms -> terms.withCarryOver(included)))
+                            .orElse(next))
                 .toList());
   }
 

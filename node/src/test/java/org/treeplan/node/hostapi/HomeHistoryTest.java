@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.treeplan.core.calendar.DeliveryDay;
@@ -91,6 +92,11 @@ class HomeHistoryTest extends HomeRoutesFixture {
     }
 
     assertThat(selectionCount).isPositive();
+  }
+
+  @Test
+  void aNumberFromAFastClockDoesNotMakePlansIncludeALaterNight() throws IOException {
+    eachLoadRunsOnceAndNoElapsedSlotChanges(22_218);
   }
 
   private void applyEvent() throws IOException {
