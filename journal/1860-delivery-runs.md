@@ -48,3 +48,10 @@ At 8,000 homes, 16 of the 20 s were two waits of 8 s for homes that are connecte
 last wait. It gained nothing at 40,000, presumably because there a second update takes its place, and was reverted. The remaining waits are what keeps a slow home from being stranded among fewer than k.
 
 Readings without noise are not novel, so k random homes per zone stay out, as for any update. `DeliveryTest` has that case.
+
+## What a review found
+
+- A model reviewer withdrew the readings of 30 of 50 counted homes, and the next run had the same total and nobody waiting. A home without readings was `no_plans`, whatever its token named.
+  It now waits for its planned load. The host keeps a tombstone, because the readings that a new disk lacks must stay counted.
+- That fix exposed a second fault. A standard profile is in no seen token, so readings equal to it, and a return to it, counted as novel. The result's plan now always belongs to the span.
+- After a first run with `--only-if-met`, round 0 is optimized. Such a date now has no baseline, instead of one that understates the flexibility.

@@ -52,7 +52,7 @@ public final class DeliveryCommand implements Callable<Integer> {
 
   @Option(
       names = "--unmetered",
-      description = "Instead, list the homes whose readings are not counted.")
+      description = "Instead, list the homes whose readings were never counted.")
   private boolean listsUnmeteredHomes;
 
   @Option(names = "--format", paramLabel = "FORMAT", description = "csv (default) or json.")

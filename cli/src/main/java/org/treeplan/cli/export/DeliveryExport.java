@@ -69,7 +69,9 @@ public record DeliveryExport(List<DeliveryView> days) {
           String.format(
               Locale.ROOT, "%,d with new readings wait for more homes", day.waitingHomeCount()));
     }
-    if (day.deliveredWattHours() != null) {
+    if (day.orderedWattHours() == null) {
+      parts.add("no baseline, so no flexibility");
+    } else if (day.deliveredWattHours() != null) {
       parts.add(
           String.format(
               Locale.ROOT,

@@ -56,7 +56,8 @@ public record DeliveryView(
   /**
    * The mean power in one slot. The last three values are those of {@link Flexibility}.
    *
-   * @param baselineWatts null for a node that was added after the date's baseline
+   * @param baselineWatts null if the date's first run was conditional, and for a node that was
+   *     added after it
    * @param actualWatts the readings, plus the counted plans of the other homes and of the gaps;
    *     null without a metered home
    */
@@ -78,11 +79,7 @@ public record DeliveryView(
   static Optional<DeliveryView> create(
       LedgerState state, RunStatus result, @Nullable String nodeId, NodeAccess access) {
     RunGrid grid = result.runGrid();
-    int node =
-        grid.findExactNodes().stream()
-            .filter(index -> grid.grid().nodes().get(index).id().equals(nodeId))
-            .findAny()
-            .orElse(Grid.NO_NODE);
+    int node = nodeId == null ? Grid.NO_NODE : grid.findExactNode(nodeId);
     if (nodeId != null && (node == Grid.NO_NODE || !access.canReadTotal(grid, node))) {
       return Optional.empty();
     }
@@ -90,10 +87,7 @@ public record DeliveryView(
     Optional<RunStatus> delivery = findFinalRun(state, result);
     Optional<long[]> metered = delivery.map(run -> selectTotal(run, node));
     int meteredCount = Math.toIntExact(metered.map(Aggregate::getMovedCount).orElse(0L));
-    var baselines = new Baselines(state, access);
-    Optional<long[]> baseline =
-        (nodeId == null ? baselines.createTotalBaseline(result) : baselines.createBaseline(result))
-            .findWatts(nodeId);
+    Optional<long[]> baseline = findBaseline(state, result, nodeId, access);
     Optional<long[]> actual = metered.filter(total -> meteredCount > 0);
     long[] planned = selectTotal(result, node);
     List<Slot> slots =
@@ -135,6 +129,17 @@ public record DeliveryView(
     return listRuns(state, result).stream()
         .filter(run -> run.phase() == RunPhase.FINAL)
         .reduce((older, newer) -> newer);
+  }
+
+  /** Round 0 of a conditional first run is optimized, so it would understate the flexibility. */
+  private static Optional<long[]> findBaseline(
+      LedgerState state, RunStatus result, @Nullable String nodeId, NodeAccess access) {
+    var baselines = new Baselines(state, access);
+    BaselineView baseline =
+        nodeId == null ? baselines.createTotalBaseline(result) : baselines.createBaseline(result);
+    return state.getRun(baseline.run()).request().terms().isConditional()
+        ? Optional.empty()
+        : baseline.findWatts(nodeId);
   }
 
   private static long[] selectTotal(RunStatus run, int node) {

@@ -77,11 +77,7 @@ record Reductions(RunStatus result, RunRequest request) {
   /** Every home gets a run's limits, so those of a small node must not give its exact total. */
   private NodeCap createNodeCap(String id, RunTerms.Reduction reduction, Round round) {
     RunGrid grid = result.runGrid();
-    int node =
-        grid.findExactNodes().stream()
-            .filter(index -> grid.grid().nodes().get(index).id().equals(id))
-            .findAny()
-            .orElse(-1);
+    int node = grid.findExactNode(id);
     CONFLICT.require(
         node >= 0,
         "run %s does not enforce node %s; 'treeplan grid show' lists the nodes",

@@ -58,7 +58,11 @@ public final class MeterStore implements MeterSource {
   @Override
   public Optional<MeterReadings> findReadings(int agent, String date) {
     return cache.computeIfAbsent(
-        new Key(agent, date), key -> findDay(agent, date).map(MeterDay::readings));
+        new Key(agent, date),
+        key ->
+            findDay(agent, date)
+                .or(() -> MessageFile.FORMAT_6.readMessage(getTombstone(agent, date), CODEC))
+                .map(MeterDay::readings));
   }
 
   @Override
@@ -92,7 +96,10 @@ public final class MeterStore implements MeterSource {
               .filter(found -> found.readings().watts().length == day.getSlotCount())
               .orElse(MeterDay.createEmpty(day.getSlotCount()));
       MeterDay updated = update.apply(stored);
-      if (updated.readings().isEmpty()) {
+      if (updated.readings().isEmpty() && Files.notExists(file)) {
+        return updated;
+      } else if (updated.readings().isEmpty()) {
+        writeDay(getTombstone(agent, date), MeterDay.createEmpty(day.getSlotCount()));
         DurableFiles.deleteRecursively(file);
       } else {
         // A repetition is written too, since the sync of the earlier request may have failed.
@@ -125,6 +132,11 @@ public final class MeterStore implements MeterSource {
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }
+  }
+
+  /** Tells withdrawn readings from those that a new disk lacks, which must stay counted. */
+  private Path getTombstone(int agent, String date) {
+    return getFile(agent, date).resolveSibling(agent + ".withdrawn");
   }
 
   private Path getFile(int agent, String date) {

@@ -348,7 +348,7 @@ paths:
     delete:
       operationId: deleteReadings
       summary: Delete a day's readings from the host
-      description: A sum that already counts them does not change.
+      description: A later delivery run takes them out of the sum, as it applies a correction.
       parameters:
         - $ref: "#/components/parameters/Agent"
         - $ref: "#/components/parameters/Date"

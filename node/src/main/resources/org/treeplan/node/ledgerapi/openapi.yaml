@@ -180,7 +180,7 @@ paths:
   /v1/delivery/{date}/unmetered-homes:
     get:
       operationId: listUnmeteredHomes
-      summary: List the homes whose readings the date's delivery does not count (operator only)
+      summary: List the homes whose readings no delivery run of the date has counted (operator only)
       parameters:
         - {name: date, in: path, required: true, schema: {type: string, format: date}}
       responses:

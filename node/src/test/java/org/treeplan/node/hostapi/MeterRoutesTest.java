@@ -20,7 +20,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.node.http.Json;
 import org.treeplan.node.mqtt.TestMeterFeed;
+import org.treeplan.node.plans.MeterStore;
 import org.treeplan.node.storage.DurableFiles;
+import org.treeplan.protocol.member.MeterReadings;
 
 /** A home's readings, its statement and its forecast. It is 23:01 unless a test sets the time. */
 class MeterRoutesTest extends HomeRoutesFixture {
@@ -53,6 +55,10 @@ class MeterRoutesTest extends HomeRoutesFixture {
 
     assertThat(fetchStatus("GET", TODAY_ROUTE, "")).isEqualTo(404);
     assertThat(sendRequest("GET", "meter", "").get("dates")).isEmpty();
+    var restarted = new MeterStore(directory.resolve("meter"), store);
+    assertThat(restarted.findReadings(0, TODAY.date().toString()).map(MeterReadings::isEmpty))
+        .hasValue(true);
+    assertThat(restarted.findReadings(0, TOMORROW.date().toString())).isEmpty();
   }
 
   @ParameterizedTest

@@ -91,8 +91,8 @@ record Deliveries(RunCatalog runs) {
   }
 
   /**
-   * Returns the agent numbers that the final delivery run {@code number} counts at the plans of the
-   * result. Those are the ones whose tokens no delivery run has replaced.
+   * Returns the agent numbers that the final delivery run {@code number} has never counted at
+   * readings, which still have the tokens of the result. No token tells of a withdrawal.
    */
   int[] listUnmeteredAgents(int number) {
     RunRecord run =

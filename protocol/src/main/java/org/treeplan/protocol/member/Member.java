@@ -234,7 +234,10 @@ public final class Member {
           return found.contains(Optional.<CountedPlan>empty())
               ? 0
               : parts.findNovelParts(
-                  found.stream().map(plan -> plan.orElseThrow().watts()).toList(),
+                  Stream.concat(
+                          found.stream().map(plan -> plan.orElseThrow().watts()),
+                          plans.streamUnnamedWatts())
+                      .toList(),
                   next.getWatts(),
                   laterPlans.get());
         });

@@ -41,6 +41,11 @@ interface MemberLoads {
   /** Returns the loads to which the run may take the home. Requires that it has any. */
   Stream<int[]> streamOfferedWatts();
 
+  /** Returns the loads that are not novel, although no seen token may name them. */
+  default Stream<int[]> streamUnnamedWatts() {
+    return Stream.empty();
+  }
+
   /** Requires a status that can move. Returns the counted plan if the member prefers that. */
   NamedPlan chooseMoveTarget(MemberSignal signal, long seed, long[] statistics);
 

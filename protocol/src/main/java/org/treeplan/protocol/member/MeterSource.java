@@ -9,7 +9,10 @@ import java.util.concurrent.Executor;
 public interface MeterSource {
   MeterSource NONE = (agent, date) -> Optional.empty();
 
-  /** Returns the latest readings for the ISO {@code date}. May throw a {@code RefusedException}. */
+  /**
+   * Returns the latest readings for the ISO {@code date}, which have only gaps if the home has
+   * withdrawn them. May throw a {@code RefusedException}.
+   */
   Optional<MeterReadings> findReadings(int agent, String date);
 
   /** Like {@link PlanSource#loadDate}, for {@link #findReadings} of {@code agents}. */

@@ -38,7 +38,10 @@ final class MeteredLoads implements MemberLoads {
   private final @Nullable NamedPlan planned;
 
   private boolean isLoaded;
+
+  /** Null without readings. After their withdrawal, it is {@link #planned} itself. */
   private @Nullable NamedPlan metered;
+
   private int revisionCount = -1;
   private boolean isExposed;
   private boolean isRefusing;
@@ -144,6 +147,12 @@ final class MeteredLoads implements MemberLoads {
     return Stream.of(getUpdateTarget().getWatts());
   }
 
+  /** A standard profile is public, so no seen token names it. */
+  @Override
+  public Stream<int[]> streamUnnamedWatts() {
+    return Stream.ofNullable(planned).map(NamedPlan::getWatts);
+  }
+
   @Override
   public NamedPlan chooseMoveTarget(MemberSignal signal, long seed, long[] statistics) {
     return Objects.requireNonNull(counted);
@@ -200,10 +209,12 @@ final class MeteredLoads implements MemberLoads {
         : day.meters()
             .findReadings(identity.getNumber(), date)
             .filter(readings -> readings.watts().length == plan.getWatts().length)
-            .filter(readings -> !readings.isEmpty())
             .map(
                 readings ->
-                    createLoad(readings.fillGaps(plan.getWatts()), readings.countGaps(), true));
+                    readings.isEmpty()
+                        ? plan
+                        : createLoad(
+                            readings.fillGaps(plan.getWatts()), readings.countGaps(), true));
   }
 
   /** A metered load has no own slots, so no plan has its digest. */
@@ -230,6 +241,9 @@ final class MeteredLoads implements MemberLoads {
       return MemberStatus.NO_PLANS;
     } else if (token.isJoined() && counted == null) {
       return MemberStatus.UNRESOLVED;
+    } else if (!metered.getPlan().isMoved() && (counted == null || !counted.getPlan().isMoved())) {
+      // The readings are withdrawn, and the token names none.
+      return MemberStatus.NO_PLANS;
     }
     return namesMeteredLoad(token) ? MemberStatus.ACTIVE : MemberStatus.WAITING;
   }

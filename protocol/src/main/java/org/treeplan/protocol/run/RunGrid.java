@@ -124,6 +124,17 @@ public record RunGrid(
         .collect(BitSet::new, BitSet::set, BitSet::or);
   }
 
+  /**
+   * Returns the index of the node {@code id} among {@link #findExactNodes}, or {@link
+   * Grid#NO_NODE}.
+   */
+  public int findExactNode(String id) {
+    return findExactNodes().stream()
+        .filter(index -> grid.nodes().get(index).id().equals(id))
+        .findAny()
+        .orElse(Grid.NO_NODE);
+  }
+
   /** Returns every node of the operator's grid whose limits the run does not check. */
   public List<String> listUncheckedNodeIds() {
     return Stream.concat(omittedNodeIds.stream(), smallNodeIds.stream()).toList();

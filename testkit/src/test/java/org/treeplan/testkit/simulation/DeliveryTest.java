@@ -115,6 +115,33 @@ class DeliveryTest {
     assertThat(countCurrentHomes()).isEqualTo(55);
   }
 
+  /** The plan to which they return is not novel, so they need 8 corrections or a split. */
+  @Test
+  void withdrawnReadingsWaitAndThenLeaveTheSum() {
+    submitNoisyReadings(IntStream.range(0, 50));
+    collectReadings();
+    IntStream.concat(IntStream.range(0, 10), IntStream.of(55))
+        .forEach(home -> submitReadings(home, MeterReadings.createEmpty(SLOT_COUNT).watts()));
+
+    assertThat(collectReadings().waitingCount()).isEqualTo(10);
+
+    submitNoisyReadings(IntStream.range(40, 48));
+    RunStatus run = collectReadings();
+
+    assertThat(run.waitingCount()).isZero();
+    assertThat(Aggregate.getMovedCount(run.latestRound().orElseThrow().total())).isEqualTo(40);
+    assertThat(Aggregate.getLocalCost(run.latestRound().orElseThrow().total())).isEqualTo(40);
+  }
+
+  /** The first home's readings are its public profile, so the sum would hide only 7 homes. */
+  @Test
+  void readingsAtTheStandardProfileHideNobody() {
+    submitReadings(0, Arrays.copyOf(result.getCountedPlan(0).getWatts(), SLOT_COUNT));
+    submitNoisyReadings(IntStream.range(1, MIN_MOVERS));
+
+    assertThat(collectReadings().waitingCount()).isEqualTo(MIN_MOVERS);
+  }
+
   /** With all of them, round 0 minus the delivery total would be the one other home's change. */
   @Test
   void readingsThatRepeatTheDefaultPlansAreSplit() {

@@ -110,7 +110,6 @@ public final class DeliveryChecker {
         .getHost(agent)
         .getDisk()
         .findReadings(agent, run.getRequest().date())
-        .filter(latest -> !latest.isEmpty())
         .map(latest -> toAggregate(latest.fillGaps(planned), Optional.of(latest)))
         .filter(latest -> !Arrays.equals(latest, toAggregate(run.getCountedPlan(agent))))
         .isPresent();
@@ -205,13 +204,10 @@ public final class DeliveryChecker {
   }
 
   private static long[] toAggregate(int[] watts, Optional<MeterReadings> readings) {
+    Optional<MeterReadings> counted = readings.filter(latest -> !latest.isEmpty());
     long[] aggregate = new long[Aggregate.getWidth(watts.length)];
     Aggregate.addPlan(
-        aggregate,
-        watts,
-        readings.map(MeterReadings::countGaps).orElse(0),
-        readings.isPresent(),
-        1);
+        aggregate, watts, counted.map(MeterReadings::countGaps).orElse(0), counted.isPresent(), 1);
     return aggregate;
   }
 

@@ -19,9 +19,9 @@ import org.treeplan.testkit.simulation.check.DeliveryChecker;
 import org.treeplan.testkit.simulation.check.RunTruth;
 
 /**
- * Draws what follows a delivery day: missing, repeated, late and corrected readings, and up to
- * three delivery runs under faults, some of which a restore of the ledger loses. A last run without
- * faults must count all the readings that the disclosure rule permits.
+ * Draws what follows a delivery day: missing, repeated, late, corrected and withdrawn readings, and
+ * up to three delivery runs under faults, some of which a restore of the ledger loses. A last run
+ * without faults must count all the readings that the disclosure rule permits.
  */
 final class RandomDeliveries {
   private static final long CUTOFF_NANOS = RandomScenario.FAULT_NANOS + 40 * SECOND;
@@ -122,14 +122,17 @@ final class RandomDeliveries {
     }
   }
 
-  /** A tenth of the homes ignore their instructions, and a fifth have gaps. */
+  /**
+   * A tenth of the homes ignore their instructions, and a fifth have gaps. Some have only gaps,
+   * which withdraws their readings.
+   */
   private MeterReadings drawReadings(RunTruth result, int agent) {
     int[] followed =
         random.nextInt(10) == 0
             ? simulation.getPopulation().generatePlans(agent, 0).getWatts(0)
             : result.getCountedPlan(agent).getWatts();
     boolean hasNoise = random.nextDouble() < noiseShare;
-    double gapShare = random.nextInt(5) == 0 ? random.nextDouble() : 0;
+    double gapShare = random.nextInt(5) == 0 ? random.nextDouble(1.5) : 0;
     int[] watts = new int[simulation.getShape().slotCount()];
     for (int slot = 0; slot < watts.length; slot++) {
       int noiseWatts = hasNoise ? random.nextInt(-MAX_NOISE_WATTS, MAX_NOISE_WATTS + 1) : 0;
