@@ -43,6 +43,7 @@ final class BackupService {
   private final Map<Integer, AgentIdentity> identities;
   private final ObjIntConsumer<String> onRestoredPlan;
   private final LruCache<Long, Boolean> restoredRuns = new LruCache<>(REMEMBERED_RUN_COUNT);
+  private boolean hasRestoredExpired;
 
   /** {@code onRestoredPlan} receives the ISO date and the number of an agent that had lost it. */
   BackupService(
@@ -105,7 +106,21 @@ final class BackupService {
             agent -> store.hasHomeState(agent, date) || isLost.test(agent),
             reply.request().findBase().filter(this::hasRestored).isEmpty())
         .thenCompose(backups -> restoreContents(reply.request(), backups, isLost))
+        .thenCompose(restored -> restoreExpiredBackups(reply))
         .thenRun(() -> restoredRuns.computeIfAbsent(reply.run(), unused -> true));
+  }
+
+  /** Once per process, and before its first backup, which replaces the expired one. */
+  private CompletableFuture<?> restoreExpiredBackups(Reply.Tokens reply) {
+    IntStream.Builder agents = IntStream.builder();
+    IntStream.range(0, hasRestoredExpired ? 0 : reply.agents().length)
+        .filter(row -> !reply.backedUpRows().get(row))
+        .map(row -> reply.agents()[row])
+        .filter(agent -> identities.containsKey(agent) && store.hasHomeState(agent, reply.request().date()))
+        .forEach(agents);
+    return fetchBackups(Query.GetBackups.EXPIRED, agents)
+        .thenCompose(this::restoreHomeStates)
+        .thenRun(() -> hasRestoredExpired = true);
   }
 
   /** Stores the backups of {@code agents} in the last {@code round} of a run, in turns. */
@@ -138,26 +153,33 @@ final class BackupService {
     }
     return store
         .runAfterUpdates(() -> {})
-        .thenComposeAsync(
-            stored ->
-                CompletableFuture.allOf(
-                    backups.stream()
-                        .flatMap(backup -> restoreHomeState(request, backup).stream())
-                        .toArray(CompletableFuture<?>[]::new)),
-            scheduler)
+        .thenComposeAsync(stored -> restoreHomeStates(backups), scheduler)
         .whenCompleteAsync(
             (restored, failure) ->
                 lost.forEach(backup -> onRestoredPlan.accept(date, backup.agent())),
             scheduler);
   }
 
-  private Optional<CompletableFuture<?>> restoreHomeState(
-      RunRequest request, Command.Backup backup) {
-    return new BackupCipher(getIdentity(backup.agent()), request)
-        .decryptContent(backup.ciphertext())
+  /** Completes on the scheduler. */
+  private CompletableFuture<?> restoreHomeStates(List<Command.Backup> backups) {
+    CompletableFuture<?>[] restored =
+        backups.stream()
+            .flatMap(
+                backup ->
+                    BackupCipher.readDate(backup.ciphertext())
+                        .flatMap(date -> restoreHomeState(date, backup))
+                        .stream())
+            .toArray(CompletableFuture<?>[]::new);
+    return backups.isEmpty()
+        ? CompletableFuture.completedFuture(backups)
+        : CompletableFuture.allOf(restored).whenCompleteAsync((done, failure) -> {}, scheduler);
+  }
+
+  private Optional<CompletableFuture<?>> restoreHomeState(String date, Command.Backup backup) {
+    return BackupCipher.decryptContent(getIdentity(backup.agent()), date, backup.ciphertext())
         .map(BackupContent::homeState)
         .filter(state -> state.length > 0)
-        .map(state -> store.restoreHomeState(backup.agent(), request.date(), state));
+        .map(state -> store.restoreHomeState(backup.agent(), date, state));
   }
 
   private CompletableFuture<Reply.Done> storeRemaining(

@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.runtime.ReplicatedLog;
 
-/** The encrypted backups of one run, in shards outside the heap. Not thread-safe. */
+/** Encrypted backups by agent number, in shards outside the heap. Not thread-safe. */
 final class BackupTable {
   private static final int COPIED_BACKUP_COUNT = 1024;
 
@@ -39,29 +39,32 @@ final class BackupTable {
 
   /**
    * Moves the backups of {@code base} here, except those of the agents that have one here or whose
-   * number {@code isOutdated}. It copies the inherited or the own backups, whichever are fewer.
+   * number {@code isOutdated}. It changes the table that needs fewer writes.
    */
   void inheritBackups(BackupTable base, IntPredicate isOutdated) {
     int[] own = streamAgents().toArray();
     int[] inherited =
         base.streamAgents().filter(agent -> !hasBackup(agent) && !isOutdated.test(agent)).toArray();
-    if (inherited.length <= own.length) {
+    int[] outdated =
+        base.streamAgents().filter(agent -> !hasBackup(agent) && isOutdated.test(agent)).toArray();
+    if (inherited.length <= own.length + outdated.length) {
       copyBackups(base, inherited);
       base.clear();
       return;
     }
-    base.addBackups(
-        base.streamAgents()
-            .filter(agent -> !hasBackup(agent) && isOutdated.test(agent))
-            .mapToObj(agent -> new Command.Backup(agent, new byte[0]))
-            .toList());
+    base.deleteBackups(Arrays.stream(outdated));
     base.copyBackups(this, own);
     clear();
     shards.addAll(base.shards);
     base.shards.clear();
   }
 
-  private IntStream streamAgents() {
+  void deleteBackups(IntStream agents) {
+    addBackups(
+        agents.filter(this::hasBackup).mapToObj(agent -> new Command.Backup(agent, new byte[0])).toList());
+  }
+
+  IntStream streamAgents() {
     return IntStream.range(0, shards.size() * BackupShard.AGENT_COUNT).filter(this::hasBackup);
   }
 

@@ -251,7 +251,10 @@ final class HostRequests {
           Query.GetBackups backups = (Query.GetBackups) query;
           Arrays.stream(backups.agents()).forEach(agent -> requireOwner(host, agent));
           return new Reply.Backups(
-              runs.getByKey(backups.run()).getBackupTable().getBackups(backups.agents()));
+              backups.run() == Query.GetBackups.EXPIRED
+                  ? runs.findExpiredBackups(
+                      backups.agents(), environment.wallClockMillis().getAsLong())
+                  : runs.getByKey(backups.run()).getBackupTable().getBackups(backups.agents()));
         });
   }
 

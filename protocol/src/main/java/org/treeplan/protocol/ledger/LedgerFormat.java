@@ -25,9 +25,10 @@ import org.treeplan.protocol.schema.WireWriter;
  *
  * <pre>
  * entry:    | version (1 byte) | Command |
- * snapshot: | version (1 byte) | length, Head without tables | 4 tables | run count | run | run | ...
+ * snapshot: | version (1 byte) | length, Head without tables | 4 tables | backups | run count | run | ...
  * table:    | row count | length, row | ...    hosts, pending and closed invitations, histories
- * run:      | length, run without backups | shard count | {@link BackupShard} | ...
+ * run:      | length, run without backups | backups |
+ * backups:  | shard count | {@link BackupShard} | ...
  * </pre>
  */
 public final class LedgerFormat {
@@ -56,7 +57,7 @@ public final class LedgerFormat {
   }
 
   /** A snapshot as it was read, with the registry that its runs refer to. */
-  record Loaded(Head head, Registry registry, List<RunRecord> runs) {}
+  record Loaded(Head head, Registry registry, BackupTable expiredBackups, List<RunRecord> runs) {}
 
   static final Codec<Reply> REPLY = Codec.of(Reply.class);
 
@@ -85,7 +86,8 @@ public final class LedgerFormat {
     return COMMAND.decode(entry, 1, entry.length);
   }
 
-  static ReplicatedLog.Snapshot captureSnapshot(Head head, Collection<RunRecord> records) {
+  static ReplicatedLog.Snapshot captureSnapshot(Head head, BackupTable expiredBackups, Collection<RunRecord> records) {
+    ReplicatedLog.Snapshot expired = expiredBackups.captureBlocks();
     List<RunRecord.Snapshot> runs = records.stream().map(RunRecord::createSnapshot).toList();
     List<ReplicatedLog.Snapshot> backups =
         records.stream().map(run -> run.getBackupTable().captureBlocks()).toList();
@@ -93,6 +95,7 @@ public final class LedgerFormat {
       DataOutputStream output = new DataOutputStream(stream);
       output.writeByte(VERSION);
       writeHead(output, head);
+      expired.writeTo(output);
       output.writeInt(runs.size());
       var writer = new WireWriter();
       for (int index = 0; index < runs.size(); index++) {
@@ -110,6 +113,8 @@ public final class LedgerFormat {
     requireVersion(input.readByte());
     Head head = readHead(input);
     Registry registry = new Registry(head.registry());
+    var expired = new BackupTable(bufferFactory);
+    expired.readBlocks(input);
     List<RunRecord> runs = new ArrayList<>();
     for (int remaining = input.readInt(); remaining > 0; remaining--) {
       RunRecord.Snapshot run = readBlock(input, RUN);
@@ -118,7 +123,7 @@ public final class LedgerFormat {
       backups.readBlocks(input);
       runs.add(new RunRecord(run, backups, registry));
     }
-    return new Loaded(head, registry, runs);
+    return new Loaded(head, registry, expired, runs);
   }
 
   /** The tables are written by row, so that no array has the size of the state. */

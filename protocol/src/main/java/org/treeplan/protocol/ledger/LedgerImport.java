@@ -114,6 +114,7 @@ public final class LedgerImport {
                 histories,
                 0),
             registry,
+            state.createBackupTable(),
             records));
   }
 

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -79,7 +80,7 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
     this.firstEnrolledHost = firstEnrolledHost;
     this.bufferFactory = bufferFactory;
     registry = initialRegistry;
-    runs = new RunCatalog(bufferFactory, false, 0);
+    runs = new RunCatalog(bufferFactory, createBackupTable(), false, 0);
   }
 
   @Override
@@ -110,21 +111,22 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
             clocks,
             runs.listHistories(),
             runs.getRestoredAtMillis()),
+        runs.getExpiredBackupTable(),
         runs.getAll());
   }
 
   @Override
   public synchronized void readSnapshot(InputStream input) throws IOException {
     // The heap need not hold two states. A replica that cannot read its snapshot stops.
-    runs.getAll().forEach(run -> run.getBackupTable().clear());
-    runs = new RunCatalog(bufferFactory, false, 0);
+    runs.streamBackupTables().forEach(BackupTable::clear);
+    runs = new RunCatalog(bufferFactory, createBackupTable(), false, 0);
     registry = new Registry();
     replaceContent(LedgerFormat.readSnapshot(input, bufferFactory));
   }
 
   @Override
   public synchronized long getBulkBytes() {
-    return runs.getAll().stream().mapToLong(run -> run.getBackupTable().getLiveByteCount()).sum();
+    return runs.streamBackupTables().mapToLong(BackupTable::getLiveByteCount).sum();
   }
 
   BackupTable createBackupTable() {
@@ -136,10 +138,10 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
     revocationHash = registry.getRevocationHash();
     settings.clear();
     snapshot.head().settings().forEach(setting -> settings.put(setting.key(), setting.value()));
-    runs.getAll().forEach(run -> run.getBackupTable().clear());
+    runs.streamBackupTables().forEach(BackupTable::clear);
     runs =
         new RunCatalog(
-            bufferFactory, snapshot.head().isRestored(), snapshot.head().restoredAtMillis());
+            bufferFactory, snapshot.expiredBackups(), snapshot.head().isRestored(), snapshot.head().restoredAtMillis());
     clocks = snapshot.head().clocks();
 
     writeOutcomes = new WriteOutcomes(snapshot.head().writeOutcomes());
@@ -502,9 +504,10 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
       clocks = clocks.addReport(report);
     } else if (command instanceof Command.EraseRemovedAgents) {
       applyRetention(nowMillis);
-      grid =
-          grid.withoutAgents(
-              registry.eraseRemovedHomes(runs.findListedAgents(), getConfirmedMillis(nowMillis)));
+      BitSet listed = runs.findListedAgents();
+      grid = grid.withoutAgents(registry.eraseRemovedHomes(listed, getConfirmedMillis(nowMillis)));
+      BackupTable expired = runs.getExpiredBackupTable();
+      expired.deleteBackups(expired.streamAgents().filter(agent -> !listed.get(agent)));
     } else if (command instanceof Command.MarkRestored) {
       writeOutcomes = new WriteOutcomes();
       runs.markRestored(nowMillis);
@@ -514,6 +517,8 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
       RunRecord run = runs.getByKey(store.run());
       if (runs.acceptsBackups(run, nowMillis)) {
         run.storeBackups(store.backups());
+        runs.getExpiredBackupTable()
+            .deleteBackups(store.backups().stream().mapToInt(Command.Backup::agent));
       }
     }
     return new Reply.Done();

@@ -21,6 +21,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.treeplan.protocol.attendance.AttendanceTable;
+import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.Poll;
 import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.run.RunRequest;
@@ -58,6 +59,7 @@ final class RunCatalog {
   private final Map<Long, SeenHistory> historiesByKey = new TreeMap<>();
 
   private final Supplier<AppendBuffer> bufferFactory;
+  private final ExpiredBackups expiredBackups;
 
   /** Whether no run has opened since a restore, which may have lost a run for the same date. */
   private boolean isRestored;
@@ -65,7 +67,8 @@ final class RunCatalog {
   /** The time of the latest restore, or 0. */
   private long restoredAtMillis;
 
-  RunCatalog(Supplier<AppendBuffer> bufferFactory, boolean isRestored, long restoredAtMillis) {
+  RunCatalog(Supplier<AppendBuffer> bufferFactory, BackupTable expiredTable, boolean isRestored, long restoredAtMillis) {
+    expiredBackups = new ExpiredBackups(expiredTable);
     this.restoredAtMillis = restoredAtMillis;
     this.bufferFactory = bufferFactory;
     this.isRestored = isRestored;
@@ -270,12 +273,30 @@ final class RunCatalog {
         && findResult(run.getRequest().date()).equals(Optional.of(run));
   }
 
+  BackupTable getExpiredBackupTable() {
+    return expiredBackups.table();
+  }
+
+  Stream<BackupTable> streamBackupTables() {
+    return Stream.concat(
+        Stream.of(expiredBackups.table()), getAll().stream().map(RunRecord::getBackupTable));
+  }
+
+  List<Command.Backup> findExpiredBackups(int[] agents, long nowMillis) {
+    return expiredBackups.findBackups(agents, listResultsFromLatest(), nowMillis);
+  }
+
+  private List<RunRecord> listResultsFromLatest() {
+    return List.copyOf(getResultsByDate().descendingMap().values());
+  }
+
   Optional<RunRecord> findByNonce(long nonce) {
     return findNewest(run -> run.getRequest().nonce() == nonce && !run.isLostOrReopened());
   }
 
   /** Discards old details of final runs, and whole rolling amendments that have been replaced. */
   void applyRetention(long nowMillis, int agentCount) {
+    expiredBackups.adoptBackups(listResultsFromLatest(), nowMillis);
     long budgetBytes = Math.max(MIN_BUDGET_BYTES, BUDGET_BYTES_PER_AGENT * agentCount);
     Set<RunRecord> results = new HashSet<>(getResultsByDate().values());
     // Most late readings arrive within a week. After that, a delivery run displaces no result.

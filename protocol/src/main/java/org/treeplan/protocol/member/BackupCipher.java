@@ -2,6 +2,7 @@ package org.treeplan.protocol.member;
 
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
+import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.Optional;
 import javax.crypto.AEADBadTagException;
@@ -18,7 +19,7 @@ import org.treeplan.protocol.schema.Codec;
  * plaintext, so even a host or a ledger with an old disk cannot cause its reuse.
  *
  * <pre>
- * | nonce (12) | encrypted: content length (4), BackupContent, zeros | tag (16) |
+ * | nonce (12) | encrypted: content length (4), BackupContent, zeros | tag (16) | epoch day (4) |
  * </pre>
  */
 public record BackupCipher(AgentIdentity identity, RunRequest request) {
@@ -43,19 +44,35 @@ public record BackupCipher(AgentIdentity identity, RunRequest request) {
             .array();
     byte[] nonceKey = identity.deriveDateKey("backup-nonce", request.date());
     byte[] nonce = Arrays.copyOf(Keys.computeHmac(nonceKey, plaintext), NONCE_BYTES);
-    byte[] ciphertext = applyCipher(Cipher.ENCRYPT_MODE, nonce, plaintext).orElseThrow();
-    return ByteBuffer.allocate(NONCE_BYTES + ciphertext.length).put(nonce).put(ciphertext).array();
+    byte[] ciphertext = applyCipher(identity, request.date(), Cipher.ENCRYPT_MODE, nonce, plaintext).orElseThrow();
+    return ByteBuffer.allocate(NONCE_BYTES + ciphertext.length + Integer.BYTES).put(nonce).put(ciphertext)
+        .putInt(Math.toIntExact(LocalDate.parse(request.date()).toEpochDay())).array();
+  }
+
+  /** Returns the ISO date that {@code backup} names. Only its decryption shows that this is true. */
+  public static Optional<String> readDate(byte[] backup) {
+    return backup.length < NONCE_BYTES + TAG_BITS / Byte.SIZE + Integer.BYTES
+        ? Optional.empty()
+        : Optional.of(
+            LocalDate.ofEpochDay(ByteBuffer.wrap(backup).getInt(backup.length - Integer.BYTES))
+                .toString());
   }
 
   /** Returns empty if {@code backup} is damaged, or another key has encrypted it. */
   public Optional<BackupContent> decryptContent(byte[] backup) {
-    if (backup.length < NONCE_BYTES + TAG_BITS / Byte.SIZE) {
+    return decryptContent(identity, request.date(), backup);
+  }
+
+  /** Like {@link #decryptContent(byte[])}, for the ISO {@code date}. */
+  public static Optional<BackupContent> decryptContent(
+      AgentIdentity identity, String date, byte[] backup) {
+    if (readDate(backup).filter(date::equals).isEmpty()) {
       return Optional.empty();
     }
-    return applyCipher(
+    return applyCipher(identity, date,
             Cipher.DECRYPT_MODE,
             Arrays.copyOf(backup, NONCE_BYTES),
-            Arrays.copyOfRange(backup, NONCE_BYTES, backup.length))
+            Arrays.copyOfRange(backup, NONCE_BYTES, backup.length - Integer.BYTES))
         .map(
             plaintext -> {
               int end = Integer.BYTES + ByteBuffer.wrap(plaintext).getInt();
@@ -73,12 +90,12 @@ public record BackupCipher(AgentIdentity identity, RunRequest request) {
     return Horizon.ofSeconds(day, nextDaySeconds).getSlotCount();
   }
 
-  private Optional<byte[]> applyCipher(int mode, byte[] nonce, byte[] input) {
+  private static Optional<byte[]> applyCipher(AgentIdentity identity, String date, int mode, byte[] nonce, byte[] input) {
     try {
       Cipher cipher = Cipher.getInstance("AES/GCM/NoPadding");
       cipher.init(
           mode,
-          Keys.toAesKey(identity.deriveDateKey("backup", request.date())),
+          Keys.toAesKey(identity.deriveDateKey("backup", date)),
           new GCMParameterSpec(TAG_BITS, nonce));
       return Optional.of(cipher.doFinal(input));
     } catch (AEADBadTagException e) {

@@ -57,6 +57,22 @@ class RoundSynchronizerTest {
   private int agentCount = 1;
   private RoundSynchronizer synchronizer;
 
+  private List<Command.Backup> expiredBackups = List.of();
+
+  @Test
+  void aNewDiskGetsTheHomeStateOfAnExpiredBackupBeforeItStoresItsOwn() {
+    store.homeState = new byte[] {7};
+    startHost();
+    expiredBackups = backups;
+    backups = List.of();
+
+    store = new MemoryStore();
+    store.homeState = new byte[0];
+    startHost();
+
+    assertThat(readBackup().homeState()).containsExactly(7);
+  }
+
   @Test
   void aNewDiskGetsTheCountedPlanAndTheHomeState() {
     store.homeState = new byte[] {7};
@@ -198,8 +214,8 @@ class RoundSynchronizerTest {
     if (request instanceof Command.StoreBackups command) {
       backups = command.backups();
       return new Reply.Done();
-    } else if (request instanceof Query.GetBackups) {
-      return new Reply.Backups(backups);
+    } else if (request instanceof Query.GetBackups query) {
+      return new Reply.Backups(query.run() == Query.GetBackups.EXPIRED ? expiredBackups : backups);
     }
     BitSet backedUpRows = new BitSet();
     backedUpRows.set(0, backups.size());

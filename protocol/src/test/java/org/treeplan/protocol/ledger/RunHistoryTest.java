@@ -9,6 +9,8 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.BitSet;
+import java.time.LocalDate;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -111,6 +113,42 @@ class RunHistoryTest {
 
     applyRetentionAfter(1);
     assertThat(hasBackup(run, 1)).isFalse();
+  }
+
+  @Test
+  void keepsTheNewestBackupOfAHomeUntilItIsReplaced() {
+    storeBackups(ledger.completeFirstRun(ledger.createRequest(DATE), 9, 9, 9, 9), 10, 1, 2, 3);
+    RunRecord second = ledger.completeFirstRun(ledger.createRequest(LocalDate.parse(DATE).plusDays(1).toString()), 9, 9, 9, 9);
+    storeBackups(second, 20, 2);
+    assertThat(listExpiredBackups()).isEmpty();
+
+    ledger.advanceClock(Duration.ofMillis(second.getBackupExpiryMillis() - 1 - ledger.nowMillis));
+    assertThat(listExpiredBackups()).containsExactly("1=10", "3=10");
+    applyRetentionAfter(0);
+    assertThat(listExpiredBackups()).containsExactly("1=10", "3=10");
+    storeBackups(second, 20, 3);
+    assertThat(listExpiredBackups()).containsExactly("1=10");
+
+    applyRetentionAfter(5);
+    assertThat(listExpiredBackups()).containsExactly("1=10", "2=20", "3=20");
+  }
+
+  private void storeBackups(RunRecord run, int content, int... agents) {
+    ledger.execute(
+        new Command.StoreBackups(
+            run.getSpec().key(),
+            Arrays.stream(agents)
+                .mapToObj(agent -> new Command.Backup(agent, new byte[] {(byte) content}))
+                .toList()));
+  }
+
+  private List<String> listExpiredBackups() {
+    return ledger
+        .state
+        .readRuns(runs -> runs.findExpiredBackups(new int[] {0, 1, 2, 3}, ledger.nowMillis))
+        .stream()
+        .map(backup -> backup.agent() + "=" + backup.ciphertext()[0])
+        .toList();
   }
 
   @Test
