@@ -116,7 +116,9 @@ final class BackupService {
     IntStream.range(0, hasRestoredExpired ? 0 : reply.agents().length)
         .filter(row -> !reply.backedUpRows().get(row))
         .map(row -> reply.agents()[row])
-        .filter(agent -> identities.containsKey(agent) && store.hasHomeState(agent, reply.request().date()))
+        .filter(
+            agent ->
+                identities.containsKey(agent) && store.hasHomeState(agent, reply.request().date()))
         .forEach(agents);
     return fetchBackups(Query.GetBackups.EXPIRED, agents)
         .thenCompose(this::restoreHomeStates)

@@ -61,7 +61,10 @@ final class BackupTable {
 
   void deleteBackups(IntStream agents) {
     addBackups(
-        agents.filter(this::hasBackup).mapToObj(agent -> new Command.Backup(agent, new byte[0])).toList());
+        agents
+            .filter(this::hasBackup)
+            .mapToObj(agent -> new Command.Backup(agent, new byte[0]))
+            .toList());
   }
 
   IntStream streamAgents() {

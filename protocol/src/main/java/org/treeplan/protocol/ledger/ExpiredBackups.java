@@ -13,7 +13,9 @@ import org.treeplan.protocol.message.Command;
  * @param table has the backups that retention has taken from their runs
  */
 record ExpiredBackups(BackupTable table) {
-  /** Empties the tables of the expired {@code results}, and keeps the backups without a successor. */
+  /**
+   * Empties the tables of the expired {@code results}, and keeps the backups without a successor.
+   */
   void adoptBackups(List<RunRecord> results, long nowMillis) {
     for (BackupTable expired : listExpiredTables(results, nowMillis)) {
       table.inheritBackups(expired, createCurrentFilter(results, nowMillis));

@@ -86,7 +86,8 @@ public final class LedgerFormat {
     return COMMAND.decode(entry, 1, entry.length);
   }
 
-  static ReplicatedLog.Snapshot captureSnapshot(Head head, BackupTable expiredBackups, Collection<RunRecord> records) {
+  static ReplicatedLog.Snapshot captureSnapshot(
+      Head head, BackupTable expiredBackups, Collection<RunRecord> records) {
     ReplicatedLog.Snapshot expired = expiredBackups.captureBlocks();
     List<RunRecord.Snapshot> runs = records.stream().map(RunRecord::createSnapshot).toList();
     List<ReplicatedLog.Snapshot> backups =

@@ -5,10 +5,10 @@ import static org.treeplan.protocol.runtime.RefusedException.Reason.CONFLICT;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -141,7 +141,10 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
     runs.streamBackupTables().forEach(BackupTable::clear);
     runs =
         new RunCatalog(
-            bufferFactory, snapshot.expiredBackups(), snapshot.head().isRestored(), snapshot.head().restoredAtMillis());
+            bufferFactory,
+            snapshot.expiredBackups(),
+            snapshot.head().isRestored(),
+            snapshot.head().restoredAtMillis());
     clocks = snapshot.head().clocks();
 
     writeOutcomes = new WriteOutcomes(snapshot.head().writeOutcomes());

@@ -67,7 +67,11 @@ final class RunCatalog {
   /** The time of the latest restore, or 0. */
   private long restoredAtMillis;
 
-  RunCatalog(Supplier<AppendBuffer> bufferFactory, BackupTable expiredTable, boolean isRestored, long restoredAtMillis) {
+  RunCatalog(
+      Supplier<AppendBuffer> bufferFactory,
+      BackupTable expiredTable,
+      boolean isRestored,
+      long restoredAtMillis) {
     expiredBackups = new ExpiredBackups(expiredTable);
     this.restoredAtMillis = restoredAtMillis;
     this.bufferFactory = bufferFactory;

@@ -44,12 +44,18 @@ public record BackupCipher(AgentIdentity identity, RunRequest request) {
             .array();
     byte[] nonceKey = identity.deriveDateKey("backup-nonce", request.date());
     byte[] nonce = Arrays.copyOf(Keys.computeHmac(nonceKey, plaintext), NONCE_BYTES);
-    byte[] ciphertext = applyCipher(identity, request.date(), Cipher.ENCRYPT_MODE, nonce, plaintext).orElseThrow();
-    return ByteBuffer.allocate(NONCE_BYTES + ciphertext.length + Integer.BYTES).put(nonce).put(ciphertext)
-        .putInt(Math.toIntExact(LocalDate.parse(request.date()).toEpochDay())).array();
+    byte[] ciphertext =
+        applyCipher(identity, request.date(), Cipher.ENCRYPT_MODE, nonce, plaintext).orElseThrow();
+    return ByteBuffer.allocate(NONCE_BYTES + ciphertext.length + Integer.BYTES)
+        .put(nonce)
+        .put(ciphertext)
+        .putInt(Math.toIntExact(LocalDate.parse(request.date()).toEpochDay()))
+        .array();
   }
 
-  /** Returns the ISO date that {@code backup} names. Only its decryption shows that this is true. */
+  /**
+   * Returns the ISO date that {@code backup} names. Only its decryption shows that this is true.
+   */
   public static Optional<String> readDate(byte[] backup) {
     return backup.length < NONCE_BYTES + TAG_BITS / Byte.SIZE + Integer.BYTES
         ? Optional.empty()
@@ -69,7 +75,9 @@ public record BackupCipher(AgentIdentity identity, RunRequest request) {
     if (readDate(backup).filter(date::equals).isEmpty()) {
       return Optional.empty();
     }
-    return applyCipher(identity, date,
+    return applyCipher(
+            identity,
+            date,
             Cipher.DECRYPT_MODE,
             Arrays.copyOf(backup, NONCE_BYTES),
             Arrays.copyOfRange(backup, NONCE_BYTES, backup.length - Integer.BYTES))
@@ -90,7 +98,8 @@ public record BackupCipher(AgentIdentity identity, RunRequest request) {
     return Horizon.ofSeconds(day, nextDaySeconds).getSlotCount();
   }
 
-  private static Optional<byte[]> applyCipher(AgentIdentity identity, String date, int mode, byte[] nonce, byte[] input) {
+  private static Optional<byte[]> applyCipher(
+      AgentIdentity identity, String date, int mode, byte[] nonce, byte[] input) {
     try {
       Cipher cipher = Cipher.getInstance("AES/GCM/NoPadding");
       cipher.init(

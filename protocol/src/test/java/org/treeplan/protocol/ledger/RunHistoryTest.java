@@ -8,9 +8,9 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
-import java.util.BitSet;
 import java.time.LocalDate;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -118,7 +118,9 @@ class RunHistoryTest {
   @Test
   void keepsTheNewestBackupOfAHomeUntilItIsReplaced() {
     storeBackups(ledger.completeFirstRun(ledger.createRequest(DATE), 9, 9, 9, 9), 10, 1, 2, 3);
-    RunRecord second = ledger.completeFirstRun(ledger.createRequest(LocalDate.parse(DATE).plusDays(1).toString()), 9, 9, 9, 9);
+    RunRecord second =
+        ledger.completeFirstRun(
+            ledger.createRequest(LocalDate.parse(DATE).plusDays(1).toString()), 9, 9, 9, 9);
     storeBackups(second, 20, 2);
     assertThat(listExpiredBackups()).isEmpty();
 

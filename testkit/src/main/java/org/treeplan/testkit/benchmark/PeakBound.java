@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
 /**
@@ -124,15 +125,19 @@ public final class PeakBound {
     }
   }
 
+  private static double[] sumCheapestPlans(List<int[][]> watts, double[] prices) {
+    return watts.parallelStream()
+        .collect(
+            () -> new double[prices.length],
+            (sum, plans) -> addCheapestPlan(sum, plans, prices),
+            (sum, other) -> Arrays.setAll(sum, slot -> sum[slot] + other[slot]));
+  }
+
   private static Point evaluateDual(List<int[][]> watts, double[] variables) {
     double squaredNorm = computeDot(variables, variables);
     double[] prices = Arrays.stream(variables).map(x -> x * x / squaredNorm).toArray();
-    double[] total =
-        watts.parallelStream()
-            .collect(
-                () -> new double[prices.length],
-                (sum, plans) -> addCheapestPlan(sum, plans, prices),
-                (sum, other) -> Arrays.setAll(sum, slot -> sum[slot] + other[slot]));
+    // A parallel stream would run in the caller's ForkJoinPool, and can deadlock JUnit's.
+    double[] total = CompletableFuture.supplyAsync(() -> sumCheapestPlans(watts, prices)).join();
     double value = computeDot(prices, total);
     double[] gradient = new double[prices.length];
     Arrays.setAll(gradient, slot -> 2 * variables[slot] * (total[slot] - value) / squaredNorm);
