@@ -74,7 +74,7 @@ record Reductions(RunStatus result, RunRequest request) {
                 objective.withLimits(new Limits(objective.limits().lowerWatts(), upperWatts))));
   }
 
-  /** Every home gets a run's limits, so those of a small node must not give its exact total. */
+  /** Every later root gets the limits, so those of a small node do not give its exact total. */
   private NodeCap createNodeCap(String id, RunTerms.Reduction reduction, Round round) {
     RunGrid grid = result.runGrid();
     int node = grid.findExactNode(id);

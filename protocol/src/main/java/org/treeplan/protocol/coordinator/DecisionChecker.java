@@ -1,5 +1,6 @@
 package org.treeplan.protocol.coordinator;
 
+import org.treeplan.core.search.StopReason;
 import java.util.Arrays;
 import org.treeplan.core.grid.Grid;
 import org.treeplan.core.optimize.Signal;
@@ -21,7 +22,9 @@ final class DecisionChecker {
   private DecisionChecker() {}
 
   static boolean isValid(RunSpec spec, RoundProposal round) {
-    return round.checkpoint().length <= MAX_CHECKPOINT_BYTES && hasKnownNodes(spec, round);
+    return round.checkpoint().length <= MAX_CHECKPOINT_BYTES && hasKnownNodes(spec, round)
+ // Only the ledger derives this reason.
+ && round.stopReport().filter(report -> report.reason() == StopReason.LIMITS_MET).isEmpty();
   }
 
   /** {@code task} is what the root has answered, and {@code hasRounds} whether round 0 exists. */

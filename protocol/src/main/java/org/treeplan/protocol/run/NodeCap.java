@@ -14,6 +14,11 @@ public record NodeCap(String nodeId, int firstSlot, long[] upperWatts) {
     return firstSlot + upperWatts.length;
   }
 
+  /** Returns only the slots of this cap, which waiting homes keep their load out of. */
+  NodeCap toPeriod() {
+    return new NodeCap("", firstSlot, new long[upperWatts.length]);
+  }
+
   /** Returns {@code node}, with lower import limits if it is the capped one. */
   public Grid.Node applyTo(Grid.Node node) {
     if (!node.id().equals(nodeId)) {

@@ -162,7 +162,7 @@ public record RunRequest(
   public RunRequest toHostCopy() {
     return terms.nodeCaps().isEmpty()
         ? this
-        : withTerms(terms.withCaps(terms.reduction(), List.of()));
+        : withTerms(terms.withCaps(terms.reduction(), terms.nodeCaps().stream().map(NodeCap::toPeriod).toList()));
   }
 
   public RunRequest withProfileShape(int[] shape) {

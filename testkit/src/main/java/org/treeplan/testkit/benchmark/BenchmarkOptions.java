@@ -75,7 +75,7 @@ final class BenchmarkOptions {
       names = "--amendments",
       paramLabel = "N",
       description =
-          "Quarter hours until 22:00 in the evening scenario, from 16 to 88 (default: ${DEFAULT-VALUE}).")
+          "Rolling amendments in the evening scenario, up to 88 (default: ${DEFAULT-VALUE}).")
   int amendmentCount = 16;
 
   @Option(
