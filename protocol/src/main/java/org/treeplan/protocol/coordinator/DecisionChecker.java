@@ -1,10 +1,10 @@
 package org.treeplan.protocol.coordinator;
 
-import org.treeplan.core.search.StopReason;
 import java.util.Arrays;
 import org.treeplan.core.grid.Grid;
 import org.treeplan.core.optimize.Signal;
 import org.treeplan.core.plan.Aggregate;
+import org.treeplan.core.search.StopReason;
 import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.message.Order;
 import org.treeplan.protocol.message.RoleResult;
@@ -22,9 +22,10 @@ final class DecisionChecker {
   private DecisionChecker() {}
 
   static boolean isValid(RunSpec spec, RoundProposal round) {
-    return round.checkpoint().length <= MAX_CHECKPOINT_BYTES && hasKnownNodes(spec, round)
- // Only the ledger derives this reason.
- && round.stopReport().filter(report -> report.reason() == StopReason.LIMITS_MET).isEmpty();
+    return round.checkpoint().length <= MAX_CHECKPOINT_BYTES
+        && hasKnownNodes(spec, round)
+        // Only the ledger derives this reason.
+        && round.stopReport().filter(report -> report.reason() == StopReason.LIMITS_MET).isEmpty();
   }
 
   /** {@code task} is what the root has answered, and {@code hasRounds} whether round 0 exists. */

@@ -5,7 +5,6 @@ import java.time.LocalDate;
 import java.time.ZoneId;
 import java.time.ZonedDateTime;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.treeplan.core.calendar.DeliveryDay;
@@ -162,7 +161,9 @@ public record RunRequest(
   public RunRequest toHostCopy() {
     return terms.nodeCaps().isEmpty()
         ? this
-        : withTerms(terms.withCaps(terms.reduction(), terms.nodeCaps().stream().map(NodeCap::toPeriod).toList()));
+        : withTerms(
+            terms.withCaps(
+                terms.reduction(), terms.nodeCaps().stream().map(NodeCap::toPeriod).toList()));
   }
 
   public RunRequest withProfileShape(int[] shape) {

@@ -57,11 +57,12 @@ final class EveningMeasurement {
     runs = new RunClient(cluster.getLedgerClient());
   }
 
-  /** Plays {@code quarterCount} quarter hours from the request, or earlier if they exceed the cap. */
+  /**
+   * Plays {@code quarterCount} quarter hours from the request, or earlier if they exceed the cap.
+   */
   Map<String, Double> measureEvening(int quarterCount) throws IOException, InterruptedException {
-    Arguments.requireRange(
-        "--amendments", quarterCount, 1, END_CAPPED_SLOT);
- int firstSlot = Math.min(REQUEST_SLOT, END_CAPPED_SLOT - quarterCount);
+    Arguments.requireRange("--amendments", quarterCount, 1, END_CAPPED_SLOT);
+    int firstSlot = Math.min(REQUEST_SLOT, END_CAPPED_SLOT - quarterCount);
     for (int slot = firstSlot; slot < firstSlot + quarterCount; slot++) {
       if (slot == REQUEST_SLOT) {
         revisions.submitRevisions(slot);
