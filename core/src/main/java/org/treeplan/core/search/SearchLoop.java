@@ -46,17 +46,9 @@ public final class SearchLoop {
   /** Starts at {@code committedTotals}, or resumes there from {@code saved}. */
   public SearchLoop(
       SearchProblem problem, List<long[]> committedTotals, Optional<SearchState> saved) {
-    this(problem, committedTotals, saved, Aggregate.sum(committedTotals));
-  }
-
-  /** The first prices reveal {@code total}, which stands for the sum of {@code committedTotals}. */
-  public SearchLoop(
-      SearchProblem problem,
-      List<long[]> committedTotals,
-      Optional<SearchState> saved,
-      long[] total) {
     this.problem = problem;
     zoneTotals = copyTotals(committedTotals);
+    long[] total = Aggregate.sum(zoneTotals);
     int slotCount = Aggregate.getSlotCount(total);
     limits = problem.listLimits(zoneTotals);
     minimumGain = new MinimumGain(problem, zoneTotals);

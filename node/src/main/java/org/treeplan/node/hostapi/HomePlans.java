@@ -198,7 +198,10 @@ public final class HomePlans implements PlanSource, HomeStates {
               if (!request.terms().isConditional()) {
                 activateReservedPlans(request, openedAtMillis);
               }
-              updateDevicePlans(Optional.of(LocalDate.parse(request.date())));
+              // Plans for a later date would fix its forecast.
+              updateDevicePlans(
+                  Optional.of(LocalDate.parse(request.date()))
+                      .filter(unused -> !request.terms().isDryRun()));
             },
             Runnable::run)
         .thenComposeAsync(activated -> store.loadDate(request.date(), scheduler), scheduler);

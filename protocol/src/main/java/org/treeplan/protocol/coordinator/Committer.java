@@ -84,7 +84,10 @@ final class Committer {
   void commitRound(
       long id, RoundNotice notice, WorkingTokens.Version version, Runnable onRecorded) {
     withheldAgents.or(version.updatedAgents());
-    if (notice.isWithheld()) {
+    if (notice.disclosure() == RoundNotice.Disclosure.RECORDED) {
+      addStep(() -> recordTokens(id, version.tokens(), Optional.empty(), onRecorded));
+      return;
+    } else if (notice.isWithheld()) {
       onRecorded.run();
       return;
     }

@@ -9,11 +9,27 @@ import org.treeplan.core.optimize.Certificate;
  *
  * @param number names the round in {@link RoleTask.Reveal}
  * @param certificate a copy of the round's, which no checksum covers
- * @param isWithheld whether the round fails the run's condition. It replaces the coordinator's last
- *     round, but is neither recorded nor revealed
  */
 public record RoundNotice(
-    int number, Source source, Optional<Certificate> certificate, boolean isWithheld) {
+    int number, Source source, Optional<Certificate> certificate, Disclosure disclosure) {
+  /** What the operator gets of a round. Each replaces the coordinator's last round. */
+  public enum Disclosure {
+    REVEALED,
+    /** The round fails the run's condition, but the search has begun to follow its exact total. */
+    RECORDED,
+    /** The round is neither recorded nor revealed. */
+    WITHHELD
+  }
+
+  public boolean isWithheld() {
+    return disclosure != Disclosure.REVEALED;
+  }
+
+  /** Returns the notice of a round that is not revealed, and so shows no bound. */
+  public RoundNotice withDisclosure(Disclosure other) {
+    return new RoundNotice(number, source, Optional.empty(), other);
+  }
+
   /** The tokens that a round has. */
   public enum Source {
     WORKING,

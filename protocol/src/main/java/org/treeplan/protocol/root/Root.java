@@ -102,7 +102,7 @@ public final class Root {
     updates = new UpdatePolicy(spec);
     resumption = new ResumptionPolicy(spec);
     clock = new IterationClock(spec.getCloseAtMillis() - spec.getStartAtMillis());
-    search = new Search(spec, baseline);
+    search = new Search(spec, baseline, /* roundsUpdates= */ false);
   }
 
   /**
@@ -163,7 +163,7 @@ public final class Root {
       search.recordSlowHomes(task.memberCounts());
     }
     RoundSelector rounds = search.getRounds();
-    notice = notice.map(round -> condition.screenNotice(round, rounds.isAtLastRound()));
+
     return new RoleResult.Decision(
         approved.stream().flatMapToInt(proposal -> Arrays.stream(proposal.pools())).toArray(),
         rounds.takeRevertedZones(),
@@ -183,10 +183,12 @@ public final class Root {
     return state == State.FINISHED || (state == State.IDLE && !isAwaitingUpdate(task));
   }
 
-  /** A rolling amendment polls for no move and no bound once its best total meets the limits. */
+  /**
+   * A rolling amendment, or a search on rounded totals, ends once its best total meets the limits.
+   */
   private boolean hasRestoredLimits() {
     RoundSelector rounds = search.getRounds();
-    return spec.request().terms().isRolling()
+    return (spec.request().terms().isRolling() || condition.awaitsLimits())
         && rounds.isAtBest()
         && rounds.getWorking().meetsLimits();
   }
@@ -208,9 +210,9 @@ public final class Root {
     }
     switch (state) {
       case LOADING -> {
-        RoleTask.Baseline baseline = condition.completeBaseline(task.baseline().orElseThrow());
+        RoleTask.Baseline baseline = task.baseline().orElseThrow();
         hasRounds = baseline.state() != RunState.JOINING;
-        search = new Search(spec, baseline);
+        search = condition.createSearch(baseline);
         search.retainCommittedBound(task.memberCounts().changedCount());
         isGateClosed |=
             search.hasSearchRound()
@@ -220,7 +222,7 @@ public final class Root {
       }
       case JOINING -> {
         if (!approved.isEmpty()) {
-          notice = Optional.of(search.proposeJoins(approved, withheld));
+          notice = Optional.of(condition.screenNotice(search.proposeJoins(approved, withheld)));
           // Round 0 has awaited every connected member.
           isGateClosed = isGateDue(task);
         }
@@ -255,6 +257,12 @@ public final class Root {
     if (state == State.PREPARING_UPDATE && memberCounts.updateCount() > 0) {
       return State.UPDATING;
     }
+    if (isRoundingOver()) {
+      RoundProposal exact = search.createExactRound();
+      notice = Optional.of(condition.endRounding(exact));
+      search = new Search(spec, new RoleTask.Baseline(RunState.OPTIMIZING, exact), false);
+      return State.IDLE;
+    }
     if (resumption.shouldResume(task, loop)) {
       loop.resume();
     }
@@ -268,8 +276,10 @@ public final class Root {
     // The last bound must be about the last round, so an update that has not fitted goes first.
     boolean isClosing = !loop.isSearching() && !clock.hasTimeForUpdate();
     notice =
-        search.proposeRound(
-            task.millisUntilFinal(), isBlocked || isInterrupted || isClosing, withheld);
+        search
+            .proposeRound(
+                task.millisUntilFinal(), isBlocked || isInterrupted || isClosing, withheld)
+            .map(condition::screenNotice);
     boolean isStopped = isBlocked || loop.isStopped();
     // An update voids the proofs, so it does not wait for them.
     boolean isOnlyProving = !loop.isSearching() && search.getRounds().isAtLastRound();
@@ -281,7 +291,13 @@ public final class Root {
     if (!isStopped) {
       return loop.needsAllReplies() ? State.CERTIFYING : State.SEARCHING;
     }
-    return spec.request().finalizeWhenConverged() && !needsUpdate ? State.FINISHED : State.IDLE;
+    return spec.request().finalizeWhenConverged() && !needsUpdate && !isRoundingOver()
+        ? State.FINISHED
+        : State.IDLE;
+  }
+
+  private boolean isRoundingOver() {
+    return condition.awaitsLimits() && search.getRounds().isAtLastRound() && hasRestoredLimits();
   }
 
   private boolean isUpdateRequired(RoleTask.Decide task, boolean isSearchStopped) {

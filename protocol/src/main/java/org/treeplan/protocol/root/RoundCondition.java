@@ -2,12 +2,11 @@ package org.treeplan.protocol.root;
 
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import org.treeplan.core.plan.Aggregate;
 import org.treeplan.protocol.message.RoleTask;
 import org.treeplan.protocol.message.RoundNotice;
+import org.treeplan.protocol.message.RoundNotice.Disclosure;
 import org.treeplan.protocol.message.RoundProposal;
 import org.treeplan.protocol.run.Assessment;
-import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.run.RunState;
 import org.treeplan.protocol.run.RunTerms;
@@ -15,25 +14,33 @@ import org.treeplan.protocol.run.RunTerms;
 /**
  * Withholds the rounds of a conditional run until one satisfies its {@link RunTerms.Condition}.
  *
+ * <pre>
+ * ROUNDED -> EXACT -> REVEALING, or ROUNDED -> REVEALING; a dry run stays ROUNDED
+ * </pre>
+ *
  * <p>The search and the coordinator's tokens treat a withheld round as the last round, but the
- * ledger records nothing. So the operator sees no total, no plan loses its novelty, and a new root
- * begins again. The sum of the default plans is withheld too: it never becomes a round, because the
- * later moves were chosen as if it were unseen.
+ * ledger records nothing: no plan loses its novelty, and a new root begins again. Prices and
+ * verdicts follow the total, and a later run can repeat its update with one home more. So the
+ * search gets the default plans and the updates only rounded, until that total meets the limits.
+ * The ledger then records its tokens, and the search goes on from the exact total.
  */
 final class RoundCondition {
-  /** The first prices give a total to this step, which is the highest power of a hidden home. */
-  private static final long PRICED_STEP_WATTS = 25_000;
+  private enum Stage {
+    ROUNDED,
+    /** The exact total is recorded as seen, but has missed a limit that the rounded one met. */
+    EXACT,
+    REVEALING
+  }
 
   private final RunSpec spec;
   private final WithheldRounds rounds;
-  private boolean isWithholding;
+  private Stage stage = Stage.REVEALING;
 
   /** The sum of the default plans, until a baseline brings the other homes' standard profiles. */
   private @Nullable RoundProposal joins;
 
   private @Nullable Assessor assessor;
   private @Nullable RoundProposal last;
-  private boolean hasWithheldTokens;
   private boolean isAssessed;
   private long moveCount;
   private long lastMoveCount;
@@ -43,46 +50,43 @@ final class RoundCondition {
     this.rounds = rounds;
   }
 
-  /** Returns what the first prices may reveal of {@code total}, at which a search starts. */
-  static long[] concealTotal(RunRequest request, long[] total) {
-    if (!request.terms().isConditional() || request.findBase().isPresent()) {
-      return total;
-    }
-    long[] rounded = total.clone();
-    for (int slot = 0; slot < Aggregate.getSlotCount(total); slot++) {
-      rounded[slot] = Math.round((double) total[slot] / PRICED_STEP_WATTS) * PRICED_STEP_WATTS;
-    }
-    return rounded;
-  }
-
-  /** Returns the baseline from which the search starts. */
-  RoleTask.Baseline completeBaseline(RoleTask.Baseline received) {
-    isWithholding =
-        spec.request().terms().isConditional()
-            && (joins != null || received.state() != RunState.OPTIMIZING);
-    if (!isWithholding) {
-      return received;
-    }
+  Search createSearch(RoleTask.Baseline received) {
+    boolean hasRound = joins == null && received.state() == RunState.OPTIMIZING;
+    stage = spec.request().terms().isConditional() && !hasRound ? Stage.ROUNDED : Stage.REVEALING;
     RoundProposal round = joins == null ? received.round() : joins.addTotals(received.round());
     joins = null;
-    if (received.state() != RunState.JOINING) {
-      assessor = new Assessor(spec, round);
-      last = round;
+    var search =
+        new Search(spec, new RoleTask.Baseline(received.state(), round), stage == Stage.ROUNDED);
+    if (stage == Stage.ROUNDED && received.state() != RunState.JOINING) {
+      last =
+          search
+              .getRounds()
+              .getLast()
+              .createRound(0, Optional.empty(), new byte[0], Optional.empty());
+      assessor = new Assessor(spec, last);
     }
-    return new RoleTask.Baseline(received.state(), round);
+    return search;
+  }
+
+  /** Returns whether {@link #endRounding} is due once the last round meets the limits. */
+  boolean awaitsLimits() {
+    return stage == Stage.ROUNDED && !spec.request().terms().isDryRun();
+  }
+
+  /** Announces {@code exact}, which has the working tokens. */
+  RoundNotice endRounding(RoundProposal exact) {
+    stage = Stage.EXACT;
+    RoundNotice notice = screenNotice(rounds.addRound(exact, RoundNotice.Source.WORKING));
+    return notice.isWithheld() ? notice.withDisclosure(Disclosure.RECORDED) : notice;
   }
 
   void recordMoves(int count) {
     moveCount += count;
   }
 
-  /**
-   * Returns {@code notice}, or its withheld form.
-   *
-   * @param isAtLastRound whether the working total is that of {@code notice}
-   */
-  RoundNotice screenNotice(RoundNotice notice, boolean isAtLastRound) {
-    if (!isWithholding) {
+  /** Returns {@code notice}, or its withheld form. */
+  RoundNotice screenNotice(RoundNotice notice) {
+    if (stage == Stage.REVEALING) {
       return notice;
     }
     RoundProposal round = rounds.revealRound(notice.number()).orElseThrow();
@@ -93,25 +97,23 @@ final class RoundCondition {
       last = round;
       lastMoveCount = hasNewTokens ? moveCount : lastMoveCount;
       isAssessed = false;
-      // Later moves were chosen without knowledge of this total, and must not follow it.
-      isWithholding =
-          spec.request().terms().isDryRun()
-              || !isAtLastRound
-              || !spec.listShortfalls(round.listZoneTotals()).isEmpty();
     }
-    if (isWithholding) {
-      hasWithheldTokens |= hasNewTokens;
-      rounds.discardRound(notice.number());
-      return new RoundNotice(notice.number(), notice.source(), Optional.empty(), true);
+    if (stage == Stage.EXACT
+        && hasNewTokens
+        && spec.listShortfalls(round.listZoneTotals()).isEmpty()) {
+      stage = Stage.REVEALING;
+      return notice;
     }
-    return hasWithheldTokens && !hasNewTokens
-        ? new RoundNotice(notice.number(), RoundNotice.Source.WORKING, notice.certificate(), false)
-        : notice;
+    rounds.discardRound(notice.number());
+    return notice.withDisclosure(Disclosure.WITHHELD);
   }
 
   /** Returns the figures of the last round once, when the search has stopped or revealed it. */
   Optional<Assessment> takeAssessment(boolean isSearchStopped, int waitingCount) {
-    if (assessor == null || last == null || isAssessed || (isWithholding && !isSearchStopped)) {
+    if (assessor == null
+        || last == null
+        || isAssessed
+        || !(isSearchStopped || stage == Stage.REVEALING)) {
       return Optional.empty();
     }
     isAssessed = true;

@@ -6,7 +6,6 @@ import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.treeplan.core.optimize.Certificate;
-import org.treeplan.core.plan.Aggregate;
 import org.treeplan.core.search.IterationOutcome;
 import org.treeplan.core.search.SearchLoop;
 import org.treeplan.core.search.SearchProblem;
@@ -45,6 +44,7 @@ final class Search {
   private final ZoneCohorts cohorts;
   private final RoundSelector rounds;
   private final SearchLoop loop;
+  private final boolean roundsUpdates;
   private int iterationCount;
   private Optional<StopReport> proposedReport;
   private Optional<Certificate> proposedBound;
@@ -64,8 +64,12 @@ final class Search {
   /** Whether the last iteration has awaited every home at the last round's plans. */
   private boolean hasCertifiedLastRound;
 
-  Search(RunSpec spec, RoleTask.Baseline baseline) {
+  /**
+   * {@code roundsUpdates} says whether the default plans and each update enter the totals rounded.
+   */
+  Search(RunSpec spec, RoleTask.Baseline baseline, boolean roundsUpdates) {
     this.spec = spec;
+    this.roundsUpdates = roundsUpdates;
     RoundProposal committed = baseline.round();
     cohorts = new ZoneCohorts(spec.createZoneIndex(), spec.request().tree());
     isInherited = baseline.state() == RunState.INHERITING;
@@ -73,9 +77,13 @@ final class Search {
     hasSearchRound = iterationCount > 0;
     proposedBound = committed.certificate();
     proposedReport = committed.stopReport();
+    WorkingTotals start = WorkingTotals.createFromRound(spec, committed);
     rounds =
         new RoundSelector(
-            WorkingTotals.createFromRound(spec, committed), spec.getGrid().getZoneCount());
+            roundsUpdates && !isInherited
+                ? start.roundChanges(WorkingTotals.createZero(spec))
+                : start,
+            spec.getGrid().getZoneCount());
     loop = restoreLoop(isInherited ? new byte[0] : committed.checkpoint());
     loop.revertTotals(rounds.getLast().copyUnfrozenSlots());
     if (baseline.state() == RunState.OPTIMIZING) {
@@ -144,7 +152,22 @@ final class Search {
     BitSet zones = new BitSet();
     sums.forEach(sum -> zones.set(cohorts.getZone(sum.pools()[0])));
     rounds.recordUpdate(zones);
-    restartAt(rounds.getWorking().addSums(sums, cohorts::getZone));
+    WorkingTotals updated = rounds.getWorking().addSums(sums, cohorts::getZone);
+    restartAt(roundsUpdates ? updated.roundChanges(rounds.getWorking()) : updated);
+  }
+
+  /**
+   * Returns the last round with its exact totals, and without the claims about the rounded ones.
+   */
+  RoundProposal createExactRound() {
+    return rounds
+        .getLast()
+        .withoutRounding()
+        .createRound(
+            iterationCount,
+            Optional.empty(),
+            CHECKPOINT_CODEC.encode(loop.getState()),
+            Optional.empty());
   }
 
   void applyMoves(Collector.Outcome outcome, long millisUntilFinal) {
@@ -311,7 +334,6 @@ final class Search {
             request.findBase().isPresent(),
             request.getSlotCount() - request.getFreeze().endSlot()),
         rounds.getLast().copyUnfrozenSlots(),
-        saved,
-        RoundCondition.concealTotal(request, Aggregate.sum(rounds.getLast().copyUnfrozenSlots())));
+        saved);
   }
 }

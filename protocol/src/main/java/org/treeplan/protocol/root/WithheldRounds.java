@@ -13,7 +13,8 @@ final class WithheldRounds {
 
   RoundNotice addRound(RoundProposal round, RoundNotice.Source source) {
     roundsByNumber.put(++lastNumber, round);
-    return new RoundNotice(lastNumber, source, round.certificate(), false);
+    return new RoundNotice(
+        lastNumber, source, round.certificate(), RoundNotice.Disclosure.REVEALED);
   }
 
   void discardRound(int number) {

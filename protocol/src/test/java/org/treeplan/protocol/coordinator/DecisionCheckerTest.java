@@ -35,7 +35,8 @@ class DecisionCheckerTest {
         new RoleResult.Decision(
             new int[] {0},
             new int[0],
-            Optional.of(new RoundNotice(1, source, Optional.empty(), false)),
+            Optional.of(
+                new RoundNotice(1, source, Optional.empty(), RoundNotice.Disclosure.REVEALED)),
             false,
             RoleResult.Action.RELOAD,
             Optional.empty(),

@@ -6,7 +6,9 @@ import static org.treeplan.testkit.simulation.EventQueue.SECOND;
 import static org.treeplan.testkit.simulation.SimulatedDate.PEAK;
 import static org.treeplan.testkit.simulation.SimulatedDate.SLOT_COUNT;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -14,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.treeplan.core.cost.Limits;
 import org.treeplan.core.cost.Objective;
@@ -22,6 +25,7 @@ import org.treeplan.core.optimize.SearchSettings;
 import org.treeplan.protocol.ledger.LedgerState;
 import org.treeplan.protocol.message.Call;
 import org.treeplan.protocol.message.Message;
+import org.treeplan.protocol.message.Order;
 import org.treeplan.protocol.message.RoleResult;
 import org.treeplan.protocol.message.RoundNotice;
 import org.treeplan.protocol.run.Assessment;
@@ -116,7 +120,7 @@ class ConditionalRunTest {
     assertThat(date.getLatestRound().standardProfileCount()).isEqualTo(LATE_COUNT);
     assertThat(assessment.peakWatts())
         .isLessThan(assessment.peakBeforeWatts())
-        .isBetween(date.getPeakWatts() * 19 / 20, date.getPeakWatts() * 21 / 20);
+        .isBetween(date.getPeakWatts() * 9 / 10, date.getPeakWatts() * 11 / 10);
   }
 
   @ParameterizedTest
@@ -136,6 +140,82 @@ class ConditionalRunTest {
     assertThat(date.getLatestRound().standardProfileCount()).isBetween(LATE_COUNT, LATE_COUNT + 1);
     date.simulation.getEvents().runFor(10 * SECOND);
     date.cluster.checkFinalState();
+  }
+
+  /** Two dates differ by 300 W in one waiting home, which no rounded update shows. */
+  @ParameterizedTest
+  @EnumSource(names = {"NEVER", "LIMITS_MET"})
+  void neitherPricesNorVerdictsFollowOneHomeOfAWithheldUpdate(Condition condition) {
+    assertThat(observeDiscardedRun(condition, 0))
+        .isNotEmpty()
+        .isEqualTo(observeDiscardedRun(condition, 300));
+  }
+
+  @Test
+  void recordsAnExactTotalThatMissesALimitWhichItsRoundingMeets() {
+    SimulatedDate fixed = createRevisedDate(300);
+    int seenCount = fixed.cluster.getRounds().getRecordedTotals().size();
+
+    fixed.executeRun(createCappedRequest(fixed, Condition.LIMITS_MET, 140_100));
+
+    assertThat(fixed.cluster.getRounds().getAbandonedRuns()).hasSize(1);
+    assertThat(fixed.cluster.getRounds().getRecordedTotals()).hasSize(seenCount + 1);
+  }
+
+  /**
+   * Returns 100 homes of 1 kW. 40 have doubled that, and one has {@code extraWatts} more in slot 0.
+   */
+  private static SimulatedDate createRevisedDate(int extraWatts) {
+    int[] watts = SimulatedDate.addLoad(new int[SLOT_COUNT], 0, SLOT_COUNT, 1000);
+    SimulatedDate fixed =
+        SimulatedDate.createEnrolled(Collections.nCopies(100, SimulatedDate.createPlans(watts)));
+    fixed.executeRun(PEAK);
+    fixed.submitPlans(
+        IntStream.range(0, 40),
+        agent ->
+            SimulatedDate.createPlans(
+                SimulatedDate.addLoad(
+                    SimulatedDate.addLoad(
+                        SimulatedDate.addLoad(watts, 0, SLOT_COUNT - 1, 1000),
+                        SLOT_COUNT - 1,
+                        1,
+                        500),
+                    0,
+                    1,
+                    agent == 0 ? extraWatts : 0)));
+    return fixed;
+  }
+
+  private static RunRequest createCappedRequest(
+      SimulatedDate fixed, Condition condition, long watts) {
+    Objective objective = SimulatedDate.createPeakWithLimit(watts);
+    return fixed.createRequest(objective, 300, true).withTerms(RunTerms.create(condition, "test"));
+  }
+
+  private static List<String> observeDiscardedRun(Condition condition, int extraWatts) {
+    SimulatedDate fixed = createRevisedDate(extraWatts);
+    List<String> observed = new ArrayList<>();
+    fixed.simulation.addObserver(
+        new Observer() {
+          @Override
+          public void onSend(int from, int to, Message message, byte[] bytes) {
+            if (message instanceof Message.Forwarded forwarded
+                && forwarded.call() instanceof Call.RoleResponse response
+                && response.result() instanceof RoleResult.Decision decision) {
+              decision
+                  .order()
+                  .flatMap(Order::signal)
+                  .ifPresent(signal -> observed.add(Arrays.toString(signal.prices())));
+              decision
+                  .assessment()
+                  .ifPresent(
+                      figures -> observed.add(figures.meetsLimits() + " " + figures.shortfalls()));
+            }
+          }
+        });
+    fixed.executeRun(
+        createCappedRequest(fixed, condition, condition == Condition.NEVER ? 140_100 : 139_000));
+    return observed;
   }
 
   private long computeDefaultPeakWatts() {

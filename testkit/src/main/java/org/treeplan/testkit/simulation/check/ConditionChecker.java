@@ -3,7 +3,6 @@ package org.treeplan.testkit.simulation.check;
 import static org.treeplan.testkit.simulation.Violation.require;
 
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.treeplan.protocol.message.Call;
@@ -51,22 +50,18 @@ final class ConditionChecker implements Observer {
     simulation.getLog().getCommittedState().listUnfinishedSpecs().stream()
         .filter(spec -> spec.request().terms().isDryRun())
         .forEach(spec -> dryRunKeys.add(spec.key()));
-    if (!(command instanceof Command.RecordTokens record && reply instanceof Reply.Done)) {
-      return;
-    }
-    RunTruth run = rounds.getRun(record.run());
-    if (run.getRequest().terms().isConditional()) {
-      List<TotalTruth> totals = rounds.getRecordedTotals();
-      TotalTruth total =
-          totals.stream()
-              .filter(other -> other.run().equals(run))
-              .reduce((a, b) -> b)
-              .orElseThrow();
+    if (reply instanceof Reply.Done && command instanceof Command.RecordTokens record) {
       require(
-          !run.getRequest().terms().isDryRun()
-              && run.getSpec().listShortfalls(total.computeZoneTotals()).isEmpty(),
+          !dryRunKeys.contains(record.run()),
+          Invariant.PRIVATE,
+          () -> "dry run " + record.run() + " has a seen total");
+    } else if (reply instanceof Reply.Done && command instanceof Command.CommitRound commit) {
+      RunTruth run = rounds.getRun(commit.run());
+      require(
+          !run.getRequest().terms().isConditional()
+              || run.getSpec().listShortfalls(run.getLatestRound().listZoneTotals()).isEmpty(),
           Invariant.REPORTED,
-          () -> total.describe() + " is seen, but does not satisfy the run's condition");
+          () -> "run " + run.getId() + " commits a round that does not satisfy its condition");
     }
   }
 
