@@ -179,6 +179,7 @@ class HomeHistoryTest extends HomeRoutesFixture {
 
   /** Tells the host the time, the results and the backups that it lacks. */
   private void connectHost() {
+    boolean learnsRun = !unlearnedDays.isEmpty();
     unlearnedDays.stream()
         .forEach(
             day -> {
@@ -192,6 +193,10 @@ class HomeHistoryTest extends HomeRoutesFixture {
       localClockError = Duration.ZERO;
       api.checkTime();
       readBackups();
+    }
+    if (learnsRun) {
+      // The planner must know the new night before its next request.
+      checkInvariants();
     }
   }
 
