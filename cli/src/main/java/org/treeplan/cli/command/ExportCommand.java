@@ -181,6 +181,9 @@ public final class ExportCommand implements Callable<Integer> {
   }
 
   private String formatTotal(TotalExport total) {
+    total
+        .describeEstimate()
+        .ifPresent(text -> spec.commandLine().getErr().printf("Warning: %s.%n", text).flush());
     return switch (format) {
       case CSV -> total.formatCsv();
       case JSON -> Json.format(total) + "\n";

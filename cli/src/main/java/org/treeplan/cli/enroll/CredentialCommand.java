@@ -74,6 +74,12 @@ final class CredentialCommand {
             outputDirectory,
             Pem.readCertificate(options.getDirectory().resolve(Credentials.AUTHORITY_FILE)));
     spec.commandLine().getOut().printf("Wrote credential %s to %s.%n", name, outputDirectory);
+    if (nodeIds != null) {
+      spec.commandLine()
+          .getOut()
+          .println(
+              "It reads no total that would reveal fewer than 1,000 homes, only whether such a node is exceeded.");
+    }
   }
 
   @Command(name = "revoke", description = "Revoke a credential.")

@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.cli.client.RunClient;
+import org.treeplan.node.ledgerapi.RoundView;
 import org.treeplan.node.ledgerapi.RunView;
 import org.treeplan.node.ledgerapi.SavingsView;
 
@@ -57,9 +58,17 @@ public record PeriodExport(
       if (nodeId != null && run.nodes().stream().noneMatch(node -> node.nodeId().equals(nodeId))) {
         continue;
       }
-      Optional<long[]> beforeWatts = runs.getBaseline(day.run()).findWatts(nodeId);
-      for (TotalExport.Slot after :
-          TotalExport.create(run, runs.getLatestRound(day.run()), nodeId).slots()) {
+      RoundView round = runs.getLatestRound(day.run());
+      Optional<long[]> beforeWatts =
+          runs.getBaseline(day.run())
+              .findWatts(nodeId)
+              .map(
+                  watts ->
+                      nodeId == null
+                          ? watts
+                          : TotalExport.addEstimate(
+                              watts, TotalExport.getNodeTotal(round, nodeId)));
+      for (TotalExport.Slot after : TotalExport.create(run, round, nodeId).slots()) {
         slots.add(
             new Slot(
                 day.date(),

@@ -8,6 +8,8 @@ import java.time.ZoneId;
 import java.time.format.DateTimeFormatter;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -23,6 +25,9 @@ import org.treeplan.node.series.InputErrors;
  *
  * @param nodeNumber from 1 among the run's nodes, or 0 for all homes
  * @param standardProfileCount null for a node
+ * @param estimatedCount see {@link NodeView#estimatedCount}; null if 0. {@code slots} has their
+ *     profiles
+ * @param foreignCount likewise; {@code slots} has their load less their profiles
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record TotalExport(
@@ -36,6 +41,8 @@ public record TotalExport(
     int slotSeconds,
     int agentCount,
     @Nullable Integer standardProfileCount,
+    @Nullable Integer estimatedCount,
+    @Nullable Integer foreignCount,
     long peakWatts,
     List<Slot> slots) {
   /** The mean power in one slot, consumption positive. */
@@ -47,8 +54,8 @@ public record TotalExport(
    */
   public static TotalExport create(RunView run, RoundView round, @Nullable String nodeId) {
     int node = nodeId == null ? -1 : getNodeIndex(run, nodeId);
-    long[] watts =
-        node < 0 ? round.totalWatts() : getNodeWatts(round, run.nodes().get(node).nodeId());
+    RoundView.NodeTotal total = nodeId == null ? null : getNodeTotal(round, nodeId);
+    long[] watts = total == null ? round.totalWatts() : addEstimate(total.totalWatts(), total);
     IntFunction<OffsetDateTime> getSlotStart =
         slot ->
             run.dayStart()
@@ -80,11 +87,38 @@ public record TotalExport(
         run.slotSeconds(),
         node < 0 ? round.agentCount() : run.nodes().get(node).homeCount(),
         node < 0 ? round.standardProfileCount() : null,
+        node < 0 || run.nodes().get(node).estimatedCount() == 0
+            ? null
+            : run.nodes().get(node).estimatedCount(),
+        node < 0 || run.nodes().get(node).foreignCount() == 0
+            ? null
+            : run.nodes().get(node).foreignCount(),
         Arrays.stream(watts).max().orElseThrow(),
         slots);
   }
 
-  private static long[] getNodeWatts(RoundView round, String nodeId) {
+  static long[] addEstimate(long[] totalWatts, RoundView.NodeTotal node) {
+    long[] watts = totalWatts.clone();
+    long[] estimatedWatts = node.estimatedWatts();
+    if (estimatedWatts != null) {
+      Arrays.setAll(watts, slot -> watts[slot] + estimatedWatts[slot]);
+    }
+    return watts;
+  }
+
+  /** Says why the slots are not the exact load of the node's homes, if they are not. */
+  public Optional<String> describeEstimate() {
+    return estimatedCount == null && foreignCount == null
+        ? Optional.empty()
+        : Optional.of(
+            "the load of node '%s' is an estimate: it has %s of its homes at their standard profiles, and %s homes that are not listed at it"
+                .formatted(
+                    nodeId,
+                    Objects.requireNonNullElse(estimatedCount, 0),
+                    Objects.requireNonNullElse(foreignCount, 0)));
+  }
+
+  static RoundView.NodeTotal getNodeTotal(RoundView round, String nodeId) {
     return round.nodes().stream()
         .filter(node -> node.nodeId().equals(nodeId))
         .findAny()
@@ -92,8 +126,7 @@ public record TotalExport(
             () ->
                 new IllegalArgumentException(
                     "only an operator credential reads the total of node '%s' in run %s, because it would reveal a small group of homes"
-                        .formatted(nodeId, round.run())))
-        .totalWatts();
+                        .formatted(nodeId, round.run())));
   }
 
   private static int getNodeIndex(RunView run, String nodeId) {

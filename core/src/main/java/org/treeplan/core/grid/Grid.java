@@ -41,8 +41,13 @@ public record Grid(List<Node> nodes, List<Integer> zoneNodes) {
       return SlotLimits.getValue(slots.exportWatts(), slot, exportLimitWatts);
     }
 
+    public long getEstimatedWatts(int slot) {
+      return SlotLimits.getValue(slots.estimatedWatts(), slot, 0);
+    }
+
+    /** Returns all load that counts against the limits beside the total, including the estimate. */
     public long getOtherLoadWatts(int slot) {
-      return SlotLimits.getValue(slots.otherLoadWatts(), slot, 0);
+      return SlotLimits.getValue(slots.otherLoadWatts(), slot, 0) + getEstimatedWatts(slot);
     }
 
     /** Returns the highest total of the node's zones that meets the import limit. */

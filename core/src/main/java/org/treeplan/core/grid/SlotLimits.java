@@ -10,23 +10,34 @@ import org.jspecify.annotations.Nullable;
  *
  * @param importWatts replaces the node's import limit
  * @param exportWatts replaces the node's export limit
- * @param otherLoadWatts the load that counts against the limits, but is not in the node's total
+ * @param otherLoadWatts the load that counts against the limits, but is not that of a home
+ * @param estimatedWatts the profiles of the node's homes that its total lacks, less those of the
+ *     homes in its total that are connected elsewhere. It counts against the limits too
  */
-public record SlotLimits(long[] importWatts, long[] exportWatts, long[] otherLoadWatts) {
+public record SlotLimits(
+    long[] importWatts, long[] exportWatts, long[] otherLoadWatts, long[] estimatedWatts) {
   public static final SlotLimits NONE = new SlotLimits(new long[0], new long[0], new long[0]);
 
-  /** Returns these limits with {@code watts} added to the other load. */
-  public SlotLimits addOtherLoad(long[] watts) {
-    long[] sum = new long[Math.max(watts.length, otherLoadWatts.length)];
-    Arrays.setAll(sum, slot -> getValue(watts, slot, 0) + getValue(otherLoadWatts, slot, 0));
-    return new SlotLimits(importWatts, exportWatts, sum);
+  public SlotLimits(long[] importWatts, long[] exportWatts, long[] otherLoadWatts) {
+    this(importWatts, exportWatts, otherLoadWatts, new long[0]);
+  }
+
+  public SlotLimits withImportWatts(long[] watts) {
+    return new SlotLimits(watts, exportWatts, otherLoadWatts, estimatedWatts);
+  }
+
+  public SlotLimits withEstimatedWatts(long[] watts) {
+    return new SlotLimits(importWatts, exportWatts, otherLoadWatts, watts);
   }
 
   SlotLimits dropFirstSlots(int slotCount) {
     UnaryOperator<long[]> drop =
         watts -> Arrays.copyOfRange(watts, Math.min(slotCount, watts.length), watts.length);
     return new SlotLimits(
-        drop.apply(importWatts), drop.apply(exportWatts), drop.apply(otherLoadWatts));
+        drop.apply(importWatts),
+        drop.apply(exportWatts),
+        drop.apply(otherLoadWatts),
+        drop.apply(estimatedWatts));
   }
 
   static long getValue(long[] watts, int slot, long defaultWatts) {
@@ -38,11 +49,13 @@ public record SlotLimits(long[] importWatts, long[] exportWatts, long[] otherLoa
     return other instanceof SlotLimits limits
         && Arrays.equals(importWatts, limits.importWatts)
         && Arrays.equals(exportWatts, limits.exportWatts)
-        && Arrays.equals(otherLoadWatts, limits.otherLoadWatts);
+        && Arrays.equals(otherLoadWatts, limits.otherLoadWatts)
+        && Arrays.equals(estimatedWatts, limits.estimatedWatts);
   }
 
   @Override
   public int hashCode() {
-    return Arrays.deepHashCode(new long[][] {importWatts, exportWatts, otherLoadWatts});
+    return Arrays.deepHashCode(
+        new long[][] {importWatts, exportWatts, otherLoadWatts, estimatedWatts});
   }
 }

@@ -17,6 +17,8 @@ import org.treeplan.protocol.run.RunRequest;
 /**
  * A committed round, as JSON.
  *
+ * @param cost in lexicographic order. For a caller that cannot read every node's total, a positive
+ *     shortfall of the nodes is replaced by a number that only falls with each round
  * @param globalCost the unweighted value of the cost function, with power in the run's cost unit
  * @param lookaheadWatts the total in the slots after the delivery day; empty if the run has none
  * @param lowerBoundAgentCount the agents that the bound lets choose any plan; all others are fixed
@@ -48,16 +50,18 @@ public record RoundView(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         List<NodeTotal> nodes) {
   /**
-   * The exact total of the homes in one node's zones. The last three arrays cover the day and the
+   * The exact total of the homes in one node's zones. The last four arrays cover the day and the
    * lookahead, and are absent unless the run has such a curve.
    *
    * @param otherLoadWatts counts against the limits beside the total
+   * @param estimatedWatts the part of that load which is {@link SlotLimits#estimatedWatts}
    */
   public record NodeTotal(
       String nodeId,
       long[] totalWatts,
       long[] lookaheadWatts,
       @JsonInclude(JsonInclude.Include.NON_NULL) long @Nullable [] otherLoadWatts,
+      @JsonInclude(JsonInclude.Include.NON_NULL) long @Nullable [] estimatedWatts,
       @JsonInclude(JsonInclude.Include.NON_NULL) long @Nullable [] importLimitsWatts,
       @JsonInclude(JsonInclude.Include.NON_NULL) long @Nullable [] exportLimitsWatts) {
     /** Splits {@code watts} into the delivery day and the lookahead of {@code request}. */
@@ -71,7 +75,12 @@ public record RoundView(
           node.id(),
           Arrays.copyOf(watts, request.getDaySlotCount()),
           Arrays.copyOfRange(watts, request.getDaySlotCount(), request.getSlotCount()),
-          listWatts.apply(node.slots().otherLoadWatts(), node::getOtherLoadWatts),
+          listWatts.apply(
+              node.slots().otherLoadWatts().length > 0
+                  ? node.slots().otherLoadWatts()
+                  : node.slots().estimatedWatts(),
+              node::getOtherLoadWatts),
+          listWatts.apply(node.slots().estimatedWatts(), node::getEstimatedWatts),
           listWatts.apply(node.slots().importWatts(), node::getImportLimitWatts),
           listWatts.apply(node.slots().exportWatts(), node::getExportLimitWatts));
     }

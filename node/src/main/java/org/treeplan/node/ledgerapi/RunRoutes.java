@@ -128,11 +128,13 @@ final class RunRoutes {
     int from = Requests.parseQueryInt(context, "from", 0);
     queryRun(
         context,
-        (run, state) ->
-            new RoundView.Listing(
-                selectRounds(run, state, number -> number >= from)
-                    .map(round -> RunViews.createRoundView(run, round, List.of()))
-                    .toList()));
+        (run, state) -> {
+          NodeAccess nodeAccess = NodeAccess.forCaller(context, state);
+          return new RoundView.Listing(
+              selectRounds(run, state, number -> number >= from)
+                  .map(round -> RunViews.createRoundView(run, round, List.of(), nodeAccess))
+                  .toList());
+        });
   }
 
   private void getRound(Context context) {

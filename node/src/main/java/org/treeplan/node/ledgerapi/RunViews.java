@@ -47,10 +47,12 @@ final class RunViews {
                 node ->
                     RoundView.NodeTotal.create(
                         grid.nodes().get(node), totals.get(node), run.request()))
-            .toList());
+            .toList(),
+        access);
   }
 
-  static RoundView createRoundView(RunStatus run, Round round, List<RoundView.NodeTotal> nodes) {
+  static RoundView createRoundView(
+      RunStatus run, Round round, List<RoundView.NodeTotal> nodes, NodeAccess access) {
     long[] total = round.total();
 
     int planCount = round.agentCount() - round.standardProfileCount();
@@ -63,14 +65,7 @@ final class RunViews {
         Arrays.copyOf(total, run.request().getDaySlotCount()),
         getLookaheadWatts(run.request(), total),
         run.request().computeDayPeakWatts(total),
-        run
-            .runGrid()
-            .grid()
-            .computeCost(run.request().search().objective(), total, round.listZoneTotals())
-            .terms()
-            .stream()
-            .map(BigInteger::toString)
-            .toList(),
+        listCostTerms(run, round, access),
         run.request().search().objective().computeGlobalCost(Aggregate.getWatts(total)),
         round.certificate().map(Certificate::lowerBoundWatts).orElse(null),
         round.certificate().map(Certificate::coveredAgentCount).orElse(null),
@@ -84,6 +79,23 @@ final class RunViews {
         Math.max(0, Aggregate.getMovedCount(total)),
         run.request().search().objective().limits().findViolations(total),
         nodes);
+  }
+
+  /** With one exceeded node and its limit, the exact shortfall would give that node's total. */
+  private static List<String> listCostTerms(RunStatus run, Round round, NodeAccess access) {
+    Grid grid = run.runGrid().grid();
+    List<BigInteger> terms =
+        new ArrayList<>(
+            grid.computeCost(
+                    run.request().search().objective(), round.total(), round.listZoneTotals())
+                .terms());
+    boolean readsAllNodes =
+        IntStream.range(0, grid.nodes().size())
+            .allMatch(node -> access.canReadTotal(run.runGrid(), node));
+    if (!readsAllNodes && terms.get(0).signum() > 0) {
+      terms.set(0, BigInteger.valueOf(Objective.MAX_CURVE_VALUE - round.number()));
+    }
+    return terms.stream().map(BigInteger::toString).toList();
   }
 
   static RunView createRunView(RunStatus run, LedgerState state, NodeAccess access) {

@@ -922,6 +922,7 @@ components:
               total_watts: {$ref: "#/components/schemas/Watts"}
               lookahead_watts: {$ref: "#/components/schemas/Watts"}
               other_load_watts: {$ref: "#/components/schemas/Watts", description: "Counts against the limits beside the total, in the day and the lookahead. Absent if there is none."}
+              estimated_watts: {$ref: "#/components/schemas/Watts", description: "The part of that load which stands for homes: the standard profiles of its estimated ones, less those of foreign ones."}
               import_limits_watts: {$ref: "#/components/schemas/Watts", description: Likewise; absent if the limit is constant.}
               export_limits_watts: {$ref: "#/components/schemas/Watts", description: Likewise.}
         limit_violations:

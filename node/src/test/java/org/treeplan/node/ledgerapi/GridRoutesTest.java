@@ -234,6 +234,9 @@ class GridRoutesTest {
       assertThat(replica.getJson(RUN_PATH + path).findValuesAsText("node_id"))
           .containsExactly("north", "south");
     }
+    assertThat(replica.getJson(RUN_PATH + "/rounds/0").at("/cost/0").asLong())
+        .isEqualTo(replica.getJson(RUN_PATH + "/rounds").at("/rounds/0/cost/0").asLong())
+        .isEqualTo(Objective.MAX_CURVE_VALUE);
     JsonNode run = replica.getJson(RUN_PATH);
     assertThat(run.at("/nodes/2/exceeded").asBoolean()).isTrue();
     assertThat(run.findValues("shortfall_watts")).isEmpty();

@@ -1,6 +1,7 @@
 package org.treeplan.protocol.grid;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Function;
@@ -17,6 +18,9 @@ final class Displacement {
   /** Per node, its agents that are in none of its zones. */
   private final List<List<Integer>> estimatedAgents;
 
+  /** Per node, the agents in its zones that are connected to another node. */
+  private final List<List<Integer>> relocatedAgents;
+
   private final int[] foreignCounts;
   private int estimatedHomeCount;
   private int foreignHomeCount;
@@ -26,6 +30,8 @@ final class Displacement {
     this.tree = tree;
     foreignCounts = new int[tree.nodes().size()];
     estimatedAgents =
+        Stream.<List<Integer>>generate(ArrayList::new).limit(foreignCounts.length).toList();
+    relocatedAgents =
         Stream.<List<Integer>>generate(ArrayList::new).limit(foreignCounts.length).toList();
     IntStream.range(0, zoneNodes.length)
         .filter(agent -> connectedNodes[agent] != zoneNodes[agent])
@@ -39,18 +45,30 @@ final class Displacement {
                   zoneNodes[agent],
                   node -> estimatedAgents.get(node).add(agent));
               tree.visitExclusivePath(
-                  zoneNodes[agent], connectedNodes[agent], node -> foreignCounts[node]++);
+                  zoneNodes[agent],
+                  connectedNodes[agent],
+                  node -> {
+                    foreignCounts[node]++;
+                    // An agent under no node may be at this one, so its load is not subtracted.
+                    if (connectedNodes[agent] != Grid.NO_NODE) {
+                      relocatedAgents.get(node).add(agent);
+                    }
+                  });
             });
   }
 
-  /** Returns the nodes, each with the profiles of the agents that its total lacks as other load. */
+  /** Returns the nodes with their {@link SlotLimits#estimatedWatts}. */
   List<Grid.Node> addProfiles(Function<IntStream, long[]> sumProfiles) {
     List<Grid.Node> nodes = new ArrayList<>(tree.nodes());
+    Function<List<Integer>, long[]> sum =
+        list -> sumProfiles.apply(list.stream().mapToInt(Integer::intValue));
     for (int index = 0; index < nodes.size(); index++) {
-      if (!estimatedAgents.get(index).isEmpty()) {
-        long[] watts =
-            sumProfiles.apply(estimatedAgents.get(index).stream().mapToInt(Integer::intValue));
-        nodes.set(index, nodes.get(index).withSlots(nodes.get(index).slots().addOtherLoad(watts)));
+      if (estimatedAgents.get(index).size() + relocatedAgents.get(index).size() > 0) {
+        long[] watts = sum.apply(estimatedAgents.get(index));
+        long[] excessWatts = sum.apply(relocatedAgents.get(index));
+        Arrays.setAll(watts, slot -> watts[slot] - excessWatts[slot]);
+        nodes.set(
+            index, nodes.get(index).withSlots(nodes.get(index).slots().withEstimatedWatts(watts)));
       }
     }
     return nodes;

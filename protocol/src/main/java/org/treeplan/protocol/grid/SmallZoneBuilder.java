@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -126,19 +127,27 @@ final class SmallZoneBuilder {
 
   /**
    * Adds {@code remainder} to the zone in which it matters least: one that keeps its {@code
-   * min_movers}, under the highest limit. If none is large enough, it merges zones at the top.
+   * min_movers}, near its nodes, under the highest limit. If none is large enough, it merges zones
+   * at the top.
    */
   private void placeRemainder(List<Group> remainder) {
     Function<Integer, List<Group>> merge =
         node -> Stream.concat(getZone(node).groups().stream(), remainder.stream()).toList();
-    List<Integer> hosts =
-        zonesByNode.keySet().stream().filter(node -> isLargeEnough(merge.apply(node))).toList();
+    Stream<Integer> hosts =
+        zonesByNode.keySet().stream().filter(node -> isLargeEnough(merge.apply(node)));
+    // A zone that keeps its min_movers precedes any other.
+    TreeMap<Long, List<Integer>> hostsByRank =
+        hosts.collect(
+            Collectors.groupingBy(
+                node ->
+                    countWrongTotals(remainder, node)
+                        + (selectMinMovers(merge.apply(node)) == getZone(node).minMovers()
+                            ? 0L
+                            : Integer.MAX_VALUE),
+                TreeMap::new,
+                Collectors.toList()));
     Optional<Integer> host =
-        tree.selectHost(
-                hosts.stream()
-                    .filter(
-                        node -> selectMinMovers(merge.apply(node)) == getZone(node).minMovers()))
-            .or(() -> tree.selectHost(hosts.stream()));
+        hostsByRank.values().stream().findFirst().flatMap(nodes -> tree.selectHost(nodes.stream()));
     if (host.isPresent()) {
       putZone(host.get(), merge.apply(host.get()));
       return;
@@ -149,6 +158,16 @@ final class SmallZoneBuilder {
       zonesByNode.remove(node);
     }
     putZone(NO_NODE, remainder);
+  }
+
+  /** Returns the pairs of a home and a node whose total would lack it or have it in excess. */
+  private long countWrongTotals(List<Group> groups, int zoneNode) {
+    long[] count = {0};
+    for (Group group : groups) {
+      tree.visitExclusivePath(group.connectedNode, zoneNode, node -> count[0] += group.homeCount);
+      tree.visitExclusivePath(zoneNode, group.connectedNode, node -> count[0] += group.homeCount);
+    }
+    return count[0];
   }
 
   /** Moves each zone to the lowest node without one that has all its agents. */

@@ -414,7 +414,7 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
 
   /** Returns a positive number that rises whenever a run opens or changes its phase. */
   public synchronized long getRunRevision() {
-    long deletedCount = runs.getOpenedCount() - runs.getAll().size();
+    long deletedCount = (long) runs.getOpenedCount() - runs.getAll().size();
     return 1
         + 3 * deletedCount
         + runs.streamPlanningRuns()

@@ -31,6 +31,6 @@ public record NodeCap(String nodeId, int firstSlot, long[] upperWatts) {
       long cappedWatts = upperWatts[slot - firstSlot] + node.getOtherLoadWatts(slot);
       importWatts[slot] = Math.min(importWatts[slot], cappedWatts);
     }
-    return node.withSlots(new SlotLimits(importWatts, slots.exportWatts(), slots.otherLoadWatts()));
+    return node.withSlots(slots.withImportWatts(importWatts));
   }
 }

@@ -86,6 +86,10 @@ public record RunGrid(
         coverage);
   }
 
+  public int getMinMovers(int zone, TreeSettings tree) {
+    return zoneMinMovers.length == 0 ? tree.minMovers() : zoneMinMovers[zone];
+  }
+
   public int getZone(int rosterIndex) {
     if (ownZones.isPresent()) {
       return ownZones.get().getZone(rosterIndex);

@@ -85,8 +85,7 @@ public record RunSpec(
 
   /** Returns the fewest changes in a sum of {@code zone} that may be opened. */
   public int getMinMovers(int zone) {
-    int[] counts = runGrid.zoneMinMovers();
-    return counts.length == 0 ? request.tree().minMovers() : counts[zone];
+    return runGrid.getMinMovers(zone, request.tree());
   }
 
   /** Returns an index that does not tell enrolled homes from stand-ins. */

@@ -231,6 +231,23 @@ class GridPlannerTest {
     }
   }
 
+  @Test
+  void keepsAFewHomesWithAHigherFloorInTheirFeeder() {
+    int first = addNode("first", NO_NODE, 0, 0);
+    addNode("a", first, 100, 100_000);
+    addNode("b", first, 100, 200_000);
+    addNode("c", addNode("second", NO_NODE, 0, 0), 100, 900_000);
+    strictAgents.set(0, 20);
+    strictAgents.set(100, 115);
+
+    RunGrid grid = planSmallZones();
+
+    assertThat(grid.countNodeAgents()).containsExactly(200, 115, 85, 100, 100);
+    assertThat(grid.grid().nodes())
+        .extracting(node -> node.getEstimatedWatts(0) / PROFILE_WATTS)
+        .containsExactly(0L, -15L, 15L, 0L, 0L);
+  }
+
   private int countConnectedHomes(String nodeId) {
     return IntStream.range(0, entries.size())
         .filter(node -> listAncestors(node).contains(nodeId))

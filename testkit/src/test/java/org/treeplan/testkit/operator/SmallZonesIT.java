@@ -97,10 +97,14 @@ class SmallZonesIT {
   }
 
   @Test
-  void exportsASmallNodeOnlyForTheOperator() {
+  void exportsASmallNodeOnlyForTheOperator() throws Exception {
     Path credentials = directory.resolve("dso");
 
-    assertThat(cluster.readOutput(EXPORT_COMMAND + "t1")).hasLineCount(97);
+    RoundView.NodeTotal node = runs.getLatestRound(RUN_ID).nodes().get(2);
+    var export = cluster.runCommand(EXPORT_COMMAND + "t1");
+    assertThat(export.output().lines().skip(1).findFirst().orElseThrow())
+        .endsWith("," + (node.totalWatts()[0] + node.estimatedWatts()[0]));
+    assertThat(export.errorOutput()).contains("25 of its homes at their standard profiles");
     assertThat(OperatorCluster.runCommandAs(credentials, EXPORT_COMMAND + "t1").errorOutput())
         .contains("only an operator credential");
     assertThat(OperatorCluster.runCommandAs(credentials, EXPORT_COMMAND + "feeder").output())

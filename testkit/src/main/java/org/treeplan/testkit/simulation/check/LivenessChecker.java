@@ -159,7 +159,9 @@ public final class LivenessChecker implements Observer {
         && simulation.getAgentFaults().getDelayNanos(agent) != AgentFaults.OFFLINE
         && !simulation
             .getPopulation()
-            .mayRefuse(agent, run.getSpec().getMinMovers(run.getGrid().getZone(agent)))
+            .mayRefuse(
+                agent,
+                run.getGrid().getMinMovers(run.getGrid().getZone(agent), run.getRequest().tree()))
         && !stored.isEmpty()
         && simulation.getHost(agent).isRunning()
         && (!disk.isDamaged()
