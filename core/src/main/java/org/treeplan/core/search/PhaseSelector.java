@@ -55,7 +55,9 @@ final class PhaseSelector {
   private static final Schedule SLOW_CYCLE = new Schedule(Phase.REFINEMENT, 0, 120);
 
   /** With the prices of an earlier cycle, a refinement starts later and is faster. */
-  private static final Schedule RESUMED_CYCLE = new Schedule(Phase.REFINEMENT, 0.4, 36);
+  private static final Schedule RESUMED_CYCLE = new Schedule(Phase.REFINEMENT, 0.4, 48);
+
+  private static final double MAX_RESUMED_GAP = 0.06;
 
   /** An amendment runs only this last share of a refinement, so that it moves few homes. */
   private static final double AMENDMENT_SHARE = 0.51;
@@ -300,7 +302,7 @@ final class PhaseSelector {
     }
     if (unpaidIterationCount >= 1) {
       unpaidIterationCount--;
-      progress = progress.refundIteration();
+      progress = progress.withIterationCount(progress.iterationCount() - 1);
     }
     if (slowHomes == SlowHomes.NONE_MISSED && schedule.isSearching() && !measurement.isComplete()) {
       slowHomes = SlowHomes.MISSED;
@@ -318,7 +320,8 @@ final class PhaseSelector {
       schedule = endCycle();
     } else if (isJump && countRemaining() > 0) {
       reason = Optional.empty();
-      schedule = selectFirst(problem, progress.best());
+      progress = progress.withIterationCount(0);
+      schedule = selectRestart();
     } else if (schedule.phase() == Phase.ANNEALING && measurement.attendance() > 0) {
       schedule = advanceAnnealing(measurement, isGaining);
     } else if (measurement.attendance() > 0 || !schedule.isSearching()) {
@@ -532,15 +535,24 @@ final class PhaseSelector {
   private Schedule restartWithSlowHomes() {
     slowHomes = SlowHomes.AWAITED;
     reason = Optional.empty();
+    Schedule next = selectRestart();
     progress = progress.restartAt(0, progress.best());
-    return selectFirst(problem, progress.best());
+    return next;
   }
 
   private Schedule resumeCycle() {
     reason = Optional.empty();
     return !problem.isAmendment() && stopPolicy.hasGapGrownBy(progress, StopPolicy.GOOD_GAP)
-        ? selectFirst(problem, progress.best())
+        ? selectRestart()
         : selectResumedCycle();
+  }
+
+  /** The first part of a refinement would undo more than a moderate gap. */
+  private Schedule selectRestart() {
+    Schedule first = selectFirst(problem, progress.best());
+    return first.equals(CYCLE) && progress.isWithinShare(progress.computeGap(), MAX_RESUMED_GAP)
+        ? RESUMED_CYCLE
+        : first;
   }
 
   private Schedule selectResumedCycle() {

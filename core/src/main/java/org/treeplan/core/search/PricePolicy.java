@@ -142,6 +142,7 @@ final class PricePolicy implements SignalPolicy {
 
   @Override
   public void recordReturns() {
+    refinement.resetViolatedLimits();
     if (annealer.hasCooled()) {
       annealer.startSweep(/* awaitsSlowHomes= */ true);
     }
@@ -150,6 +151,7 @@ final class PricePolicy implements SignalPolicy {
   @Override
   public void recordUpdate() {
     hasUpdate = true;
+    refinement.resetViolatedLimits();
   }
 
   @Override

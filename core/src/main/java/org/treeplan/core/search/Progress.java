@@ -57,10 +57,9 @@ record Progress(
         cycleCount);
   }
 
-  /** Does not count the last iteration toward {@code max_iterations}. */
-  Progress refundIteration() {
+  Progress withIterationCount(int newIterationCount) {
     return new Progress(
-        iterationCount - 1,
+        newIterationCount,
         totalIterationCount,
         initial,
         best,

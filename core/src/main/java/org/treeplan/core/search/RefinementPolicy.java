@@ -160,6 +160,10 @@ final class RefinementPolicy {
     cost.setMultipliers(prices);
   }
 
+  void resetViolatedLimits() {
+    limits.forEach(SoftLimit::resetIfViolated);
+  }
+
   void setSlowShare(double share) {
     slowShare = share;
   }
@@ -488,7 +492,7 @@ final class RefinementPolicy {
           if (limit.hasPrices()) {
             limit.updateMultipliers(addDither(watts), rejected, limitGains[index]);
           }
-          limit.updateWeight(watts, rejected);
+          limit.updateWeight(watts, rejected, costShare);
         }
       }
       updateWeightShare();

@@ -182,8 +182,12 @@ public final class SearchLoop {
       certifier.setBestTotals(zoneTotals);
     }
     double attendance = outcome.computeAttendance(polledShare);
-    // Ignored homes are taken to have the regret of the others.
-    double regretShare = getStep().getSlowHomeRule() == SlowHomeRule.IGNORE ? attendance : 1;
+    // Slow homes are taken to have the regret of the others.
+    boolean lacksSlowHomes =
+        getStep().getSlowHomeRule() == SlowHomeRule.IGNORE
+            || (phases.getSchedule().phase() == Schedule.Phase.REFINEMENT
+                && getSlowHomeRule() == SlowHomeRule.ACCEPT_LATE);
+    double regretShare = lacksSlowHomes ? attendance : 1;
     double regret =
         boundWithoutRegret.isPresent() ? certifier.computeRegret(outcome) / regretShare : 0;
     Schedule previous = phases.getSchedule();
@@ -350,6 +354,12 @@ public final class SearchLoop {
 
   public boolean isStopped() {
     return phases.getReason().isPresent();
+  }
+
+  /** Returns whether the search has spent its iterations on a limit that may be feasible. */
+  public boolean hasAbandonedLimit() {
+    return phases.getReason().equals(Optional.of(StopReason.BUDGET))
+        && !phases.getProgress().best().meetsLimits();
   }
 
   public Optional<StopReport> getStopReport() {

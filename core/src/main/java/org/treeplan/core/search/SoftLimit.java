@@ -28,6 +28,9 @@ final class SoftLimit implements SoftTerm {
   private static final double BINDING_WEIGHT_RATE = 0.12;
   private static final double SLACK_WEIGHT_RATE = 0.42;
 
+  /** The last two fall to this share during a refinement, so that the weight converges. */
+  private static final double LAST_WEIGHT_STEP = 0.3;
+
   /**
    * Any excess raises a multiplier's logarithm by this, because the dither can hide a small one.
    */
@@ -85,6 +88,18 @@ final class SoftLimit implements SoftTerm {
     maximum = new SoftMaximum(PEAK, 2 * slotCount);
     prices = new double[slotCount];
     unpricedWatts = new double[2 * slotCount];
+  }
+
+  /**
+   * Forgets what held only for the earlier homes, with which the limit may have been infeasible.
+   */
+  void resetIfViolated() {
+    if (isViolated()) {
+      maximum = new SoftMaximum(PEAK, 2 * slotCount);
+      weight = MIN_VIOLATED_WEIGHT;
+      shortfallWatts = 0;
+      violatedIterationCount = 0;
+    }
   }
 
   int getHomeCount() {
@@ -202,10 +217,11 @@ final class SoftLimit implements SoftTerm {
     maximum.decayMultipliers(MULTIPLIER_DECAY, MULTIPLIER_LOG_RANGE);
   }
 
-  /** Takes the exact total after an approval. */
-  void updateWeight(double[] watts, double[] rejectedWatts) {
+  /** Takes the exact total after an approval, when {@code share} of the refinement is done. */
+  void updateWeight(double[] watts, double[] rejectedWatts, double share) {
     double[] offeredWatts = watts.clone();
     Vectors.addScaled(offeredWatts, 1, rejectedWatts);
+    double stepShare = Vectors.interpolateGeometrically(1, LAST_WEIGHT_STEP, share);
     if (limit.computeShortfall(watts) > 0) {
       weight *= StrictMath.exp(VIOLATED_WEIGHT_RATE);
       maximum.raiseMultipliers(
@@ -213,9 +229,9 @@ final class SoftLimit implements SoftTerm {
               .map(excess -> excess > 0 ? VIOLATED_SLOT_RATE : 0)
               .toArray());
     } else if (limit.computeShortfall(offeredWatts) > 0) {
-      weight = Math.max(MIN_WEIGHT, weight) * StrictMath.exp(BINDING_WEIGHT_RATE);
+      weight = Math.max(MIN_WEIGHT, weight) * StrictMath.exp(BINDING_WEIGHT_RATE * stepShare);
     } else {
-      weight *= StrictMath.exp(-SLACK_WEIGHT_RATE);
+      weight *= StrictMath.exp(-SLACK_WEIGHT_RATE * stepShare);
     }
     weight = Math.min(MAX_WEIGHT, weight);
     if (hasPrices() && weight < MIN_WEIGHT) {

@@ -37,7 +37,7 @@ record ZoneState(
   private static final double NOISE_EXPONENT = 0.8;
 
   /** The rise of {@code rateCorrection} per factor e by which a refinement lacks movers. */
-  private static final double CORRECTION_RATE = 1.1;
+  private static final double CORRECTION_RATE = 0.8;
 
   /** The bias is linear in a correction up to this magnitude. */
   private static final double LINEAR_CORRECTION = 7.2;

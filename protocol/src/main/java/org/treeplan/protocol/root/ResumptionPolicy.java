@@ -13,6 +13,9 @@ final class ResumptionPolicy {
   /** This share of the roster changes the result enough to interrupt a search. */
   private static final double SIGNIFICANT_SHARE = 0.005;
 
+  /** A limit is not retried in this last share of the window. */
+  private static final double MIN_RETRY_SHARE = 0.05;
+
   private static final long FIRST_RETRY_BACKOFF_MILLIS = 1_000;
 
   private final double significantCount;
@@ -34,7 +37,10 @@ final class ResumptionPolicy {
 
   boolean shouldResume(RoleTask.Decide task, SearchLoop loop) {
     returnedCount += task.memberCounts().returnedCount();
-    boolean resumes = returnedCount >= significantCount || (returnedCount > 0 && isDue(task, loop));
+    boolean resumes =
+        returnedCount >= significantCount
+            || (returnedCount > 0 && isDue(task, loop))
+            || retriesLimit(task, loop);
     if (resumes) {
       lastResumptionMillis = task.millisUntilFinal();
     }
@@ -73,6 +79,16 @@ final class ResumptionPolicy {
         && (finalizesWhenConverged
             || task.millisUntilFinal() <= lastResumptionMillis / 2
             || isWithinBudget(task, loop));
+  }
+
+  /**
+   * A limit that is neither met nor proved infeasible is tried again whenever the time has halved.
+   */
+  private boolean retriesLimit(RoleTask.Decide task, SearchLoop loop) {
+    return loop.hasAbandonedLimit()
+        && !finalizesWhenConverged
+        && task.millisUntilFinal() <= lastResumptionMillis / 2
+        && task.millisUntilFinal() > MIN_RETRY_SHARE * windowMillis;
   }
 
   private boolean isWithinBudget(RoleTask.Decide task, SearchLoop loop) {
