@@ -11,7 +11,6 @@ import java.util.stream.IntStream;
  * zone get one node, even if the grid now connects some of them elsewhere.
  */
 final class ZonePlacement {
-  private final NodeTree tree;
   private final int[] placedNodes;
   private final BitSet inexactNodes = new BitSet();
 
@@ -31,7 +30,6 @@ final class ZonePlacement {
       int[] zoneNodes,
       IntPredicate isRemoved,
       IntPredicate isDisplaced) {
-    this.tree = tree;
     int[] connectedAgents =
         IntStream.range(0, agentNodes.length)
             .filter(
