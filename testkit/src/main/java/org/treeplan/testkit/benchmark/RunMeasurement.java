@@ -90,7 +90,9 @@ final class RunMeasurement {
     try (cpu) {
       openTime = Instant.now();
       run = new LocalRun(cluster, settings, joinTimeout, joinTimeout.plus(timeout));
-      for (status = fetchStatus(run); !status.isFinal(); status = fetchStatus(run)) {
+      for (status = fetchStatus(cluster, run);
+          !status.isFinal();
+          status = fetchStatus(cluster, run)) {
         cluster.requireAllAlive();
         if (status.startedAt() != null) {
           faults.injectDueFaults(status);
@@ -251,8 +253,10 @@ final class RunMeasurement {
     return selections;
   }
 
-  private static RunView fetchStatus(LocalRun run) throws IOException, InterruptedException {
-    RunView status = run.fetchStatus();
+  private static RunView fetchStatus(ClusterClient cluster, LocalRun run)
+      throws IOException, InterruptedException {
+    // The run outlasts an outage of all replicas.
+    RunView status = Retries.repeatRequest(cluster.getLedgerClient(), unused -> run.fetchStatus());
     if (status.isAbandoned()) {
       throw new IllegalStateException("run " + status.id() + " was abandoned");
     }
