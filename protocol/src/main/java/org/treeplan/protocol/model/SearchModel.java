@@ -56,7 +56,6 @@ public final class SearchModel {
   private final List<PlanSet> plans;
   private final List<ModelMember> members;
 
-  private final TreeSettings settings;
   private final Grid grid;
   private final ZoneIndex zones;
   private final ZoneCohorts cohorts;
@@ -128,7 +127,6 @@ public final class SearchModel {
     search.objective().validate(plans.get(0).getSlotCount());
     this.plans = plans;
     this.search = search.withAgentCount(plans.size());
-    this.settings = settings;
     SplittableRandom noiseSeeds = new SplittableRandom(~settings.seed());
     members =
         plans.stream()
