@@ -174,7 +174,7 @@ final class EveningMeasurement {
         homes.stream().mapToInt(home -> home.answerMillis().length).average().orElseThrow());
     addSample(
         "home_kb", homes.stream().mapToLong(HomeActivity::byteCount).average().orElseThrow() / 1e3);
-    addSample("changed_homes", countChanges(before, after));
+    addSample("changed_homes", (double) countChanges(before, after));
     addSample("waiting_homes", run.offsetCount());
     addSample("peak_mw", Objects.requireNonNull(run.peakWatts()) / 1e6);
   }
