@@ -202,7 +202,7 @@ public final class HostNode implements HostQueries {
     scheduler.execute(
         () ->
             runs.values().stream()
-                .filter(run -> run.getSpec().request().isDelivery())
+                .filter(run -> run.getSpec().request().getKind().countsReadings())
                 .filter(run -> run.getSpec().request().date().equals(date))
                 .forEach(run -> run.notifyPlans(agent)));
   }
@@ -315,7 +315,7 @@ public final class HostNode implements HostQueries {
     Consumer<HostedRun> deliver =
         run -> {
           run.receivePoll(message);
-          if (!run.getSpec().request().isDelivery()) {
+          if (run.getSpec().request().getKind().selectsPlans()) {
             synchronizer.recordPoll(run.getPolledTokens());
           }
         };
@@ -429,7 +429,7 @@ public final class HostNode implements HostQueries {
 
   /** The result cannot change while a delivery run of its date is unfinished. */
   private CompletableFuture<Optional<MeteredDay>> loadMeteredDay(RunRequest request) {
-    if (!request.isDelivery()) {
+    if (!request.getKind().countsReadings()) {
       return CompletableFuture.completedFuture(Optional.empty());
     }
     MeterSource meters = environment.meters();
@@ -446,7 +446,7 @@ public final class HostNode implements HostQueries {
   }
 
   private CompletableFuture<?> preparePlans(RunSpec spec) {
-    return spec.request().isDelivery()
+    return spec.request().getKind().countsReadings()
         ? loadDate(spec)
         : environment.plans().prepareRun(spec.request(), spec.openedAtMillis(), scheduler);
   }
@@ -488,7 +488,7 @@ public final class HostNode implements HostQueries {
             /* hasSeenOpening= */ spec.number() > initialRunCount);
 
     runs.put(key, run);
-    if (!spec.request().terms().isDryRun() && !spec.request().isDelivery()) {
+    if (!spec.request().terms().isDryRun() && spec.request().getKind().selectsPlans()) {
       openRuns.put(key, new OpenRun(spec, policy));
     }
     queued.forEach(action -> action.accept(run));

@@ -20,6 +20,7 @@ import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.registry.Registry;
 import org.treeplan.protocol.run.Amendment;
 import org.treeplan.protocol.run.JoinPeriod;
+import org.treeplan.protocol.run.RunKind;
 import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunSpec;
@@ -37,7 +38,7 @@ import org.treeplan.protocol.runtime.RefusedException;
  */
 record Deliveries(RunCatalog runs) {
   Stream<RunRecord> streamRuns(String date) {
-    return runs.streamAnyKindByDate(date).filter(run -> run.getRequest().isDelivery());
+    return runs.streamByDate(date, RunKind.DELIVERY);
   }
 
   /** A repeated {@code command} returns the run that it opened before. */
@@ -96,7 +97,7 @@ record Deliveries(RunCatalog runs) {
    */
   int[] listUnmeteredAgents(int number) {
     RunRecord run =
-        runs.streamDeliveryRuns()
+        runs.streamByKind(RunKind.DELIVERY)
             .filter(other -> other.getSpec().number() == number)
             .findAny()
             .orElseThrow();
@@ -133,7 +134,9 @@ record Deliveries(RunCatalog runs) {
   void deleteReplacedRuns(long beforeMillis) {
     Map<String, RunRecord> earlierByDate = new HashMap<>();
     for (RunRecord run :
-        runs.streamDeliveryRuns().filter(run -> run.getPhase() == RunPhase.FINAL).toList()) {
+        runs.streamByKind(RunKind.DELIVERY)
+            .filter(run -> run.getPhase() == RunPhase.FINAL)
+            .toList()) {
       RunRecord earlier = earlierByDate.put(run.getRequest().date(), run);
       if (earlier != null && earlier.getExpiryMillis() < beforeMillis) {
         runs.deleteRun(earlier, run);
@@ -162,9 +165,9 @@ record Deliveries(RunCatalog runs) {
         !result.isConverted() && !request.search().isClassic(),
         "run %s is classic or was stored by an earlier release, so no readings can be counted for it",
         result.getSpec().id());
-    for (RunRecord other : runs.listUnfinishedOfAnyKind()) {
+    for (RunRecord other : runs.listUnfinished()) {
       CONFLICT.require(
-          !other.getRequest().isDelivery() && !other.getRequest().date().equals(date),
+          other.getKind() != RunKind.DELIVERY && !other.getRequest().date().equals(date),
           "run %s is unfinished; wait until it is final",
           other.getSpec().id());
     }
@@ -202,7 +205,7 @@ record Deliveries(RunCatalog runs) {
 
   /** A result's lookahead, local costs and moved count are no part of a delivery run's total. */
   private static List<long[]> listStartTotals(RunRecord base) {
-    if (base.getRequest().isDelivery()) {
+    if (base.getKind() == RunKind.DELIVERY) {
       return base.getLatestTotals();
     }
     int slotCount = base.getRequest().getDaySlotCount();

@@ -194,7 +194,7 @@ public final class LedgerNode {
         isUrgent,
         run.isClosed(),
         run.findLatestRound()
-            .filter(round -> !spec.request().isDelivery())
+            .filter(round -> spec.request().getKind().selectsPlans())
             .filter(round -> run.isClosed() || isIdle)
             .map(Round::number));
   }

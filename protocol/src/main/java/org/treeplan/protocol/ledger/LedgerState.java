@@ -31,6 +31,7 @@ import org.treeplan.protocol.registry.RegistryCommand;
 import org.treeplan.protocol.run.Assessment;
 import org.treeplan.protocol.run.Conversion;
 import org.treeplan.protocol.run.Round;
+import org.treeplan.protocol.run.RunKind;
 import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunSpec;
@@ -155,7 +156,7 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
 
   /** Returns the newest run of each id, oldest first. */
   public synchronized List<RunStatus> listRuns() {
-    return listStatuses(runs.streamPlanningRuns());
+    return listStatuses(runs.streamByKind(RunKind.PLANNING));
   }
 
   /** Like {@link #listRuns()}, for one ISO {@code date}. */
@@ -326,7 +327,7 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
   }
 
   public synchronized List<RunSpec> listUnfinishedSpecs() {
-    return runs.listUnfinishedOfAnyKind().stream().map(RunRecord::getSpec).toList();
+    return runs.listUnfinished().stream().map(RunRecord::getSpec).toList();
   }
 
   public synchronized int getEpoch(long run) {
@@ -417,7 +418,7 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
     long deletedCount = (long) runs.getOpenedCount() - runs.getAll().size();
     return 1
         + 3 * deletedCount
-        + runs.streamPlanningRuns()
+        + runs.streamByKind(RunKind.PLANNING)
             .mapToLong(
                 run ->
                     switch (run.getPhase()) {

@@ -10,6 +10,7 @@ import org.treeplan.protocol.grid.GridDefinition;
 import org.treeplan.protocol.grid.GridPlanner;
 import org.treeplan.protocol.privacy.RosterPolicy;
 import org.treeplan.protocol.registry.Registry;
+import org.treeplan.protocol.run.RunKind;
 import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunSpec;
@@ -50,7 +51,8 @@ record RunAdmission(
         Instant.ofEpochMilli(request.cutoffMillis()),
         Instant.ofEpochMilli(nowMillis));
     CONFLICT.require(
-        replaced.isPresent() || runs.listUnfinished().size() < RunCatalog.MAX_UNFINISHED_RUNS,
+        replaced.isPresent()
+            || runs.countUnfinished(RunKind.PLANNING) < RunCatalog.MAX_UNFINISHED_RUNS,
         "%d runs are unfinished, which is the limit; wait until one is final",
         RunCatalog.MAX_UNFINISHED_RUNS);
     try {

@@ -23,6 +23,7 @@ import java.util.stream.Stream;
 import org.treeplan.protocol.attendance.AttendanceTable;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.Poll;
+import org.treeplan.protocol.run.RunKind;
 import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunSpec;
@@ -30,7 +31,7 @@ import org.treeplan.protocol.runtime.RefusedException;
 
 /**
  * All runs in the order of opening, and their seen histories: lookup and retention. The lookups by
- * date, id and filter omit the delivery runs, which {@link Deliveries} finds.
+ * date, id and filter find planning runs, unless they take a {@link RunKind}.
  */
 final class RunCatalog {
   /** {@code key} is that of the run which began {@code history}. */
@@ -102,7 +103,7 @@ final class RunCatalog {
     isRestored = true;
     historiesByKey.replaceAll((key, history) -> history.toIncomplete());
     getAll().forEach(run -> run.confirmFinal(0));
-    for (RunRecord run : listUnfinishedOfAnyKind()) {
+    for (RunRecord run : listUnfinished()) {
       if (run.getRequest().terms().isDryRun()) {
         run.cancelRun();
       } else {
@@ -115,16 +116,12 @@ final class RunCatalog {
     return runsByKey.values();
   }
 
-  Stream<RunRecord> streamPlanningRuns() {
-    return getAll().stream().filter(run -> !run.getRequest().isDelivery());
+  Stream<RunRecord> streamByKind(RunKind kind) {
+    return getAll().stream().filter(run -> run.getKind() == kind);
   }
 
-  Stream<RunRecord> streamDeliveryRuns() {
-    return getAll().stream().filter(run -> run.getRequest().isDelivery());
-  }
-
-  Stream<RunRecord> streamAnyKindByDate(String date) {
-    return runsByDate.getOrDefault(date, List.of()).stream();
+  private List<RunRecord> getAllOfDate(String date) {
+    return runsByDate.getOrDefault(date, List.of());
   }
 
   void add(RunRecord run) {
@@ -169,7 +166,7 @@ final class RunCatalog {
   long createKey(String date, int number, long nowMillis) {
     long key = (nowMillis << 20) + number;
     long latestKey =
-        streamAnyKindByDate(date).mapToLong(run -> run.getSpec().key()).max().orElse(0);
+        getAllOfDate(date).stream().mapToLong(run -> run.getSpec().key()).max().orElse(0);
     return key > latestKey ? key : latestKey + 1 + Math.floorMod(nowMillis, 1L << 30);
   }
 
@@ -206,7 +203,11 @@ final class RunCatalog {
   }
 
   Stream<RunRecord> streamByDate(String date) {
-    return streamAnyKindByDate(date).filter(run -> !run.getRequest().isDelivery());
+    return streamByDate(date, RunKind.PLANNING);
+  }
+
+  Stream<RunRecord> streamByDate(String date, RunKind kind) {
+    return getAllOfDate(date).stream().filter(run -> run.getKind() == kind);
   }
 
   /**
@@ -214,20 +215,20 @@ final class RunCatalog {
    * passes its record on with its id.
    */
   long[] listRecordedKeys(String date) {
-    return streamAnyKindByDate(date)
+    return getAllOfDate(date).stream()
         .filter(
             run ->
-                !(run.getRequest().isDelivery() ? run : getById(run.getSpec().id()))
+                !(run.getKind() == RunKind.PLANNING ? getById(run.getSpec().id()) : run)
                     .isLostOrReopened())
         .flatMapToLong(RunRecord::streamKeys)
         .toArray();
   }
 
-  List<RunRecord> listUnfinished() {
-    return streamPlanningRuns().filter(run -> run.getPhase().isActive()).toList();
+  long countUnfinished(RunKind kind) {
+    return streamByKind(kind).filter(run -> run.getPhase().isActive()).count();
   }
 
-  List<RunRecord> listUnfinishedOfAnyKind() {
+  List<RunRecord> listUnfinished() {
     return getAll().stream().filter(run -> run.getPhase().isActive()).toList();
   }
 
@@ -258,7 +259,7 @@ final class RunCatalog {
   /** Returns the final run that stands for each date that has one, by ISO date. */
   NavigableMap<String, RunRecord> getResultsByDate() {
     NavigableMap<String, RunRecord> results = new TreeMap<>();
-    streamPlanningRuns()
+    streamByKind(RunKind.PLANNING)
         .filter(this::decidesResult)
         .forEach(run -> results.put(run.getRequest().date(), run));
     results.values().removeIf(run -> run.getPhase() != RunPhase.FINAL);
@@ -271,7 +272,7 @@ final class RunCatalog {
    */
   boolean acceptsBackups(RunRecord run, long nowMillis) {
     if (run.getPhase() != RunPhase.FINAL) {
-      return run.isClosed() && !run.getRequest().isDelivery();
+      return run.isClosed() && run.getKind().selectsPlans();
     }
     return nowMillis < run.getBackupExpiryMillis()
         && findResult(run.getRequest().date()).equals(Optional.of(run));
@@ -304,13 +305,13 @@ final class RunCatalog {
     long budgetBytes = Math.max(MIN_BUDGET_BYTES, BUDGET_BYTES_PER_AGENT * agentCount);
     Set<RunRecord> results = new HashSet<>(getResultsByDate().values());
     // Most late readings arrive within a week. After that, a delivery run displaces no result.
-    streamDeliveryRuns()
+    streamByKind(RunKind.DELIVERY)
         .filter(
             run -> run.hasSelections() && nowMillis - run.getEndMillis() <= ROUND_RETENTION_MILLIS)
         .forEach(results::add);
     Set<Long> amendedKeys = new HashSet<>();
     Set<Long> retainedHistoryKeys = new HashSet<>();
-    for (RunRecord run : listUnfinishedOfAnyKind()) {
+    for (RunRecord run : listUnfinished()) {
       run.getRequest().findBase().ifPresent(amendedKeys::add);
       retainedHistoryKeys.add(run.getHistoryKey());
     }
@@ -344,7 +345,7 @@ final class RunCatalog {
       }
       boolean needsHistory = isInUse || (!isOverBudget && ageMillis <= ROUND_RETENTION_MILLIS);
       if (needsHistory
-          && !run.getRequest().isDelivery()
+          && run.getKind() == RunKind.PLANNING
           && retainedHistoryKeys.add(run.getHistoryKey())) {
         retainedBytes += getHistory(run).estimateBytes();
       }
@@ -406,6 +407,6 @@ final class RunCatalog {
   }
 
   Optional<RunRecord> findNewest(Predicate<RunRecord> filter) {
-    return streamPlanningRuns().filter(filter).reduce((older, newer) -> newer);
+    return streamByKind(RunKind.PLANNING).filter(filter).reduce((older, newer) -> newer);
   }
 }

@@ -58,7 +58,7 @@ final class RunFinalizer {
     long waitedMillis = nowMillis - closedAtMillis.computeIfAbsent(spec.key(), unused -> nowMillis);
     return state.endsBeforeCutoff(run)
             && (waitedMillis >= spec.getBackupTimeoutMillis()
-                || spec.request().isDelivery()
+                || !run.getKind().selectsPlans()
                 || !awaitsBackups(run))
         ? Optional.of(new Command.FinalizeRun(spec.key(), run.getEpoch()))
         : Optional.empty();

@@ -12,6 +12,7 @@ import org.treeplan.protocol.message.Poll;
 import org.treeplan.protocol.registry.Registry;
 import org.treeplan.protocol.run.JoinPeriod;
 import org.treeplan.protocol.run.RunGrid;
+import org.treeplan.protocol.run.RunKind;
 import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunSpec;
@@ -101,7 +102,7 @@ final class RunLifecycle {
   }
 
   void finalizeRun(RunRecord run) {
-    if (run.getRequest().isDelivery()) {
+    if (run.getKind() == RunKind.DELIVERY) {
       new Deliveries(runs).finalizeRun(run, nowMillis);
       return;
     }

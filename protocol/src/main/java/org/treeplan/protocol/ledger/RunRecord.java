@@ -27,6 +27,7 @@ import org.treeplan.protocol.registry.Registry;
 import org.treeplan.protocol.run.Assessment;
 import org.treeplan.protocol.run.Conversion;
 import org.treeplan.protocol.run.Round;
+import org.treeplan.protocol.run.RunKind;
 import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunSpec;
@@ -265,6 +266,10 @@ final class RunRecord {
     return rosterIndex;
   }
 
+  RunKind getKind() {
+    return getRequest().getKind();
+  }
+
   RunRequest getRequest() {
     return spec.request();
   }
@@ -451,7 +456,7 @@ final class RunRecord {
     // The operator has asked for the new plans. If they raise the cost, this round becomes round 0.
     boolean mayRaiseCost =
         state == RunState.INHERITING && command.updatedAgents().intersects(change.agents());
-    if (getRequest().isDelivery()) {
+    if (!getKind().hasSearch()) {
       startWithoutRoot(nowMillis);
     } else if (hasBase && !(mayRaiseCost && RoundValidator.isWorse(spec, totals, baseTotals))) {
       RoundValidator.requireNoWorse(spec, totals, baseTotals);

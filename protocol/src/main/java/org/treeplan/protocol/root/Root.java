@@ -148,7 +148,10 @@ public final class Root {
       next = isGateDue(task) ? State.PREPARING_UPDATE : State.AWAITING_GATE;
     } else if (state == State.UPDATING && !approved.isEmpty()) {
       // The member counts precede the update, and the next move or roll call renews them.
-      next = spec.request().isDelivery() || hasRestoredLimits() ? State.IDLE : State.SEARCHING;
+      next =
+          spec.request().getKind().hasSearch() && !hasRestoredLimits()
+              ? State.SEARCHING
+              : State.IDLE;
     } else {
       next = selectSearchState(task);
     }
@@ -322,7 +325,7 @@ public final class Root {
   /** Returns whether no move could be opened even if the absent members returned. */
   private boolean isBlocked(MemberCounts memberCounts) {
     int fixedCount = memberCounts.waitingCount() - memberCounts.optOutCount();
-    return spec.request().isDelivery()
+    return !spec.request().getKind().hasSearch()
         || memberCounts.joinedCount() == 0
         || (memberCounts.activeCount() < spec.request().tree().minMovers()
             && 2 * fixedCount > spec.roster().getAgentCount());

@@ -274,7 +274,7 @@ final class Search {
   private void advanceTo(WorkingTotals next) {
     rounds.advanceTo(
         next,
-        isInherited || spec.request().isDelivery(),
+        isInherited || !spec.request().getKind().hasSearch(),
         totals -> loop.permitsRound(totals.copyUnfrozenSlots()));
     hasPolledOtherTotals &= !rounds.isAtBest();
   }

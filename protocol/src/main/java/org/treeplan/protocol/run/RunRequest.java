@@ -206,9 +206,10 @@ public record RunRequest(
     return findBase().isEmpty() ? run : amendment.orElseThrow().firstRun();
   }
 
-  /** Returns whether the run sums metered loads. It is never a date's result or an instruction. */
-  public boolean isDelivery() {
-    return amendment.filter(Amendment::isDelivery).isPresent();
+  public RunKind getKind() {
+    return amendment.filter(Amendment::isDelivery).isPresent()
+        ? RunKind.DELIVERY
+        : RunKind.PLANNING;
   }
 
   /** Returns the settings of the search, whose vectors and signals omit the frozen slots. */

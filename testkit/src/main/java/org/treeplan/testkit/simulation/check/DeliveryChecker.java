@@ -212,7 +212,9 @@ public final class DeliveryChecker {
   }
 
   private static RunTruth getResult(RunTruth run) {
-    return run.getRequest().isDelivery() ? getResult(run.findBase().orElseThrow()) : run;
+    return run.getRequest().getKind().countsReadings()
+        ? getResult(run.findBase().orElseThrow())
+        : run;
   }
 
   private List<RunStatus> listStatuses(String date) {

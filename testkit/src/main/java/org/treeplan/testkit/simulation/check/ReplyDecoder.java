@@ -165,7 +165,7 @@ public final class ReplyDecoder implements Observer {
     if (words.isPresent() && !isDryRun) {
       if (!previous.isJoined() || Arrays.stream(delta).anyMatch(word -> word != 0)) {
         next =
-            run.getRequest().isDelivery()
+            run.getRequest().getKind().countsReadings()
                 ? rounds.getDeliveries().applyDelta(run, agent, previous, delta)
                 : applyDelta(run, agent, polled, previous, delta);
       }

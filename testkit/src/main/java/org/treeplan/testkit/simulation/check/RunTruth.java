@@ -134,7 +134,7 @@ public final class RunTruth {
           .find(agent, token)
           .map(
               plan ->
-                  request.isDelivery()
+                  request.getKind().countsReadings()
                       ? croppedPlans.computeIfAbsent(
                           plan, whole -> whole.cropToDay(request.getSlotCount()))
                       : plan)
