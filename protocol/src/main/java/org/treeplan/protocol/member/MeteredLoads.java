@@ -154,6 +154,11 @@ final class MeteredLoads implements MemberLoads {
   }
 
   @Override
+  public Optional<int[]> findProfileWatts() {
+    return Optional.ofNullable(planned).map(NamedPlan::getWatts);
+  }
+
+  @Override
   public NamedPlan chooseMoveTarget(MemberSignal signal, long seed, long[] statistics) {
     return Objects.requireNonNull(counted);
   }

@@ -142,6 +142,19 @@ class DeliveryTest {
     assertThat(collectReadings().waitingCount()).isEqualTo(MIN_MOVERS);
   }
 
+  /** Two halves of 8 would have only 15 changes, because the first home's readings are none. */
+  @Test
+  void readingsAtTheStandardProfileCompleteNoSplit() {
+    submitReadings(0, Arrays.copyOf(result.getCountedPlan(0).getWatts(), SLOT_COUNT));
+    for (int home = 1; home < 2 * MIN_MOVERS; home++) {
+      int[] watts = Arrays.copyOf(result.getCountedPlan(home).getWatts(), SLOT_COUNT);
+      Arrays.setAll(watts, slot -> 2 * watts[slot]);
+      submitReadings(home, watts);
+    }
+
+    assertThat(collectReadings().waitingCount()).isGreaterThanOrEqualTo(2 * MIN_MOVERS - 1);
+  }
+
   /** With all of them, round 0 minus the delivery total would be the one other home's change. */
   @Test
   void readingsThatRepeatTheDefaultPlansAreSplit() {
