@@ -55,3 +55,7 @@ Readings without noise are not novel, so k random homes per zone stay out, as fo
   It now waits for its planned load. The host keeps a tombstone, because the readings that a new disk lacks must stay counted.
 - That fix exposed a second fault. A standard profile is in no seen token, so readings equal to it, and a return to it, counted as novel. The result's plan now always belongs to the span.
 - After a first run with `--only-if-met`, round 0 is optimized. Such a date now has no baseline, instead of one that understates the flexibility.
+
+A simulator seed found that readings equal to the standard profile counted as one of a group's k
+changes, as every join does. In a delivery run the member has its profile, so it and the audit now
+compare the readings with it.

@@ -199,6 +199,11 @@ final class TestReplica implements ReplicatedLog, AutoCloseable {
    * Commits the latest total of the oldest unfinished run again, with a bound and a stop report.
    */
   void commitClaims(Certificate bound, StopReport report) {
+    commitLatestTotal(Optional.of(bound), Optional.of(report));
+  }
+
+  /** Commits the latest total of the oldest unfinished run as a round. */
+  void commitLatestTotal(Optional<Certificate> bound, Optional<StopReport> report) {
     long run = createNode().checkRuns().get(0).key();
     RunHead head = ledger.getLocalState().getHead(run);
     RoundProposal round = head.baseline().round();
@@ -214,9 +219,9 @@ final class TestReplica implements ReplicatedLog, AutoCloseable {
                 head.roundId(),
                 content,
                 1,
-                Optional.of(bound),
+                bound,
                 new byte[0],
-                Optional.of(report),
+                report,
                 new BitSet()))
         .join();
   }
