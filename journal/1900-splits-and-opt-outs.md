@@ -35,3 +35,5 @@ A home that lags behind the seen totals is only assumed to be novel, so the spli
 | `RANDOM_DATE` 4200 | After a restore, 29 revisions changed the energy and 27 opt-outs were exempt. Neither group had the 32 homes of a split at k = 16, although 51 changed their energy | The exemption's removal |
 | `RANDOM_GRID` 720327 | The checker kept 64 polls per home. A home that was paused for 65 s answered an older one. The product was right | The checker keeps every unanswered poll |
 | `RANDOM_ENROLLED` 810106 | A home lost its short plans, and submitted long ones with the same day. The token then resolved to a long candidate, and the selection showed a night that no round counts | In a zone with a lookahead, such a match gives only the counted values |
+| `RANDOM_ENROLLED` 812063 | The audit did not count a first plan of zeros as a change. Tracing it showed a real leak: a forwarded list in which an update changes only local costs had no pad, so the operator and three holders could open one home's | Every list of fewer than k members is padded (`LocalCostUpdateTest`), and a join always counts |
+| `RANDOM_DATE` 812004 | The checker took the poll of a leader that had resumed from a pause for one of the next epoch | It ignores earlier epochs |

@@ -148,9 +148,10 @@ public final class Holder {
   }
 
   /**
-   * With the operator, the pool's leading holders could open a list that is too small. So the first
-   * holder of such a list seals a random part of its masks to the collector instead. With a
-   * lookahead it always does, because the pad would show whether the list has lookahead movers.
+   * With the operator, the pool's leading holders could open a list that is too small, if only for
+   * the local costs of an update. So the first holder of such a list seals a random part of its
+   * masks to the collector instead. With a lookahead it always does, because the pad would show
+   * whether the list has lookahead movers.
    */
   private RoleResult forwardMasks(
       RoleTask.ReleaseMasks task,
@@ -162,7 +163,9 @@ public final class Holder {
     byte[] padCiphertext = {};
     if (list.side() == 0
         && policy.isPrivate()
-        && (context.getRequest().includesLookahead() || !policy.canOpenDelta(listSize))) {
+        && (context.getRequest().includesLookahead()
+            || !policy.canOpenDelta(listSize)
+            || listSize.memberCount() < policy.minMovers())) {
       SealedContent.Pad pad = SealedContent.Pad.create(context.getRandom(), masks.words().length);
       forwarded = masks.subtractPad(pad);
       padCiphertext = context.getKey().seal(task.scope(), task.collector(), pad);

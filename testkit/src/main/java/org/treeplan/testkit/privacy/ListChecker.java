@@ -68,7 +68,8 @@ final class ListChecker {
     knowledge.requireInvariant(
         list.stream().allMatch(ReplyTruth::isExposed)
             || !(isSmallGroup(list, ReplyTruth::isMover)
-                || isSmallGroup(list, ReplyTruth::isLookaheadMover)),
+                || isSmallGroup(list, ReplyTruth::isLookaheadMover)
+                || isSmallGroup(list, ReplyTruth::isUpdate)),
         () -> "the operator and a pool's leading holders can open a small forwarded list");
     knowledge.requireInvariant(
         !hasMoves || !isSmallGroup(list, ReplyTruth::isLong),

@@ -88,6 +88,10 @@ final class ReplyLog {
     PlanParts parts = new PlanParts(run.getRequest());
     Set<Part> changed = EnumSet.allOf(Part.class);
     changed.removeIf(part -> !parts.differIn(part, reply.previous(), reply.next()));
+    if (!reply.previous().isJoined()) {
+      // Nobody can know that a first plan is zero.
+      changed.addAll(Set.of(Part.LOAD, Part.ENERGY));
+    }
     return changed;
   }
 

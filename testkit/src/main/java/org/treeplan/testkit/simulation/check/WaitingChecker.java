@@ -96,7 +96,10 @@ final class WaitingChecker implements Observer {
         updates.epoch = epoch;
         updates.opened.clear();
       }
-      poll.cohorts().forEach(cohort -> recordOpenedUpdates(updates, cohort));
+      // A leader that resumes from a pause still polls with the tokens of its own epoch.
+      if (epoch == updates.epoch) {
+        poll.cohorts().forEach(cohort -> recordOpenedUpdates(updates, cohort));
+      }
     } else if (message instanceof Message.Forwarded forwarded
         && forwarded.call() instanceof Call.RoleResponse response
         && response.result() instanceof RoleResult.Decision decision
