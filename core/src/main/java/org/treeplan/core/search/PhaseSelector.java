@@ -296,7 +296,7 @@ final class PhaseSelector {
                   && measurement.annealingStatus() == SignalPolicy.AnnealingStatus.COOLING));
     }
     hasRefinementGained |=
-        schedule.phase() == Phase.REFINEMENT && progress.best().value() < previousCost;
+        schedule.phase() == Phase.REFINEMENT && schedule.share() > RESUMED_CYCLE.share() && progress.best().value() < previousCost;
     if (schedule.phase() == Phase.REPAIR) {
       unpaidIterationCount += 1 - Math.max(MIN_ITERATION_COST, measurement.polledShare());
     }

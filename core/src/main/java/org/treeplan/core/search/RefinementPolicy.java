@@ -132,7 +132,7 @@ final class RefinementPolicy {
     averagePrices = prices;
     slotCount = prices[0].length;
     homeWatts = parts.scaleWatts() / problem.countAgents();
-    cost = new SoftCost(problem.getCostFunction(), problem.listAllZones(), slotCount);
+    cost = new SoftCost(problem, slotCount);
     cost.setMultipliers(prices[0]);
     List<IntStream.Builder> paths =
         Stream.generate(IntStream::builder).limit(zones.length).toList();

@@ -1,5 +1,6 @@
 package org.treeplan.core.search;
 
+import org.treeplan.core.optimize.Vectors;
 import java.util.BitSet;
 import org.treeplan.core.cost.CostFunction;
 
@@ -7,24 +8,46 @@ import org.treeplan.core.cost.CostFunction;
 final class SoftCost implements SoftTerm {
   private static final double MULTIPLIER_LOG_RANGE = 4.2;
 
-  private final CostFunction function;
+  /** {@link #gradientShare} at a {@link RefinementGains#width} of 1. */
+  private static final double SMOOTH_SHARE = 0.37;
+
+  /** The multipliers of a smooth cost are the moving average of its gradient, at this rate. */
+  private static final double SMOOTH_RATE = 0.055;
+
+  /** Homes see this multiple of a smooth cost's curvature. */
+  private static final double DAMPING_FACTOR = 0.65;
+
+  
+ private final CostFunction function;
   private final BitSet zones;
+
+ /** Weighted local terms must be compared with the exact cost. */
+ private final boolean hasWeights;
+
   private final SoftMaximum maximum;
   private double[] prices;
   private double widthWatts;
   private double approvalWidthWatts;
   private double damping;
 
-  SoftCost(CostFunction function, BitSet zones, int slotCount) {
-    this.function = function;
-    this.zones = zones;
+ /** A smooth cost is priced this share of the way from its multipliers to its gradient. */
+ private double gradientShare = 1;
+
+ private double[] multipliers;
+
+  SoftCost(SearchProblem problem, int slotCount) {
+ function = problem.getCostFunction();
+ zones = problem.listAllZones();
+ hasWeights = !problem.getObjective().weights().isZero();
     maximum = new SoftMaximum(function, slotCount);
     prices = new double[slotCount];
+ multipliers = new double[slotCount];
   }
 
   /** Continues from prices that another phase or another root has found. */
   void setMultipliers(double[] averagePrices) {
-    maximum.setMultipliers(averagePrices);
+    
+ maximum.setMultipliers(averagePrices);
     maximum.normalizeMultipliers(MULTIPLIER_LOG_RANGE);
   }
 
@@ -57,8 +80,9 @@ final class SoftCost implements SoftTerm {
     } else {
       SmoothTerm term = SmoothTerm.create(function, watts, scales.noiseWatts());
       approvalWidthWatts = scales.noiseWatts();
-      prices = term.gradient();
-      damping = term.curvature();
+      gradientShare = term.curvature() == 0 || hasWeights ? 1 : Math.min(1, SMOOTH_SHARE / Math.sqrt(gains.width()));
+      prices = Vectors.interpolate(multipliers, term.gradient(), gradientShare);
+      damping = DAMPING_FACTOR * gradientShare * term.curvature();
     }
   }
 
@@ -66,14 +90,12 @@ final class SoftCost implements SoftTerm {
   public double computeValue(double[] watts) {
     return function.isPeak()
         ? maximum.computeValue(watts, approvalWidthWatts)
-        : function.computeSurrogate(watts, approvalWidthWatts, new double[watts.length]);
+        : gradientShare * function.computeSurrogate(watts, approvalWidthWatts, new double[watts.length]) + (1 - gradientShare) * Vectors.computeDot(multipliers, watts);
   }
 
   @Override
   public void updateMultipliers(double[] watts, double[] rejectedWatts, RefinementGains gains) {
     if (function.isPeak()) {
-      maximum.raiseMultipliers(gains.computeRises(watts, rejectedWatts, widthWatts));
-      maximum.normalizeMultipliers(MULTIPLIER_LOG_RANGE);
-    }
+      maximum.raiseMultipliers(gains.computeRises(watts, rejectedWatts, widthWatts)); maximum.normalizeMultipliers(MULTIPLIER_LOG_RANGE); } else { multipliers = Vectors.interpolate(multipliers, prices, Math.min(1, SMOOTH_RATE / gradientShare)); }
   }
 }

@@ -28,6 +28,9 @@ final class SoftLimit implements SoftTerm {
   private static final double BINDING_WEIGHT_RATE = 0.12;
   private static final double SLACK_WEIGHT_RATE = 0.42;
 
+  /** With more widths of room in every slot, the weight falls whatever has been proposed. */
+  private static final double MAX_ROOM = 0.82;
+
   /** The last two fall to this share during a refinement, so that the weight converges. */
   private static final double LAST_WEIGHT_STEP = 0.3;
 
@@ -228,6 +231,8 @@ final class SoftLimit implements SoftTerm {
           Arrays.stream(computeExcesses(watts))
               .map(excess -> excess > 0 ? VIOLATED_SLOT_RATE : 0)
               .toArray());
+    } else if (hasPrices() && Vectors.findMax(computeExcesses(watts)) < -MAX_ROOM * widthWatts) {
+      weight *= StrictMath.exp(-SLACK_WEIGHT_RATE);
     } else if (limit.computeShortfall(offeredWatts) > 0) {
       weight = Math.max(MIN_WEIGHT, weight) * StrictMath.exp(BINDING_WEIGHT_RATE * stepShare);
     } else {
