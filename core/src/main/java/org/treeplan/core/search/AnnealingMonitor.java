@@ -8,8 +8,7 @@ final class AnnealingMonitor {
     CONTINUE,
     /** Further polls would gain nothing that matters. */
     STOP,
-    /** One more sweep, at the mean prices, undoes the distortion of the last sample. */
-    RESWEEP,
+
     /** Another annealing follows, with less noise and comfort. */
     REPEAT,
     /** A descent or a refinement takes over. */
@@ -76,8 +75,7 @@ final class AnnealingMonitor {
     boolean isAsGoodAsBefore = !isRepetition && gap <= progress.cycleEndGap();
     if ((hasColdBest || isRepetition)
         && (progress.isWithinShare(gap, MAX_FINAL_GAP) || isAsGoodAsBefore)) {
-      boolean isFirstEnd = progress.cycleEndGap() == 0 && remainingCount >= MIN_ITERATION_COUNT;
-      return isFirstEnd ? Verdict.RESWEEP : Verdict.STOP;
+      return Verdict.STOP;
     }
     return !isRepetition && remainingCount >= MIN_ITERATION_COUNT
         ? Verdict.REPEAT

@@ -296,7 +296,9 @@ final class PhaseSelector {
                   && measurement.annealingStatus() == SignalPolicy.AnnealingStatus.COOLING));
     }
     hasRefinementGained |=
-        schedule.phase() == Phase.REFINEMENT && schedule.share() > RESUMED_CYCLE.share() && progress.best().value() < previousCost;
+        schedule.phase() == Phase.REFINEMENT
+            && schedule.share() > RESUMED_CYCLE.share()
+            && progress.best().value() < previousCost;
     if (schedule.phase() == Phase.REPAIR) {
       unpaidIterationCount += 1 - Math.max(MIN_ITERATION_COST, measurement.polledShare());
     }
@@ -442,10 +444,7 @@ final class PhaseSelector {
         progress = progress.endCycle();
         yield stopFor(stopPolicy.isOptimal(progress) ? StopReason.OPTIMAL : StopReason.STALLED);
       }
-      case RESWEEP -> {
-        progress = progress.endCycle();
-        yield RESUMED_ANNEALING;
-      }
+
       case REPEAT -> {
         progress = progress.endCycle();
         yield ANNEALING;

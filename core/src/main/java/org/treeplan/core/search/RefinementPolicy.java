@@ -56,6 +56,9 @@ final class RefinementPolicy {
 
   private static final double MIN_LIMIT_POLL_COUNT = 3000;
 
+  /** A zone is polled whole if its sample would have too few flexible homes for this many pools. */
+  private static final double MIN_POLLED_POOL_COUNT = 2;
+
   /** A zone without a proposal is taken to have had this share of {@code min_movers}. */
   private static final double UNOPENED_MOVER_SHARE = 0.5;
 
@@ -274,9 +277,16 @@ final class RefinementPolicy {
           }
         }
         int minMovers = problem.zoneMinMovers()[zone];
+        boolean lacksMovers =
+            polledShare > 0
+                && problem.zoneCohortCounts()[zone] > 1
+                && Math.max(polledShare, 1.0 / problem.zoneCohortCounts()[zone])
+                        * zones[zone].maxMoverCount()
+                    < MIN_POLLED_POOL_COUNT * minMovers
+                && zones[zone].maxMoverCount() > 0;
         polls.planZone(
             zone,
-            Math.min(1, polledShare),
+            lacksMovers ? 1 : Math.min(1, polledShare),
             moverShare,
             hasLargePools ? zones[zone].computePoolSize(minMovers) : minMovers);
       }

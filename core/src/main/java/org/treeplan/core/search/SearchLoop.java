@@ -329,11 +329,14 @@ public final class SearchLoop {
 
   /**
    * Returns whether a few homes may resume the search after {@code elapsedShare} of the window. A
-   * roster that is large enough to anneal has no polls to spare: some home always comes or goes.
+   * large roster has no polls to spare: some home always comes or goes.
    */
   public boolean isWithinPollBudget(double elapsedShare) {
-    return !problem.canAnneal(Aggregate.getSlotCount(zoneTotals.get(0)))
-        && StopPolicy.isWithinPollBudget(phases.getProgress(), elapsedShare);
+    return !hasLargeRoster() && StopPolicy.isWithinPollBudget(phases.getProgress(), elapsedShare);
+  }
+
+  public boolean hasLargeRoster() {
+    return problem.hasLargeRoster();
   }
 
   /**

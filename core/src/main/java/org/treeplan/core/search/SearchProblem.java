@@ -75,9 +75,13 @@ public record SearchProblem(
         && getObjective().weights().isZero()
         && !settings.isClassic()
         && !isAmendment
-        && getObjective().weights().agentCount() >= MIN_ANNEALED_AGENT_COUNT
+        && hasLargeRoster()
         && slotCount <= MAX_ANNEALED_SLOT_COUNT
         && countCohorts() - zoneCohortCounts.length >= MIN_ANNEALED_COHORT_COUNT;
+  }
+
+  boolean hasLargeRoster() {
+    return countAgents() >= MIN_ANNEALED_AGENT_COUNT;
   }
 
   /** Returns whether the search begins with the annealing. */

@@ -1,8 +1,8 @@
 package org.treeplan.core.search;
 
-import org.treeplan.core.optimize.Vectors;
 import java.util.BitSet;
 import org.treeplan.core.cost.CostFunction;
+import org.treeplan.core.optimize.Vectors;
 
 /** The global cost in a refinement: a {@link SoftMaximum} for a peak, and otherwise itself. */
 final class SoftCost implements SoftTerm {
@@ -17,12 +17,11 @@ final class SoftCost implements SoftTerm {
   /** Homes see this multiple of a smooth cost's curvature. */
   private static final double DAMPING_FACTOR = 0.65;
 
-  
- private final CostFunction function;
+  private final CostFunction function;
   private final BitSet zones;
 
- /** Weighted local terms must be compared with the exact cost. */
- private final boolean hasWeights;
+  /** Weighted local terms must be compared with the exact cost. */
+  private final boolean hasWeights;
 
   private final SoftMaximum maximum;
   private double[] prices;
@@ -30,24 +29,24 @@ final class SoftCost implements SoftTerm {
   private double approvalWidthWatts;
   private double damping;
 
- /** A smooth cost is priced this share of the way from its multipliers to its gradient. */
- private double gradientShare = 1;
+  /** A smooth cost is priced this share of the way from its multipliers to its gradient. */
+  private double gradientShare = 1;
 
- private double[] multipliers;
+  private double[] multipliers;
 
   SoftCost(SearchProblem problem, int slotCount) {
- function = problem.getCostFunction();
- zones = problem.listAllZones();
- hasWeights = !problem.getObjective().weights().isZero();
+    function = problem.getCostFunction();
+    zones = problem.listAllZones();
+    hasWeights = !problem.getObjective().weights().isZero();
     maximum = new SoftMaximum(function, slotCount);
     prices = new double[slotCount];
- multipliers = new double[slotCount];
+    multipliers = new double[slotCount];
   }
 
   /** Continues from prices that another phase or another root has found. */
   void setMultipliers(double[] averagePrices) {
-    
- maximum.setMultipliers(averagePrices);
+
+    maximum.setMultipliers(averagePrices);
     maximum.normalizeMultipliers(MULTIPLIER_LOG_RANGE);
   }
 
@@ -80,7 +79,10 @@ final class SoftCost implements SoftTerm {
     } else {
       SmoothTerm term = SmoothTerm.create(function, watts, scales.noiseWatts());
       approvalWidthWatts = scales.noiseWatts();
-      gradientShare = term.curvature() == 0 || hasWeights ? 1 : Math.min(1, SMOOTH_SHARE / Math.sqrt(gains.width()));
+      gradientShare =
+          term.curvature() == 0 || hasWeights
+              ? 1
+              : Math.min(1, SMOOTH_SHARE / Math.sqrt(gains.width()));
       prices = Vectors.interpolate(multipliers, term.gradient(), gradientShare);
       damping = DAMPING_FACTOR * gradientShare * term.curvature();
     }
@@ -90,12 +92,19 @@ final class SoftCost implements SoftTerm {
   public double computeValue(double[] watts) {
     return function.isPeak()
         ? maximum.computeValue(watts, approvalWidthWatts)
-        : gradientShare * function.computeSurrogate(watts, approvalWidthWatts, new double[watts.length]) + (1 - gradientShare) * Vectors.computeDot(multipliers, watts);
+        : gradientShare
+                * function.computeSurrogate(watts, approvalWidthWatts, new double[watts.length])
+            + (1 - gradientShare) * Vectors.computeDot(multipliers, watts);
   }
 
   @Override
   public void updateMultipliers(double[] watts, double[] rejectedWatts, RefinementGains gains) {
     if (function.isPeak()) {
-      maximum.raiseMultipliers(gains.computeRises(watts, rejectedWatts, widthWatts)); maximum.normalizeMultipliers(MULTIPLIER_LOG_RANGE); } else { multipliers = Vectors.interpolate(multipliers, prices, Math.min(1, SMOOTH_RATE / gradientShare)); }
+      maximum.raiseMultipliers(gains.computeRises(watts, rejectedWatts, widthWatts));
+      maximum.normalizeMultipliers(MULTIPLIER_LOG_RANGE);
+    } else {
+      multipliers =
+          Vectors.interpolate(multipliers, prices, Math.min(1, SMOOTH_RATE / gradientShare));
+    }
   }
 }

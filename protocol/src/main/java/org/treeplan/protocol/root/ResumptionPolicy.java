@@ -72,11 +72,12 @@ final class ResumptionPolicy {
 
   /**
    * Returns whether a few homes may resume a stopped search. Past the poll budget, they wait until
-   * half of the time that was left at the last resumption has passed. So each still gets a turn.
+   * half of the time that was left at the last resumption has passed. So each still gets a turn. A
+   * run that ends at convergence cannot wait, but in a large roster some home always returns.
    */
   private boolean isDue(RoleTask.Decide task, SearchLoop loop) {
     return loop.isStopped()
-        && (finalizesWhenConverged
+        && ((finalizesWhenConverged && !loop.hasLargeRoster())
             || task.millisUntilFinal() <= lastResumptionMillis / 2
             || isWithinBudget(task, loop));
   }

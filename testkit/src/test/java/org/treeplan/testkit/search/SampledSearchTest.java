@@ -26,23 +26,13 @@ class SampledSearchTest {
       IntStream.range(0, 4096).mapToObj(index -> HomeGenerator.generateHome(8, index)).toList();
 
   @Test
-  void fortyThousandHomesNeedAtMostTwentyTwoPolls() {
-    assertPollsOfFortyThousandHomes(22);
-  }
-
-  @Test
-  @ExpectedToFail("this roster takes 21.2 polls")
   void fortyThousandHomesNeedAtMostTwentyPolls() {
-    assertPollsOfFortyThousandHomes(20);
-  }
-
-  private void assertPollsOfFortyThousandHomes(int maxPollCount) {
     SearchModel model = createModel(10, 512, 1);
     long defaultWatts = getPeakWatts(model);
 
     model.runUntilConverged();
 
-    assertThat(model.getPollsPerAgent()).isLessThanOrEqualTo(maxPollCount);
+    assertThat(model.getPollsPerAgent()).isLessThanOrEqualTo(20);
     assertThat(computeGap(model, defaultWatts)).isLessThan(0.002);
   }
 
