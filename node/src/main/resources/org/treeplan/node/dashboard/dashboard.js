@@ -36,7 +36,9 @@ async function fetchRounds(run) {
   // A listing has no node totals, and only those of the last round are drawn.
   const needsNodes = (round) => run.nodes.length > 0 && !round.nodes && round.round === run.latest_round;
   return Promise.all(rounds.map((round) =>
-    (needsNodes(round) ? fetchJson(`${getRunPath(run.id)}/rounds/${round.round}`) : round)));
+    (needsNodes(round)
+      ? fetchJson(`${getRunPath(run.id)}/rounds/${round.round}`).then((whole) => ({ nodes: [], ...whole }))
+      : round)));
 }
 
 /** Fetches the totals that `run` is compared with. */

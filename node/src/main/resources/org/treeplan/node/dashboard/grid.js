@@ -52,8 +52,9 @@ function createNodeRow(node, isSelected, display) {
   bar.style.backgroundSize = `${100 * Math.min(1, node.loading)}% 100%`;
   const waiting = node.offset_count > 0 ? ` (${formatNumber(node.offset_count)} waiting)` : "";
   const estimated = node.estimated_count > 0 ? ` + ${formatNumber(node.estimated_count)} estimated` : "";
+  const foreign = node.foreign_count > 0 ? ` (${formatNumber(node.foreign_count)} from elsewhere)` : "";
   const cells =
-    [button, formatNumber(node.home_count) + estimated + waiting, display.formatPower(node.import_limit_watts), bar];
+    [button, formatNumber(node.home_count) + foreign + estimated + waiting, display.formatPower(node.import_limit_watts), bar];
   return createElement("tr", {}, ...cells.map((cell) => createElement("td", {}, cell)));
 }
 
@@ -75,8 +76,10 @@ function renderGrid(run, latest, display) {
   const nodes = listNodeRows(run, display.baseline, latest);
   const selected = nodes.find((node) => node.node_id === section.dataset.nodeId)
     ?? nodes.filter((node) => node.after.length > 0)
-      .reduce((highest, node) => (node.loading > highest.loading ? node : highest));
+      .reduce((highest, node) => (highest?.loading >= node.loading ? highest : node), undefined);
   updateChildren("nodes", nodes.map((node) => createNodeRow(node, node === selected, display)));
+  getElement("node-chart").parentElement.hidden = !selected;
+  if (!selected) return;
   updateChildren("node-title", [`Load of ${selected.node_id}`]);
   drawNodeChart(run, selected, display);
   getElement("nodes").onclick = ({ target }) => {

@@ -23,9 +23,9 @@ function renderHealth(run) {
     ...(run.revised_count > 0 ? [["Waiting since then", formatNumber(run.revised_count)]] : []),
     ["At the standard profile", formatNumber(run.agent_count - run.joined_count)],
   ]);
-  renderRows("tree", tree.root_agent_id === null ? [["No report from a root"]] : [
+  renderRows("tree", tree.root_agent_id === null && tree.cohort_count === 0 ? [["No report from a root"]] : [
     ["Healthy cohorts", `${tree.cohort_count - tree.failed_cohort_count} of ${tree.cohort_count}`],
-    ["Root agent", `${tree.root_agent_id} (epoch ${tree.epoch})`],
+    ["Root agent", `${tree.root_agent_id ?? MISSING} (epoch ${tree.epoch})`],
     ["Iterations", `${formatNumber(tree.iteration_count)}${tree.converged ? ", converged" : ""}`],
     ["Reply latency", formatDuration(tree.latency_micros / 1000)],
   ]);

@@ -138,6 +138,14 @@ class SmallZonesIT {
       browser.assertText("#nodes", "25 estimated");
       assertThat(browser.page.isDisabled("#nodes button[value=t1]")).isTrue();
       browser.saveScreenshot("small-zones");
+
+      cluster.readOutput(
+          "enroll credential create street --node t1 --output " + directory.resolve("street"));
+      browser.page.click("#sign-out");
+      browser.signIn(ClientConfig.read(directory.resolve("street")).token());
+      browser.assertText("#nodes", "Over a limit");
+      assertThat(browser.page.locator("#nodes tr").count()).isOne();
+      assertThat(browser.page.isHidden("#node-chart")).isTrue();
       assertThat(browser.scriptErrors).isEmpty();
     }
   }
