@@ -9,8 +9,14 @@ import org.slf4j.LoggerFactory;
 import org.treeplan.protocol.runtime.Scheduler;
 
 /**
- * Logs at debug level where the time of each iteration goes, in one line. docs/architecture.md
- * describes its fields.
+ * Logs where the time of each iteration goes, in one line. Enable it with {@code
+ * -Dorg.slf4j.simpleLogger.log.org.treeplan.protocol.coordinator.Timeline=debug}. Each step has the
+ * leader's own milliseconds before it, the answers, when half, 90% and the last of them had
+ * arrived, when it closed, and who was last:
+ *
+ * <pre>
+ * check leader=5 answers=15/15 p50=402 p90=405 last=405 closed=405 (agent 2755, gateway -2, ...)
+ * </pre>
  */
 final class Timeline {
   private static final Logger LOG = LoggerFactory.getLogger(Timeline.class);
