@@ -30,7 +30,7 @@ The ledger must know the floors to form zones. A host compares its own with the 
 
 ## The size of a split at k = 5
 
-The audit's fewest homes in any combination of a date's totals, in zones with k = 5. `RANDOM_DATE` seeds 9000-9199, each with small zones; a restore makes a seed count more than once.
+The audit's fewest homes in any combination of a date's totals, in zones with k = 5. `RANDOM_DATE` seeds 9000-9199, each with small zones; those that are repeated to check determinism count twice.
 
 | homes on each side of a split | 2 homes | 4 | 5 | more |
 | --- | --- | --- | --- | --- |

@@ -59,6 +59,15 @@ public final class InputsCommand {
     }
   }
 
+  /** The option that limits a command to the inputs of some nodes. */
+  static final class NodeFilter {
+    @Option(
+        names = "--node",
+        paramLabel = "ID",
+        description = "Only the inputs of this node. Repeatable.")
+    private @Nullable Set<String> nodeIds;
+  }
+
   @Command(name = "set", description = "Set the given inputs and keep the date's other ones.")
   void setInputs(
       @Mixin DateOptions options,
@@ -105,14 +114,9 @@ public final class InputsCommand {
   }
 
   @Command(name = "show", description = "Print the date's inputs as JSON, in watts per slot.")
-  void showInputs(
-      @Mixin DateOptions options,
-      @Option(
-              names = "--node",
-              paramLabel = "ID",
-              description = "Print only the inputs of this node. Repeatable.")
-          @Nullable Set<String> nodeIds)
+  void showInputs(@Mixin DateOptions options, @Mixin NodeFilter filter)
       throws IOException, InterruptedException {
+    Set<String> nodeIds = filter.nodeIds;
     List<NodeInputsBody.Node> nodes =
         options.requestNodes(null).stream()
             .filter(node -> nodeIds == null || nodeIds.contains(node.nodeId()))
@@ -128,14 +132,9 @@ public final class InputsCommand {
   }
 
   @Command(name = "clear", description = "Return the date to the schedule's settings.")
-  void clearInputs(
-      @Mixin DateOptions options,
-      @Option(
-              names = "--node",
-              paramLabel = "ID",
-              description = "Clear only the inputs of this node. Repeatable.")
-          @Nullable Set<String> nodeIds)
+  void clearInputs(@Mixin DateOptions options, @Mixin NodeFilter filter)
       throws IOException, InterruptedException {
+    Set<String> nodeIds = filter.nodeIds;
     if (nodeIds == null) {
       options.sendRequest("DELETE", null);
     }

@@ -63,7 +63,8 @@ class ExportCommandTest {
     serveJson(
         "/v1/runs/2027-01-12-1/rounds/latest",
         """
-        {"total_watts": %1$s, "nodes": [{"total_watts": %1$s}, {"total_watts": %1$s}]}
+        {"total_watts": %1$s, "nodes": [{"node_id": "feeder_0", "total_watts": %1$s},
+         {"node_id": "feeder_1", "total_watts": %1$s}]}
         """
             .formatted(Arrays.toString(new long[96])));
   }

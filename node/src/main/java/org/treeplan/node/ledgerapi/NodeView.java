@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.stream.Collectors;
@@ -40,6 +41,7 @@ public record NodeView(
     boolean exceeded,
     List<Violation> violations) {
   public NodeView {
+    violations = Objects.requireNonNullElse(violations, List.of());
     // An earlier release reports only the violations.
     exceeded |= !violations.isEmpty();
   }
