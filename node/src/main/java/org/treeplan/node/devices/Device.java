@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.treeplan.protocol.runtime.RefusedException;
 
 /**
@@ -29,13 +30,18 @@ import org.treeplan.protocol.runtime.RefusedException;
  * @param number is in the name of its setpoint, and is never reused
  * @param describedAt when the description last changed; of a heat pump its mean power, from which
  *     its pauses and their energy count
+ * @param credit see {@link Credit}
  */
 public record Device(
     String name,
     int number,
     DeviceDescription description,
     Instant describedAt,
-    List<Session> eventSessions) {
+    List<Session> eventSessions,
+    @Nullable Credit credit) {
+  /** Energy that a regular session had got before an edit postponed its start to {@code start}. */
+  public record Credit(Instant start, long wattMinutes) {}
+
   private static final Duration MAX_SESSION_LENGTH = Duration.ofDays(7);
 
   /** No plan in force has a regular session that an older event has replaced. */
@@ -59,7 +65,14 @@ public record Device(
     return Stream.concat(
             eventSessions.stream(),
             listRegularSessions(date, zone).stream()
-                .filter(regular -> eventSessions.stream().noneMatch(regular::overlaps)))
+                .filter(regular -> eventSessions.stream().noneMatch(regular::overlaps))
+                .map(
+                    regular ->
+                        new Session(
+                            regular.start(),
+                            regular.end(),
+                            Math.max(0, regular.wattMinutes() - getCredit(regular)),
+                            null)))
         .sorted(Comparator.comparing(Session::start))
         .toList();
   }
@@ -142,7 +155,7 @@ public record Device(
 
   /** Returns the device with {@code other}, which also applies to the latest event's session. */
   Device withDescription(DeviceDescription other, Instant now, ZoneId zone) {
-    var changed = new Device(name, number, other, now, List.of());
+    var changed = new Device(name, number, other, now, List.of(), null);
     var adapted = new ArrayList<Session>();
     for (Session session : eventSessions) {
       // An immediate charge that now takes longer postpones the rest of its session.
@@ -156,7 +169,32 @@ public record Device(
         description instanceof HeatPump pump
             && other instanceof HeatPump edited
             && pump.powerWatts().equals(edited.powerWatts());
-    return new Device(name, number, other, keepsBalance ? describedAt : now, List.copyOf(adapted));
+    return new Device(
+        name, number, other, keepsBalance ? describedAt : now, List.copyOf(adapted), credit);
+  }
+
+  /** Returns this edited device, whose open window keeps what that of {@code earlier} has got. */
+  public Device withCreditOf(Device earlier, Instant now, ZoneId zone, List<Dispatch> dispatches) {
+    Optional<Credit> moved =
+        earlier
+            .findRegularSession(now, zone)
+            .flatMap(
+                before ->
+                    findRegularSession(now, zone)
+                        .filter(before::overlaps)
+                        .map(
+                            after ->
+                                new Credit(
+                                    after.start(),
+                                    earlier.getCredit(before)
+                                        + Dispatch.sumWattMinutes(dispatches, before.start(), now)
+                                        - Dispatch.sumWattMinutes(dispatches, after.start(), now))))
+            .filter(found -> found.wattMinutes() > 0);
+    return new Device(name, number, description, describedAt, eventSessions, moved.orElse(null));
+  }
+
+  private long getCredit(Session regular) {
+    return credit != null && credit.start().equals(regular.start()) ? credit.wattMinutes() : 0;
   }
 
   /** Returns the device with the events of {@code other}, which may have an older description. */
@@ -168,7 +206,8 @@ public record Device(
         describedAt,
         description.equals(other.description)
             ? other.eventSessions
-            : other.withDescription(description, now, zone).eventSessions);
+            : other.withDescription(description, now, zone).eventSessions,
+        credit);
   }
 
   /** An immediate run gets the time that it needs, and a plug-in what it has not stated. */
@@ -278,7 +317,12 @@ public record Device(
             .filter(session -> session.end().isAfter(now.minus(EVENT_RETENTION)))
             .map(session -> session.end().isAfter(now) ? session.withEnd(now) : session);
     return new Device(
-        name, number, description, describedAt, Stream.concat(earlier, added.stream()).toList());
+        name,
+        number,
+        description,
+        describedAt,
+        Stream.concat(earlier, added.stream()).toList(),
+        credit);
   }
 
   private Optional<Session> findRegularSession(Instant now, ZoneId zone) {

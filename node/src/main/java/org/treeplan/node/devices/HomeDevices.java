@@ -52,7 +52,7 @@ public record HomeDevices(
     Device device =
         known
             .map(earlier -> earlier.withDescription(description, now, zone))
-            .orElseGet(() -> new Device(name, nextNumber, description, now, List.of()));
+            .orElseGet(() -> new Device(name, nextNumber, description, now, List.of(), null));
     boolean takesNumber = known.isEmpty() && device.findSetpointName().isPresent();
     return new HomeDevices(nextNumber + (takesNumber ? 1 : 0), devices, forecasts)
         .withDevice(device);

@@ -84,8 +84,18 @@ public final class DeviceControl {
     changeDevices(
         agent,
         home -> {
+          Instant now = planner.getRevisionStart();
+          HomeDevices described = home.withDescription(name, description, now, getZone());
+          Device device = requireDevice(described, name);
           HomeDevices changed =
-              home.withDescription(name, description, planner.getRevisionStart(), getZone());
+              home.findDevice(name)
+                  .filter(earlier -> earlier.number() == device.number() && !earlier.equals(device))
+                  .map(
+                      earlier ->
+                          device.withCreditOf(
+                              earlier, now, getZone(), listDispatches(earlier, listSlots(agent))))
+                  .map(described::withDevice)
+                  .orElse(described);
           Reason.UNAVAILABLE.require(
               changed.nextNumber() == home.nextNumber() || schedule.host().hasReadBackups(),
               "this host has not reached the ledger since it started, so it may not know all of the home's devices; add %s once it is connected",

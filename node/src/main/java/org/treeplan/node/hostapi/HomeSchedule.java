@@ -182,7 +182,10 @@ record HomeSchedule(
     boolean isNewRound = round.filter(known -> !isRecordedRound(stored, known)).isPresent();
     boolean replansDay =
         isNewRound && round.get().replansElapsedSlots() && round.get().run() >= stored.run();
-    boolean startsAnew = replansDay || (hasEnded(day) && !stored.follows(version));
+    boolean startsAnew =
+        replansDay
+            || (hasEnded(day)
+                && stored.submittedMillis() != version.getTerms().source().submittedMillis());
     ServedPlan served = startsAnew ? ServedPlan.createEmpty(agent.number()) : stored;
     int nowSecond = getNowSecond(day, stored);
     int followedIndex = served.follows(version) ? served.planIndex() : -1;

@@ -416,6 +416,25 @@ class DevicesTest extends HomeRoutesFixture {
     assertThat(sendRequest("GET", "devices/pump", "").get("power_watts").asInt()).isEqualTo(1000);
   }
 
+  @ParameterizedTest
+  @ValueSource(doubles = {19, 22})
+  void aLaterWindowKeepsWhatHasBeenDelivered(double hour) throws IOException {
+    setHour(9);
+    putDevice("car", CAR);
+    putDevice("boiler", BOILER.replace("22:00", "23:00"));
+    setHour(hour);
+
+    putDevice("car", CAR.replace("18:00", "20:00"));
+    putDevice("car", CAR.replace("18:00", "18:30"));
+    JsonNode boiler =
+        putDevice("boiler", BOILER.replace("10:00", "13:00").replace("22:00", "23:00"));
+
+    assertThat(sumKwh(18, 31)).isBetween(22.2, 22.33);
+    assertThat(sumKwh(42, 55)).isBetween(22.2, 22.33);
+    assertThat(listDispatches(1, 0, 24)).containsExactly(createDispatch(10, 12, 2000));
+    assertThat(boiler.at("/session/shortfall_kwh").asDouble()).isZero();
+  }
+
   @Test
   void anEditDuringAPauseKeepsItsRecovery() throws IOException {
     String pump =

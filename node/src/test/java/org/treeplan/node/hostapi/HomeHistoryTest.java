@@ -95,6 +95,11 @@ class HomeHistoryTest extends HomeRoutesFixture {
   }
 
   @Test
+  void anOldDiskKeepsTheRestoredRecordOfADayThatHasEnded() throws IOException {
+    eachLoadRunsOnceAndNoElapsedSlotChanges(23_371);
+  }
+
+  @Test
   void aNumberFromAFastClockDoesNotMakePlansIncludeALaterNight() throws IOException {
     eachLoadRunsOnceAndNoElapsedSlotChanges(22_218);
   }
@@ -150,6 +155,8 @@ class HomeHistoryTest extends HomeRoutesFixture {
       int status = server.sendRequest("PUT", route, "a-token", read.body()).statusCode();
       recordEvent("the plans of day %s are read and submitted: %s".formatted(day, status));
       assertThat(status).as("%s", history).isIn(200, 409);
+      // Plans apply from the current slot, so an older default plan may start a load at its start.
+      checkInvariants(Math.floorDiv(minute, 15) * 15);
     }
   }
 
@@ -328,13 +335,18 @@ class HomeHistoryTest extends HomeRoutesFixture {
   }
 
   private void checkInvariants() {
+    checkInvariants(minute);
+  }
+
+  /** No setpoint may have changed before {@code fixedMinute}. */
+  private void checkInvariants(int fixedMinute) {
     Schedule next = readSchedule();
     if (!Arrays.deepEquals(next.setpoints, schedule.setpoints)) {
       recordEvent(
           "the setpoints change at "
               + Arrays.stream(next.setpoints).map(HomeHistoryTest::listChangeMinutes).toList());
     }
-    int elapsedCount = Math.max(0, minute);
+    int elapsedCount = Math.max(0, fixedMinute);
     for (int index = 0; index < LOADS.size(); index++) {
       assertThat(
               Arrays.mismatch(
