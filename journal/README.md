@@ -23,6 +23,7 @@ This index has the key decisions. Most other entries record single fixes.
 | **One counted plan per home, under one disclosure rule** | [1280](1280-one-counted-plan.md), [1360](1360-splices.md), [1400](1400-updates.md), [1420](1420-ledger-without-anchors.md) |
 | Deposits of a recorded round; the reserve at the gate | [1600](1600-deposits.md), [1602](1602-reserve.md) |
 | **Small zones,** floors per home, and thousands of zones | [1820](1820-small-zones.md), [1821](1821-thousands-of-zones.md) |
+| **Dry runs withhold their rounds**; rolling amendments | [1840](1840-withheld-rounds.md), [1841](1841-rolling-amendments.md) |
 | What a waiting home follows | [1361](1361-following-while-waiting.md) |
 | Open only sums of 32 changes; who holds the masks | [0002](0002-privacy.md), [0100](0100-who-holds-the-masks.md) |
 | The leader coordinates, and homes only answer | [0150](0150-coordinator-and-roles.md), [0171](0171-messages-without-authority.md) |

@@ -12,7 +12,9 @@ import picocli.CommandLine.Option;
 
 /** The picocli mixin for an {@link OpenRunBody.Reduction}. */
 final class ReductionOptions {
-  private static final Pattern POWER = Pattern.compile("(\\d+(?:\\.\\d+)?)\\s*(\\p{L}+)");
+  /** Excludes 1.500, whose point may separate thousands. */
+  private static final Pattern POWER =
+      Pattern.compile("(?![1-9]\\d{0,2}\\.\\d{3}(?!\\d))(\\d+(?:\\.\\d+)?)\\s*(\\p{L}+)");
 
   @Option(
       names = "--reduce",
@@ -62,6 +64,8 @@ final class ReductionOptions {
         .orElseThrow(
             () ->
                 new IllegalArgumentException(
-                    "--reduce is '" + text + "', expected a positive power like 500kW or 1.5MW"));
+                    "--reduce is '"
+                        + text
+                        + "', expected a positive power like 1500kW or 1.5MW, without a thousands separator"));
   }
 }

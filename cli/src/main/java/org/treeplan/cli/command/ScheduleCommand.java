@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.time.LocalDate;
 import java.time.LocalTime;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.cli.client.ApiClient;
 import org.treeplan.cli.client.ClientOptions;
@@ -22,7 +23,10 @@ import picocli.CommandLine.Spec;
 public final class ScheduleCommand {
   @Spec private CommandSpec spec = CommandSpec.create();
 
-  @Command(name = "set", description = "Replace the schedule. Times are in the ledger's time zone.")
+  @Command(
+      name = "set",
+      description =
+          "Replace the schedule, or with only --amend-every change that. Times are in the ledger's time zone.")
   void setSchedule(
       @Option(
               names = "--open-at",
@@ -62,13 +66,13 @@ public final class ScheduleCommand {
     DailySchedule.View calendar = sendRequest(client.createClient(), "GET", null);
     DeliveryDay tomorrow = calendar.createDay(LocalDate.now(calendar.timeZone()).plusDays(1));
     settings.applyTo(options, null, curve -> curve.alignToWallClock(tomorrow));
+    DailySchedule stored = calendar.schedule();
+    DailySchedule schedule =
+        stored != null && amendEvery != null && setsOnlyInterval()
+            ? stored.withAmendEvery(amendEvery)
+            : new DailySchedule(openAt, startAt, gateClosure, cutoff, options, amendEvery);
     DailySchedule.Occurrence next =
-        Objects.requireNonNull(
-            printResponse(
-                    client,
-                    "PUT",
-                    new DailySchedule(openAt, startAt, gateClosure, cutoff, options, amendEvery))
-                .nextRun());
+        Objects.requireNonNull(printResponse(client, "PUT", schedule).nextRun());
     new RunClient(client.createClient())
         .listRuns(next.date()).stream()
             .filter(run -> run.startedAt() != null)
@@ -78,6 +82,12 @@ public final class ScheduleCommand {
                     new StatusPrinter(spec.commandLine().getOut())
                         .printRow(
                             "Note", "run " + run.id() + " has started and keeps its settings"));
+  }
+
+  private boolean setsOnlyInterval() {
+    return spec.commandLine().getParseResult().subcommand().matchedOptions().stream()
+        .allMatch(
+            option -> Set.of("--amend-every", "--credentials").contains(option.longestName()));
   }
 
   @Command(name = "show", description = "Print the schedule and its next run.")

@@ -86,6 +86,10 @@ public record DailySchedule(
     this(openAt, startAt, null, cutoff, options, null);
   }
 
+  public DailySchedule withAmendEvery(Duration interval) {
+    return new DailySchedule(openAt, startAt, gateClosure, cutoff, options, interval);
+  }
+
   /** Returns a copy of the options. */
   OpenRunBody createBody() {
     return options == null

@@ -22,7 +22,7 @@ public final class OpenRunBody extends RunOptions {
   /**
    * A cap of {@code watts} below the date's result, in each slot that the period touches.
    *
-   * @param to on the next day, unless it is after {@code from}
+   * @param to 00:00 for the end of the day
    * @param nodeId null for the total of all homes
    */
   public record Reduction(long watts, LocalTime from, LocalTime to, @Nullable String nodeId) {

@@ -3,7 +3,9 @@ package org.treeplan.node.ledgerapi;
 import static org.treeplan.protocol.runtime.RefusedException.Reason.CONFLICT;
 import static org.treeplan.protocol.runtime.RefusedException.Reason.INVALID;
 
+import java.time.Instant;
 import java.time.LocalDate;
+import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.ZonedDateTime;
 import java.util.ArrayList;
@@ -40,16 +42,22 @@ record Reductions(RunStatus result, RunRequest request) {
     int endSlot = (int) Math.ceil(computeSlot(ZonedDateTime.of(endDate, asked.to(), zone)));
     int firstFreeSlot =
         Math.max(request.getFrozenSlotCount(), result.request().getFrozenSlotCount());
-    int endFreeSlot = result.request().getFreeze().endSlot();
+    // The next date's runs would not keep a cap after midnight.
+    int endFreeSlot = request.getDaySlotCount();
     INVALID.require(
         firstSlot >= firstFreeSlot && endSlot <= endFreeSlot && firstSlot < endSlot,
-        "reduce is from %s to %s, but a run of %s with this cutoff can change only the slots%s",
+        "reduce is from %s to %s, but a run with this cutoff can change only the time from %s to %s; after midnight, reduce the next date",
         asked.from(),
         asked.to(),
-        date,
-        SlotRanges.describePeriod(request, firstFreeSlot, endFreeSlot));
+        formatSlotStart(firstFreeSlot, zone),
+        formatSlotStart(endFreeSlot, zone));
     return new RunTerms.Reduction(
         Optional.ofNullable(asked.nodeId()), firstSlot, endSlot, asked.watts());
+  }
+
+  private String formatSlotStart(int slot, ZoneId zone) {
+    return LocalDateTime.ofInstant(Instant.ofEpochMilli(request.getSlotStartMillis(slot)), zone)
+        .toString();
   }
 
   private double computeSlot(ZonedDateTime time) {

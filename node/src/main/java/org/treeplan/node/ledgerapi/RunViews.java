@@ -111,7 +111,9 @@ final class RunViews {
     List<Limits.Violation> violations =
         latest.map(round -> limits.findViolations(round.total())).orElse(List.of());
     RunAttendance attendance = state.getAttendance(run.id());
-    Optional<String> replacement = state.findReplacement(run.id());
+    // A cancelled run has never been in force.
+    Optional<String> replacement =
+        state.findReplacement(run.id()).filter(unused -> !state.isCancelled(run.id()));
     int[] zoneWaitingCounts =
         latest.isPresent()
             ? attendance.countWaitingAgents(run.runGrid())

@@ -853,7 +853,7 @@ components:
       properties:
         watts: {type: integer, format: int64, minimum: 1}
         from: {type: string, examples: ["19:00"]}
-        to: {type: string, examples: ["21:00"], description: "On the next day, unless it is after `from`."}
+        to: {type: string, examples: ["21:00"], description: "`00:00` for the end of the day. A period past midnight needs a request for each date."}
         node_id: {type: [string, "null"], description: "An enforced grid node; by default all homes."}
     Assessment:
       type: object

@@ -20,6 +20,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.node.http.Json;
+import org.treeplan.protocol.attendance.AgentCondition;
+import org.treeplan.protocol.attendance.AttendanceUpdate;
 import org.treeplan.protocol.crypto.Keys;
 import org.treeplan.protocol.ledger.LedgerFormat;
 import org.treeplan.protocol.message.Command;
@@ -82,8 +84,8 @@ class AmendmentRoutesTest {
       delimiter = '|',
       quoteCharacter = '"',
       value = {
-        "'reduce': {'watts': 1, 'from': '17:00', 'to': '18:00'} | 400 | only the slots (17:15-00:00)",
-        "'reduce': {'watts': 1, 'from': '23:00', 'to': '01:00'} | 400 | only the slots (17:15-00:00)",
+        "'reduce': {'watts': 1, 'from': '17:00', 'to': '18:00'} | 400 | T17:15 to 2027-01-13T00:00",
+        "'reduce': {'watts': 1, 'from': '23:00', 'to': '01:00'} | 400 | T17:15 to 2027-01-13T00:00",
         "'reduce': {'watts': 0, " + EVENING + "} | 400 | a positive power",
         "'reduce': {'watts': 1, 'node_id': 'x', " + EVENING + "} | 409 | does not enforce node x",
         "'fresh': true, 'reduce': {'watts': 1, " + EVENING + "} | 409 | needs a result",
@@ -91,6 +93,21 @@ class AmendmentRoutesTest {
       })
   void refusesAnAmendmentWith(String fields, int status, String cause) {
     assertProblem(openRun("17:02", fields), status, cause);
+  }
+
+  @Test
+  void refusesAReductionPastMidnightAlsoWithALookahead() {
+    String body = "{'date': '2027-01-13', 'cutoff': '2027-01-12T%s+01:00'%s}";
+    readSuccess(replica.sendRequest("POST", "/v1/runs", body.formatted("17:10", "")));
+    replica.includeLookahead();
+    replica.joinFirstAgent();
+    setClock("17:10");
+    String reduction = ", 'reduce': {'watts': 1, 'from': '23:00', 'to': '02:00'}";
+
+    assertProblem(
+        replica.sendRequest("POST", "/v1/runs", body.formatted("17:20", reduction)),
+        400,
+        "reduce the next date");
   }
 
   @ParameterizedTest
@@ -108,6 +125,7 @@ class AmendmentRoutesTest {
     JsonNode next = amendUntil("18:32", "'lead_minutes': 0");
     assertThat(next.get("amends").asText()).isEqualTo(FIRST);
     assertThat(next.get("upper_limit_watts")).isEmpty();
+    assertThat(replica.getJson("/v1/runs/" + DATE + "-2").get("replaced_by").isNull()).isTrue();
     assertThat(replica.getJson("/v1/current-runs").findValuesAsText("id")).hasSize(1);
   }
 
@@ -136,6 +154,20 @@ class AmendmentRoutesTest {
     assertThat(run.get("opened_by").asText()).isEqualTo("(schedule)");
     assertThat(run.get("frozen_slot_count").asInt()).isEqualTo(70);
     assertThat(run.get("stop_reason").asText()).isEqualTo("limits_met");
+  }
+
+  @Test
+  void doesNotAmendAgainForHomesThatRefuse() {
+    setSchedule();
+    readSuccess(openRun("17:02", "'rolling': true"));
+    replica.recordAttendance(
+        new AttendanceUpdate.Change(AgentCondition.REFUSING, "", IntStream.range(0, 40).toArray()));
+    setClock("17:02");
+    replica.reportRevisions(DATE + "-2", 40);
+
+    setClock("17:08");
+
+    assertThat(replica.listRunIds("?date=" + DATE)).hasSize(2);
   }
 
   @Test

@@ -356,7 +356,7 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
     return runs.getByKey(run).getProfileHead(getSeenHistory(run), joined);
   }
 
-  /** Returns {@link RunRecord#countRevisedAgents} of run {@code id}. */
+  /** Returns {@link RevisedAgents#countByZone} of run {@code id}. */
   public synchronized int[] countRevisedAgents(String id) {
     return runs.getById(id).countRevisedAgents();
   }

@@ -15,6 +15,7 @@ import org.treeplan.core.plan.Freeze;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.run.Assessment;
 import org.treeplan.protocol.run.RunSpec;
+import org.treeplan.protocol.run.RunState;
 import org.treeplan.protocol.runtime.RefusedException.Reason;
 import org.treeplan.protocol.token.LinearChecksum;
 import org.treeplan.protocol.token.TokenTable;
@@ -63,6 +64,31 @@ final class RoundValidator {
         !spec.request().terms().isDryRun() && spec.listShortfalls(totals).isEmpty(),
         "the round does not satisfy the run's condition %s",
         spec.request().terms().condition());
+  }
+
+  /**
+   * Requires that {@code round} may follow {@code baseTotals}. Returns false if it takes their
+   * place as round 0: the operator has asked an amendment for new plans, even if they raise the
+   * cost.
+   */
+  static boolean requireSuccession(
+      RunSpec spec,
+      RunState state,
+      Command.CommitRound round,
+      List<long[]> baseTotals,
+      TokenChange change) {
+    List<long[]> totals = round.content().listZoneTotals();
+    requirePermittedChange(spec, totals, baseTotals, change);
+    if (!spec.request().getKind().hasSearch()) {
+      return true;
+    }
+    boolean mayRaiseCost =
+        state == RunState.INHERITING && round.updatedAgents().intersects(change.agents());
+    if (mayRaiseCost && isWorse(spec, totals, baseTotals)) {
+      return false;
+    }
+    requireNoWorse(spec, totals, baseTotals);
+    return true;
   }
 
   /** Requires that {@code totals} keep the frozen slots, and all words if no token has changed. */

@@ -110,8 +110,7 @@ final class RunRecord {
   private Optional<Conversion> conversion = Optional.empty();
   private Optional<Assessment> assessment = Optional.empty();
 
-  /** The roster indexes whose latest backups say that they wait. */
-  private BitSet revisedAgents = new BitSet();
+  private RevisedAgents revisedAgents = new RevisedAgents(new BitSet());
 
   /** Of earlier runs of the date that are deleted. Hosts must not take those as lost. */
   private long[] deletedKeys = {};
@@ -160,7 +159,7 @@ final class RunRecord {
     isCancelled = snapshot.isCancelled();
     conversion = snapshot.conversion();
     assessment = snapshot.assessment();
-    revisedAgents = snapshot.revisedAgents();
+    revisedAgents = new RevisedAgents(snapshot.revisedAgents());
     deletedKeys = snapshot.deletedKeys();
   }
 
@@ -186,7 +185,7 @@ final class RunRecord {
         isCancelled,
         conversion,
         assessment,
-        (BitSet) revisedAgents.clone(),
+        (BitSet) revisedAgents.indexes().clone(),
         deletedKeys);
   }
 
@@ -434,7 +433,6 @@ final class RunRecord {
     RoundValidator.requireShape(spec, content);
     TokenChange change = applyRecordedTokens(command.id());
     List<long[]> totals = content.listZoneTotals();
-    List<long[]> baseTotals = getLatestTotals();
     long nextLimitWatts = limitWatts + content.addedLimitWatts();
     RoundValidator.requireConsistent(
         spec,
@@ -445,21 +443,14 @@ final class RunRecord {
     if (isWithheld()) {
       RoundValidator.requireCondition(spec, totals);
     }
-    // The first round of a conditional first run is its round 0.
-    boolean hasBase = state != RunState.JOINING;
-    if (hasBase) {
-      RoundValidator.requirePermittedChange(spec, totals, baseTotals, change);
-    }
+    // The first round of a conditional first run follows nothing, and is its round 0.
+    boolean followsBase =
+        state != RunState.JOINING
+            && RoundValidator.requireSuccession(spec, state, command, getLatestTotals(), change);
     command
         .certificate()
         .ifPresent(bound -> RoundValidator.requireBoundWithinPeak(spec, totals, bound));
-    // The operator has asked for the new plans. If they raise the cost, this round becomes round 0.
-    boolean mayRaiseCost =
-        state == RunState.INHERITING && command.updatedAgents().intersects(change.agents());
-    if (!getKind().hasSearch()) {
-      startWithoutRoot(nowMillis);
-    } else if (hasBase && !(mayRaiseCost && RoundValidator.isWorse(spec, totals, baseTotals))) {
-      RoundValidator.requireNoWorse(spec, totals, baseTotals);
+    if (followsBase) {
       startWithoutRoot(nowMillis);
     }
     limitWatts = nextLimitWatts;
@@ -582,25 +573,11 @@ final class RunRecord {
 
   void storeBackups(List<Command.Backup> added) {
     backups.addBackups(added);
-    for (Command.Backup backup : added) {
-      int index =
-          backup.isWaiting() || !revisedAgents.isEmpty()
-              ? getRosterIndex().findIndex(backup.agent())
-              : -1;
-      if (index >= 0) {
-        revisedAgents.set(index, backup.isWaiting());
-      }
-    }
+    revisedAgents.recordBackups(added, this::getRosterIndex);
   }
 
-  /** Counts, by zone, the agents that have begun to wait since the run recorded their status. */
   int[] countRevisedAgents() {
-    int[] counts = new int[spec.getGrid().getZoneCount()];
-    RunAttendance recorded = getAttendance();
-    revisedAgents.stream()
-        .filter(index -> recorded.getStatus(index) != AgentStatus.WAITING)
-        .forEach(index -> counts[spec.getZone(index)]++);
-    return counts;
+    return revisedAgents.countByZone(spec, getAttendance());
   }
 
   BackupTable getBackupTable() {
@@ -781,7 +758,7 @@ final class RunRecord {
   }
 
   void discardSelections() {
-    revisedAgents = new BitSet();
+    revisedAgents = new RevisedAgents(new BitSet());
     tokens = TokenTable.create(0);
     claim = new Claim(claim.epoch(), -1, 0);
     homeSeedShare = 0;

@@ -30,7 +30,7 @@ class RunStatusTest {
         new RunStatus(
             1,
             "run",
-            null,
+            TestSpecs.createSpec(true).request(),
             RunPhase.FINAL,
             8,
             8,

@@ -28,7 +28,7 @@ import org.treeplan.testkit.fleet.HomeActivity;
  * caps 20:00 to 22:00 with a margin, and a rolling amendment follows each quarter hour's revisions.
  *
  * <p>The quarter hours follow each other at once. A run's cutoff is the played time, which freezes
- * the slots before it, and the run ends at convergence.
+ * the slots before it, and every run is {@code rolling}: it ends once the limits are met.
  */
 final class EveningMeasurement {
   private static final int SLOT_MINUTES = 15;
@@ -159,7 +159,7 @@ final class EveningMeasurement {
     revisions.submitRevisions(slot);
     Map<String, int[]> before = cluster.fetchInstructions(date);
     Instant start = Instant.now();
-    RunView run = executeRun(slot, body -> body.rolling = true);
+    RunView run = executeRun(slot, body -> {});
     addSample("rolling_s", computeSeconds(start));
     Map<String, int[]> after = cluster.fetchInstructions(date);
     if (capWatts.length > 0) {
@@ -185,7 +185,7 @@ final class EveningMeasurement {
     body.date = date;
     body.cutoff = date.atTime(toTime(firstFreeSlot)).atOffset(ZoneOffset.UTC);
     body.leadMinutes = 0;
-    body.finalize = OpenRunBody.Finalization.CONVERGED;
+    body.rolling = true;
     complete.accept(body);
     Instant start = Instant.now();
     RunView run = runs.getRun(runs.openRun(body));

@@ -87,6 +87,9 @@ class AmendmentFiguresIT {
       verifyDiscardedRuns(cluster);
       verifyInfeasibleCap(cluster, writeCap(base, 1));
       assertThat(browser.scriptErrors).isEmpty();
+      cluster.readOutput("schedule set --open-at 23:50 --start-at 23:52 --cutoff 23:58");
+      assertThat(cluster.readOutput("schedule set --amend-every PT15M"))
+          .contains("opens 23:50", "Amends every   PT15M");
     }
   }
 
