@@ -38,3 +38,5 @@ A sample would be cheaper, but finding it silent takes 8 s, and polling the rest
 The coordinator now tells a new root how many homes have changed since the committed round, so it can state the coverage. After a change of the leader that is unknown, and the bound goes.
 
 In the three remaining runs, one step took the last 5-8 s. **Cost:** with over 3% slow homes, the last update comes up to 8 s earlier.
+
+A refinement that awaits slow homes in every move used to defer a significant update until the last one, which was then too short for those homes. The update now interrupts it.

@@ -305,8 +305,11 @@ public final class Root {
 
   private boolean isUpdateRequired(RoleTask.Decide task, boolean isSearchStopped) {
     RoundSelector rounds = search.getRounds();
+    // A search that awaits slow homes in every move would keep the update waiting for minutes.
+    boolean isSlowRepetition = search.getLoop().isSynchronous() && !rounds.hasUpdate();
     boolean discardsSearch =
-        !rounds.hasBest() && !(rounds.isAtLastRound() && search.hasSearchRound());
+        !rounds.hasBest()
+            && !(search.hasSearchRound() && (rounds.isAtLastRound() || isSlowRepetition));
     return clock.hasTimeForUpdate()
         && updates.isRequired(task, search.getIterationCount(), isSearchStopped, discardsSearch);
   }

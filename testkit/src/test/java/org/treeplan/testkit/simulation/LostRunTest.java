@@ -119,6 +119,8 @@ class LostRunTest {
       watts[0][18] = 3000;
       watts[1][26] = 3000;
       for (int[] plan : watts) {
+        // A day without any load would not be novel.
+        plan[15] = 200;
         plan[30] = 100 + home;
       }
       simulation.submitPlans(home, date, new PlanSet(watts, new long[2], 0));

@@ -27,6 +27,7 @@ import org.treeplan.protocol.message.RoundNotice;
 import org.treeplan.protocol.message.Scope;
 import org.treeplan.protocol.privacy.Part;
 import org.treeplan.protocol.run.RunRequest;
+import org.treeplan.protocol.runtime.Peers;
 import org.treeplan.protocol.token.Token;
 import org.treeplan.testkit.simulation.ClusterShape;
 import org.treeplan.testkit.simulation.EventQueue;
@@ -100,7 +101,8 @@ final class WaitingChecker implements Observer {
       if (epoch == updates.epoch) {
         poll.cohorts().forEach(cohort -> recordOpenedUpdates(updates, cohort));
       }
-    } else if (message instanceof Message.Forwarded forwarded
+    } else if (Peers.isHost(from)
+        && message instanceof Message.Forwarded forwarded
         && forwarded.call() instanceof Call.RoleResponse response
         && response.result() instanceof RoleResult.Decision decision
         && (decision.revertedZones().length > 0

@@ -133,11 +133,13 @@ class AuthorityTest {
     assertThat(status.epoch()).as("epoch count").isOne();
     assertThat(burstCount).isEqualTo(BURST_COUNT);
     assertFinalizedWhenDue(status);
-    outcomesByCommand.remove(Command.StoreBackups.class);
+    Set<Class<?>> ownCommands = Set.of(Command.StoreBackups.class, Command.StoreFloor.class);
+    assertThat(outcomesByCommand.get(Command.StoreFloor.class)).contains("FORBIDDEN");
+    outcomesByCommand.keySet().removeAll(ownCommands);
     assertThat(outcomesByCommand.keySet())
         .containsAll(
             samples.createAll(Command.class).stream()
-                .filter(command -> !(command instanceof Command.StoreBackups))
+                .filter(command -> !ownCommands.contains(command.getClass()))
                 .map(Object::getClass)
                 .toList());
     assertThat(outcomesByCommand)

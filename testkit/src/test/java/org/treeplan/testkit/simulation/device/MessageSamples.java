@@ -10,11 +10,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.treeplan.protocol.message.Call;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.Reply;
+import org.treeplan.protocol.message.RoundMask;
 import org.treeplan.testkit.simulation.Observer;
 
 /**
@@ -22,7 +24,10 @@ import org.treeplan.testkit.simulation.Observer;
  * the network, so that ids, epochs and grants are valid and only the sender is wrong.
  */
 final class MessageSamples implements Observer {
-  private final Map<Class<?>, Object> latestByType = new HashMap<>();
+  /** A mask is on the network only after a failure, and an empty seed is invalid. */
+  private final Map<Class<?>, Object> latestByType =
+      new HashMap<>(Map.of(RoundMask.class, RoundMask.create(new SplittableRandom(0))));
+
   private final Map<String, Object> latestByName = new HashMap<>();
   private final Map<Class<?>, Object> unindexedByType = new LinkedHashMap<>();
 
