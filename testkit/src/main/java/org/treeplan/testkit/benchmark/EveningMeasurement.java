@@ -129,13 +129,13 @@ final class EveningMeasurement {
         Math.min(
             (long) (MAX_REDUCTION_SHARE * meanWatts),
             Objects.requireNonNull(forecast.meanReductionWatts()) / 2);
-    for (; watts >= MARGIN_SHARE * meanWatts; watts = watts * 2 / 3) {
+    for (; watts >= MARGIN_SHARE * meanWatts / 2; watts = watts * 2 / 3) {
       if (executeDiscardedRun("feasible_dry_run_s", watts * 3 / 2, body -> body.dryRun = true)
           .meetsLimits()) {
         return watts;
       }
     }
-    throw new IllegalStateException("the homes cannot deliver the margin: " + forecast);
+    throw new IllegalStateException("the homes cannot deliver half of the margin: " + forecast);
   }
 
   private AssessmentView executeDiscardedRun(
