@@ -57,5 +57,5 @@ Readings without noise are not novel, so k random homes per zone stay out, as fo
 - After a first run with `--only-if-met`, round 0 is optimized. Such a date now has no baseline, instead of one that understates the flexibility.
 
 A simulator seed found that readings equal to the standard profile counted as one of a group's k
-changes, as every join does. In a delivery run the member has its profile, so it and the audit now
-compare the readings with it.
+changes, as every join does. Counting them as no change failed the audit too: a changed token with a
+zero sum reveals the load. Such readings are now not counted, which changes only the coverage.

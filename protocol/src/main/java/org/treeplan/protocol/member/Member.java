@@ -181,12 +181,11 @@ public final class Member {
     PlanParts parts = PlanParts.createForUpdate(poll.slots(), poll.poll().hasRounds());
     NamedPlan counted = plans.getCounted();
     NamedPlan next = plans.getUpdateTarget();
-    int[] watts = next.getWatts();
-    // The profile is public, so leaving an unknown one discloses as much as a change from zero.
+    // The profile is public, so leaving it discloses as much as a change from zero.
     int changedParts =
-        (counted == null ? plans.findProfileWatts() : Optional.of(counted.getWatts()))
-            .map(previous -> parts.findChangedParts(previous, watts))
-            .orElseGet(() -> JOIN_PARTS | parts.findChangedParts(new int[watts.length], watts));
+        counted == null
+            ? JOIN_PARTS | parts.findChangedParts(new int[next.getWatts().length], next.getWatts())
+            : parts.findChangedParts(counted.getWatts(), next.getWatts());
     return new Change(
         changedParts,
         changedParts & findNovelParts(poll, parts, next, plans::streamOfferedWatts),

@@ -46,11 +46,6 @@ interface MemberLoads {
     return Stream.empty();
   }
 
-  /** Returns the standard profile of a home whose token names no load, if the member has it. */
-  default Optional<int[]> findProfileWatts() {
-    return Optional.empty();
-  }
-
   /** Requires a status that can move. Returns the counted plan if the member prefers that. */
   NamedPlan chooseMoveTarget(MemberSignal signal, long seed, long[] statistics);
 

@@ -154,11 +154,6 @@ final class MeteredLoads implements MemberLoads {
   }
 
   @Override
-  public Optional<int[]> findProfileWatts() {
-    return Optional.ofNullable(planned).map(NamedPlan::getWatts);
-  }
-
-  @Override
   public NamedPlan chooseMoveTarget(MemberSignal signal, long seed, long[] statistics) {
     return Objects.requireNonNull(counted);
   }
@@ -249,8 +244,16 @@ final class MeteredLoads implements MemberLoads {
     } else if (!metered.getPlan().isMoved() && (counted == null || !counted.getPlan().isMoved())) {
       // The readings are withdrawn, and the token names none.
       return MemberStatus.NO_PLANS;
+    } else if (!token.isJoined() && repeatsPlannedWatts(metered)) {
+      // A load equal to the public profile would hide no other home, and a zero sum would reveal
+      // it.
+      return MemberStatus.NO_PLANS;
     }
     return namesMeteredLoad(token) ? MemberStatus.ACTIVE : MemberStatus.WAITING;
+  }
+
+  private boolean repeatsPlannedWatts(NamedPlan load) {
+    return planned != null && Arrays.equals(load.getWatts(), planned.getWatts());
   }
 
   private boolean namesMeteredLoad(Token token) {

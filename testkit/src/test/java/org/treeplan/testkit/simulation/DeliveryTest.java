@@ -133,13 +133,14 @@ class DeliveryTest {
     assertThat(Aggregate.getLocalCost(run.latestRound().orElseThrow().total())).isEqualTo(40);
   }
 
-  /** The first home's readings are its public profile, so the sum would hide only 7 homes. */
+  /** The first home's readings are its public profile, so they are not counted and 7 homes wait. */
   @Test
   void readingsAtTheStandardProfileHideNobody() {
     submitReadings(0, Arrays.copyOf(result.getCountedPlan(0).getWatts(), SLOT_COUNT));
     submitNoisyReadings(IntStream.range(1, MIN_MOVERS));
 
-    assertThat(collectReadings().waitingCount()).isEqualTo(MIN_MOVERS);
+    assertThat(collectReadings().waitingCount()).isEqualTo(MIN_MOVERS - 1);
+    assertThat(countCurrentHomes()).isZero();
   }
 
   /** Two halves of 8 would have only 15 changes, because the first home's readings are none. */

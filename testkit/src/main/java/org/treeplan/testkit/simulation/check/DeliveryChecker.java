@@ -110,6 +110,11 @@ public final class DeliveryChecker {
         .getHost(agent)
         .getDisk()
         .findReadings(agent, run.getRequest().date())
+        // Readings that equal the standard profile are never counted.
+        .filter(
+            latest ->
+                run.getCountedPlan(agent).isJoined()
+                    || !Arrays.equals(latest.fillGaps(planned), planned))
         .map(latest -> toAggregate(latest.fillGaps(planned), Optional.of(latest)))
         .filter(latest -> !Arrays.equals(latest, toAggregate(run.getCountedPlan(agent))))
         .isPresent();

@@ -13,21 +13,15 @@ import org.treeplan.protocol.run.RunRequest;
 public final class PlanParts {
   private final Freeze freeze;
   private final int daySlotCount;
-  private final boolean comparesProfiles;
 
   public PlanParts(RunRequest request) {
     freeze = request.getFreeze();
     daySlotCount = request.getDaySlotCount();
-    comparesProfiles = request.getKind().countsReadings();
   }
 
   /** Returns the values of {@code part}, which is one number for the energy. */
   public long[] computeValues(Part part, CountedPlan plan) {
-    return computeValues(part, plan, false);
-  }
-
-  private long[] computeValues(Part part, CountedPlan plan, boolean includesProfile) {
-    int[] watts = plan.isJoined() || includesProfile ? plan.getWatts() : new int[0];
+    int[] watts = plan.isJoined() ? plan.getWatts() : new int[0];
     return switch (part) {
       case LOAD ->
           IntStream.range(freeze.firstSlot(), daySlotCount)
@@ -49,11 +43,8 @@ public final class PlanParts {
     return sum;
   }
 
-  /** Readings that equal the standard profile change nothing. */
   public boolean differIn(Part part, CountedPlan first, CountedPlan second) {
     return !first.equals(second)
-        && !Arrays.equals(
-            computeValues(part, first, comparesProfiles),
-            computeValues(part, second, comparesProfiles));
+        && !Arrays.equals(computeValues(part, first), computeValues(part, second));
   }
 }
