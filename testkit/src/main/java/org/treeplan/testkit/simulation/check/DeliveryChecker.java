@@ -78,7 +78,7 @@ public final class DeliveryChecker {
   public void checkCoverage(RunTruth run) {
     int[] counts = new int[run.getGrid().grid().getZoneCount()];
     IntStream.range(0, run.getAgentCount())
-        .filter(agent -> isHealthy(run, agent) && hasUncountedReadings(run, agent))
+        .filter(agent -> isHealthy(run, agent) && hasUncountedEnergy(run, agent))
         .forEach(agent -> counts[run.getGrid().getZone(agent)]++);
     for (int zone = 0; zone < counts.length; zone++) {
       int count = counts[zone];
@@ -104,19 +104,15 @@ public final class DeliveryChecker {
         && simulation.getAgentFaults().getDelayNanos(agent) != AgentFaults.OFFLINE;
   }
 
-  private boolean hasUncountedReadings(RunTruth run, int agent) {
+  /** A split needs changes of the energy, so other readings can wait in any number. */
+  private boolean hasUncountedEnergy(RunTruth run, int agent) {
     int[] planned = getResult(run).getCountedPlan(agent).getWatts();
     return simulation
         .getHost(agent)
         .getDisk()
         .findReadings(agent, run.getRequest().date())
-        // Readings that equal the standard profile are never counted.
-        .filter(
-            latest ->
-                run.getCountedPlan(agent).isJoined()
-                    || !Arrays.equals(latest.fillGaps(planned), planned))
-        .map(latest -> toAggregate(latest.fillGaps(planned), Optional.of(latest)))
-        .filter(latest -> !Arrays.equals(latest, toAggregate(run.getCountedPlan(agent))))
+        .map(latest -> IntStream.of(latest.fillGaps(planned)).sum())
+        .filter(energy -> energy != IntStream.of(run.getCountedPlan(agent).getWatts()).sum())
         .isPresent();
   }
 
