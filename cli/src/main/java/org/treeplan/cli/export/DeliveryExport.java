@@ -67,7 +67,9 @@ public record DeliveryExport(List<DeliveryView> days) {
     if (Objects.requireNonNullElse(day.waitingHomeCount(), 0) > 0) {
       parts.add(
           String.format(
-              Locale.ROOT, "%,d with new readings wait for more homes", day.waitingHomeCount()));
+              Locale.ROOT,
+              "%,d with uncounted readings (too few homes to hide them, or a host lost data)",
+              day.waitingHomeCount()));
     }
     if (day.orderedWattHours() == null) {
       parts.add("no baseline, so no flexibility");

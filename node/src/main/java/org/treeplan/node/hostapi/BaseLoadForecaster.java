@@ -74,16 +74,22 @@ record BaseLoadForecaster(HomeSchedule schedule, MeterStore meters) {
     }
   }
 
+  /**
+   * A device that did not draw its setpoint would appear as an export. So a slot with more export
+   * than the meter has shown on that day takes the day's lowest reading.
+   */
   private static MeterReadings subtractSetpoints(MeterReadings readings, DayPlan plan) {
     int[] watts = readings.watts();
     int[] deviceWatts =
         Arrays.copyOf(
             plan.curve().sumLoads().computeSlotMeans(plan.getSlotSeconds()), watts.length);
-    return new MeterReadings(
-        IntStream.range(0, watts.length)
-            .map(
-                slot ->
-                    readings.hasReading(slot) ? watts[slot] - deviceWatts[slot] : MeterReadings.GAP)
-            .toArray());
+    int[] slots = IntStream.range(0, watts.length).filter(readings::hasReading).toArray();
+    int minReading = IntStream.of(slots).map(slot -> watts[slot]).min().orElse(0);
+    int[] baseWatts = watts.clone();
+    for (int slot : slots) {
+      int difference = watts[slot] - deviceWatts[slot];
+      baseWatts[slot] = difference < Math.min(0, minReading) ? minReading : difference;
+    }
+    return new MeterReadings(baseWatts);
   }
 }

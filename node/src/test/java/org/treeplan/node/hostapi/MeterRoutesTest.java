@@ -166,22 +166,7 @@ class MeterRoutesTest extends HomeRoutesFixture {
 
   @Test
   void theReadingsLessTheSetpointsBecomeTheForecastOfTheNextPlannedDate() throws IOException {
-    setHour(-1);
-    sendRequest(
-        "PUT",
-        "devices/boiler",
-        Json.format(
-            Map.of(
-                "type",
-                "shiftable",
-                "power_watts",
-                2000,
-                "duration",
-                "PT1H",
-                "from",
-                "10:00",
-                "until",
-                "22:00")));
+    describeBoiler();
     for (int day = 0; day < 3; day++) {
       setHour(24 * (day + 1));
       Number[] watts = new Number[24];
@@ -200,6 +185,37 @@ class MeterRoutesTest extends HomeRoutesFixture {
     assertThat(IntStream.of(4, 5, 10, 23).map(hour -> planned.get("values").get(4 * hour).asInt()))
         .containsExactly(104, 105, 2110, 123);
     assertThat(getInstruction(createDay(4))).isEqualTo(planned);
+  }
+
+  @Test
+  void aDeviceThatNeverDrawsItsSetpointCausesNoExportInTheForecast() throws IOException {
+    describeBoiler();
+    for (int day = 0; day < 3; day++) {
+      setHour(24 * (day + 1));
+      putJson(createDay(day), 0, "W", Collections.nCopies(24, 400).toArray(Number[]::new));
+      api.checkTime();
+    }
+
+    assertThat(getInstruction(createDay(4)).get("values").get(4 * 10).asInt()).isEqualTo(2400);
+  }
+
+  private void describeBoiler() throws IOException {
+    setHour(-1);
+    sendRequest(
+        "PUT",
+        "devices/boiler",
+        Json.format(
+            Map.of(
+                "type",
+                "shiftable",
+                "power_watts",
+                2000,
+                "duration",
+                "PT1H",
+                "from",
+                "10:00",
+                "until",
+                "22:00")));
   }
 
   private static DeliveryDay createDay(int dayOffset) {
