@@ -25,7 +25,10 @@ final class RelayIteration {
   /** Limits repeated polls to 2,500 a second. */
   private static final long REPOLL_NANOS_PER_HOST = 400_000;
 
-  /** One polled member. */
+  /** The answers of so few missing members are those of slow homes, and show no overload. */
+private static final double MAX_STRAGGLER_SHARE = 0.05;
+
+/** One polled member. */
   static final class Row {
     private final MemberState member;
     private final SumBuilder sum;
@@ -279,7 +282,7 @@ final class RelayIteration {
     boolean isBusy = window.getSilenceNanos() < 2 * WAIT_TICK_NANOS;
     if (awaited.stream()
         .anyMatch(row -> isBusy || getWaitedNanos(row.member, nowNanos) < rules.waitNanos())) {
-      if (!isBusy) {
+      if (!isBusy || awaited.size() <= MAX_STRAGGLER_SHARE * rows.size()) {
         long dueNanos = computeRepollTimeNanos(awaited, nowNanos);
         sendPolls(
             awaited.stream()

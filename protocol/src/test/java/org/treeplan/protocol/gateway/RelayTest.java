@@ -97,6 +97,20 @@ class RelayTest {
     assertThat(network.listMessages(0, Message.HostPoll.class)).hasSize(expectedPollCount);
   }
 
+  @Test
+  void repeatsAnAwaitedPollWhileAFewSlowHostsKeepAnswering() {
+    int hostCount = 1_000;
+    int slowCount = 40;
+    pollHosts(hostCount, 2, Timeouts.MAX_LATENCY_NANOS);
+    for (int host = hostCount - 1; host > 0; host--) {
+      scheduler.runFor(Duration.ofMillis(host < slowCount ? 50 : 0));
+      var member = new Message.Announcement(host, Keys.computePublicKey(new byte[Keys.KEY_BYTES]), 1, 0, false);
+      relay.receiveAnswer(host, new Message.MemberAnswer(RUN, 2, member, MemberStatus.NO_PLANS, Optional.empty(), false, Change.NONE, 0, false));
+    }
+
+    assertThat(network.listMessages(0, Message.HostPoll.class)).hasSize(2);
+  }
+
   private void pollHosts(int hostCount, long iteration, long waitNanos) {
     int[] agents = IntStream.range(0, hostCount).toArray();
     relay.startPoll(
@@ -107,7 +121,7 @@ class RelayTest {
             List.of(createCohort(agents, TokenTable.create(hostCount))),
             agents,
             new int[hostCount],
-            new Message.RelayRules(SLOT_COUNT, 0, 1, waitNanos)));
+            new Message.RelayRules(SLOT_COUNT, 0, 0.75, waitNanos)));
   }
 
   @Test
