@@ -26,9 +26,9 @@ final class RelayIteration {
   private static final long REPOLL_NANOS_PER_HOST = 400_000;
 
   /** The answers of so few missing members are those of slow homes, and show no overload. */
-private static final double MAX_STRAGGLER_SHARE = 0.05;
+  private static final double MAX_STRAGGLER_SHARE = 0.05;
 
-/** One polled member. */
+  /** One polled member. */
   static final class Row {
     private final MemberState member;
     private final SumBuilder sum;

@@ -104,8 +104,21 @@ class RelayTest {
     pollHosts(hostCount, 2, Timeouts.MAX_LATENCY_NANOS);
     for (int host = hostCount - 1; host > 0; host--) {
       scheduler.runFor(Duration.ofMillis(host < slowCount ? 50 : 0));
-      var member = new Message.Announcement(host, Keys.computePublicKey(new byte[Keys.KEY_BYTES]), 1, 0, false);
-      relay.receiveAnswer(host, new Message.MemberAnswer(RUN, 2, member, MemberStatus.NO_PLANS, Optional.empty(), false, Change.NONE, 0, false));
+      var member =
+          new Message.Announcement(
+              host, Keys.computePublicKey(new byte[Keys.KEY_BYTES]), 1, 0, false);
+      relay.receiveAnswer(
+          host,
+          new Message.MemberAnswer(
+              RUN,
+              2,
+              member,
+              MemberStatus.NO_PLANS,
+              Optional.empty(),
+              false,
+              Change.NONE,
+              0,
+              false));
     }
 
     assertThat(network.listMessages(0, Message.HostPoll.class)).hasSize(2);
