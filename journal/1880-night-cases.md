@@ -26,3 +26,12 @@ One cut remains by design: first plans of D+1 end D's setpoints at the horizon, 
 
 A restart of the test's host also restarted Jetty and repeated a TLS handshake. It now keeps the server. Of the remaining samples, 44% resolved the same token again, because one request derives an instruction dozens of times.
 `InstructionCache` keeps those results until the next collection. Its first key held all versions of the date, which would have read evicted ones from disk.
+
+The sweeps found six more failures in about 1,100 new seeds:
+
+| Seed | Cause |
+| --- | --- |
+| 22218 | After a fast clock, request numbers were ahead of the backup's, so old plans seemed to follow it and to include its night. The time of their check must now agree |
+| 23371, 24015 | An old disk derived a day that had ended anew, and dropped the restored record. Only a new submission does that now |
+| 21047, 22313 | The test: its host never got the run that survived a restore, and its planner missed a run that the host had just learned |
+| 23279 | A documented rule: resubmitted at 10:10, a default plan started its load at 10:00, so the device lacks 10 minutes. Refusing that would also refuse every plan from midnight that says "start now" |

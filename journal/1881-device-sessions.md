@@ -16,6 +16,11 @@ A device that is added before the backup is read could take another's setpoint, 
 
 A late report of the last run and an early one of the next look the same. A threshold in hours or a rule by calendar date would guess, and a wrong guess cancels a run. So `finished` gets 409 there, and the new event `skip` says what is meant.
 
+## A car that may have been driven
+
+A second tester expected one charge after `charge_now` before the window, and after a short unplugging. The host cannot know whether the car was driven in between. A full car takes no more, but an empty one misses its departure, so both stay and are documented.
+An edit that postpones an open window did charge again, and now keeps the delivered energy as a credit.
+
 ## A falling request number
 
 Seed 30018 changed an elapsed setpoint. A fast clock had raised a date's request number. A request on an old disk then lowered it, so an even older copy seemed to be the latest. A restore now numbers the disk's later request after the backup's.
