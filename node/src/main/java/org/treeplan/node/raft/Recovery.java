@@ -169,8 +169,13 @@ final class Recovery {
    * See journal/1303-demotion.md.
    */
   private Optional<Target> findFencedTarget(RecoveryScope scope) {
+    // A leader that answers has just failed to commit a barrier, and under steady writes Ratis
+    // never notices its missing quorum. One that does not answer may be healthy.
+    Set<ReplicaHealth.Role> roles =
+        scope.reports().stream().map(report -> report.health().role()).collect(Collectors.toSet());
     if (mayHaveOpenElection()
-        || scope.reports().stream().anyMatch(report -> report.health().isServing())) {
+        || (roles.contains(ReplicaHealth.Role.FOLLOWER)
+            && !roles.contains(ReplicaHealth.Role.LEADER))) {
       return Optional.empty();
     }
     return findFencingVoters(scope.listVoterReports())

@@ -6,6 +6,9 @@ import static org.treeplan.node.raft.TestCluster.waitUntil;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -99,6 +102,31 @@ class DemotionTest {
     cluster.stopReplica(leader);
     cluster.deleteDisk(leader);
     restartAndCommit(leader);
+  }
+
+  /** Ratis checks a leader's quorum only while no follower acknowledges entries. */
+  @ClusterTest
+  void twoOfFourVotersRecoverAThirdWhileTheirLeaderGetsWrites() throws Exception {
+    startCluster(4, VoterManager.SILENCE_TIMEOUT);
+    int leader = cluster.awaitLeader();
+    int restarted = (leader + 1) % 4;
+    cluster.stopReplica((leader + 2) % 4);
+    RatisLog leaderLog = cluster.getLog(leader);
+    ScheduledExecutorService writer = Executors.newSingleThreadScheduledExecutor();
+    try {
+      var unused =
+          writer.scheduleWithFixedDelay(
+              () -> {
+                var unusedResult = leaderLog.append(CommandSet.createCommand(0, 1000));
+              },
+              0,
+              100,
+              TimeUnit.MILLISECONDS);
+      cluster.stopReplica(restarted);
+      restartAndCommit(restarted);
+    } finally {
+      writer.shutdownNow();
+    }
   }
 
   @ClusterTest
