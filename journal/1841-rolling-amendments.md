@@ -41,3 +41,8 @@ Restoring the cost takes most of a cap's time. In dry runs of 3,000 `mixed` home
 | 60 kW | 960; 290 | 75 kW; 135 kW |
 
 The default restores the cost. The benchmark now uses `--rolling`, as an operator in a hurry would.
+
+## Novelty over a day
+
+`RollingAmendmentTest` was extended once to a whole day: 150 enrolled homes, of which 40 revise before each amendment, so a home revises about ten times as often as above. Each amendment that counted anybody had one seen total.
+The first 50 counted every home. Of the next 24, 8 left their 40 homes waiting, and the following one counted them. The run was stopped there, after 200 s, so the last 21 amendments and the final audit of openable sums did not run.

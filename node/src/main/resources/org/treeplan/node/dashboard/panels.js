@@ -16,7 +16,7 @@ function renderHealth(run) {
   const endedAt = run.finalized_at && formatTime(run.finalized_at, run.time_zone);
   updateChildren("homes-title", [endedAt ? `Homes on ${endedAt}` : "Homes"]);
   updateChildren("home-list-title", [`Homes in this run${endedAt ? `, as it ended on ${endedAt}` : ""}`]);
-  renderRows("homes", [
+  renderRows("homes", run.state === "discarded" ? [["This run has counted none"]] : [
     ["Joined", formatNumber(run.joined_count)],
     ["Joined, but offline", formatNumber(tree.offline_count)],
     ["Waiting", formatNumber(run.offset_count)],
