@@ -31,7 +31,7 @@ final class Annealer {
   }
 
   /** The cohorts that learn the prices. */
-  private static final double SAMPLE_COHORT_COUNT = 44;
+  private static final double SAMPLE_COHORT_COUNT = 36;
 
   /** The iterations of settling per factor e by which the roster exceeds the sample. */
   private static final double SETTLING_RATE = 1.3;
@@ -76,7 +76,7 @@ final class Annealer {
   private static final double MAX_STEP = 0.7;
 
   private static final double MAX_FINAL_STEP = 2;
-  private static final double CORRECTION_STEP = 0.33;
+  private static final double CORRECTION_STEP = 0.42;
 
   /** The covariance from a step of length 1, relative to that of all homes' choices. */
   private static final double COVARIANCE_PER_STEP = 1.3;

@@ -9,6 +9,8 @@ final class AnnealingMonitor {
     /** Further polls would gain nothing that matters. */
     STOP,
 
+    /** One more sweep, at the mean prices, undoes the distortion of the last sample. */
+    RESWEEP,
     /** Another annealing follows, with less noise and comfort. */
     REPEAT,
     /** A descent or a refinement takes over. */
@@ -29,6 +31,9 @@ final class AnnealingMonitor {
 
   /** A converged annealing with a larger gap is repeated once, and then abandoned. */
   private static final double MAX_FINAL_GAP = 0.004;
+
+  /** Below this gap, a further sweep gains nothing for its 2-4 polls. */
+  private static final double MIN_RESWEEP_GAP = 0.0022;
 
   private int idleCount;
 
@@ -75,7 +80,10 @@ final class AnnealingMonitor {
     boolean isAsGoodAsBefore = !isRepetition && gap <= progress.cycleEndGap();
     if ((hasColdBest || isRepetition)
         && (progress.isWithinShare(gap, MAX_FINAL_GAP) || isAsGoodAsBefore)) {
-      return Verdict.STOP;
+      boolean isFirstEnd = progress.cycleEndGap() == 0 && remainingCount >= MIN_ITERATION_COUNT;
+      return isFirstEnd && !progress.isWithinShare(gap, MIN_RESWEEP_GAP)
+          ? Verdict.RESWEEP
+          : Verdict.STOP;
     }
     return !isRepetition && remainingCount >= MIN_ITERATION_COUNT
         ? Verdict.REPEAT

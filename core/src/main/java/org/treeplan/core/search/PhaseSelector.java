@@ -406,7 +406,9 @@ final class PhaseSelector {
       case REPAIR ->
           schedule.share() == 1 || progress.best().meetsLimits()
               ? endCycle()
-              : schedule.advanceShare(attendance, Integer.MAX_VALUE);
+              : schedule.advanceShare(
+                  attendance,
+                  (int) Math.min(timeLimitCount, countRemaining() / MIN_ITERATION_COST));
       case PROOF -> endCycle();
       case PROBE -> endProbe();
       case BOUND -> endBound();
@@ -445,6 +447,10 @@ final class PhaseSelector {
         yield stopFor(stopPolicy.isOptimal(progress) ? StopReason.OPTIMAL : StopReason.STALLED);
       }
 
+      case RESWEEP -> {
+        progress = progress.endCycle();
+        yield RESUMED_ANNEALING;
+      }
       case REPEAT -> {
         progress = progress.endCycle();
         yield ANNEALING;
@@ -478,7 +484,7 @@ final class PhaseSelector {
       return new Schedule(
           Phase.REPAIR, 0, Math.max(MIN_REPAIR_LENGTH, progress.totalIterationCount() / 2));
     }
-    if (problem.isAmendment()) {
+    if (problem.isAmendment() && !stopPolicy.hasCostlyAmendment(progress)) {
       return selectFirst(problem, progress.best());
     }
     return hasRefinementGained && !isGood && StopPolicy.isWithinPollBudget(progress, 1)

@@ -17,6 +17,12 @@ final class PollPlan {
   /** No more of the polled homes are meant to move. */
   private static final double MAX_MOVER_SHARE = 0.5;
 
+  /** A zone is polled whole if its sample would have too few flexible homes for this many pools. */
+  private static final double MIN_POOL_COUNT = 2;
+
+  /** The mover share of a zone refers to at most this multiple of its flexible homes. */
+  private static final double HOMES_PER_FLEXIBLE_HOME = 2.5;
+
   /** Spreads the first turns of the zones evenly. */
   private static final double GOLDEN_RATIO = 0.618034;
 
@@ -39,17 +45,23 @@ final class PollPlan {
   }
 
   /** Plans {@code zone}. Both shares are of all its homes, and means over the iterations. */
-  void planZone(int zone, double polledShare, double moverShare, int poolSize) {
-    polledShares[zone] = polledShare;
-    poolSizes[zone] = poolSize;
+  void planZone(int zone, double polledShare, double moverShare, int poolSize, int flexibleCount) {
     int minMovers = problem.zoneMinMovers()[zone];
-    double minCount = Math.max(poolSize, (1 + MOVER_MARGIN) * minMovers);
+    int cohortCount = problem.zoneCohortCounts()[zone];
+    boolean lacksMovers =
+        Math.max(polledShare, 1.0 / cohortCount) * flexibleCount < MIN_POOL_COUNT * minMovers;
+    polledShares[zone] = polledShare > 0 && cohortCount > 1 && lacksMovers ? 1 : polledShare;
+    poolSizes[zone] = poolSize;
+    if (!isPolled(zone)) {
+      moverTargets[zone] = 0;
+      return;
+    }
+    double flexibleShare =
+        Math.min(1, HOMES_PER_FLEXIBLE_HOME * flexibleCount / problem.zoneSizes()[zone]);
+    double share = Math.min(MAX_MOVER_SHARE, flexibleShare * moverShare / polledShares[zone]);
     moverTargets[zone] =
-        isPolled(zone)
-            ? Math.max(
-                minCount,
-                Math.min(MAX_MOVER_SHARE, moverShare / polledShare) * countPolledHomes(zone))
-            : 0;
+        Math.max(
+            Math.max(poolSize, (1 + MOVER_MARGIN) * minMovers), share * countPolledHomes(zone));
   }
 
   boolean isPolled(int zone) {

@@ -155,6 +155,11 @@ final class PricePolicy implements SignalPolicy {
   }
 
   @Override
+  public void requireFullPoll() {
+    refinement.requireFullPoll();
+  }
+
+  @Override
   public void setSlowShare(double share) {
     annealer.setSlowShare(share);
     refinement.setSlowShare(share);

@@ -40,11 +40,17 @@ final class RefinementPolicy {
   /** A bound needs all cohorts, so every iteration with a multiple of this number polls them. */
   private static final int BOUND_INTERVAL = 7;
 
-  /** A rotation drops the late replies, so the cost has none with more slow homes. */
-  private static final double MAX_ROTATED_SLOW_SHARE = 0.02;
+  /**
+   * With more slow homes, polls in turn would drop their replies, and stale moves would spoil every
+   * large pool.
+   */
+  private static final double MAX_SLOW_SHARE = 0.02;
 
   /** No approval raises a shortfall after this share of a phase. */
   private static final double STRICT_SHARE = 0.82;
+
+  /** A smooth cost has its plain gradient after this share of a refinement. */
+  private static final double EXACT_SHARE = 0.65;
 
   /** About this share of the polled homes should move, for the cost and for a violated limit. */
   private static final double COST_MOVERS_PER_POLL = 0.14;
@@ -55,9 +61,6 @@ final class RefinementPolicy {
   private static final double MIN_COST_POLL_COUNT = 6000;
 
   private static final double MIN_LIMIT_POLL_COUNT = 3000;
-
-  /** A zone is polled whole if its sample would have too few flexible homes for this many pools. */
-  private static final double MIN_POLLED_POOL_COUNT = 2;
 
   /** A zone without a proposal is taken to have had this share of {@code min_movers}. */
   private static final double UNOPENED_MOVER_SHARE = 0.5;
@@ -73,11 +76,6 @@ final class RefinementPolicy {
   private static final double PERIODIC_REHEATING_EXPONENT = 2.9;
   private static final int REHEATING_PERIOD = 4;
 
-  /**
-   * A large node is reheated less, until it has been violated this long per square root of a home.
-   */
-  private static final double REHEATED_LENGTH = 1;
-
   /** The summed local cost is worth this share of the cost saved, at the start and at the end. */
   private static final double FIRST_COMFORT_SHARE = 0.014;
 
@@ -87,6 +85,9 @@ final class RefinementPolicy {
   private static final double FIRST_AVERAGE_RATE = 0.35;
 
   private static final double LAST_AVERAGE_RATE = 0.13;
+
+  /** Coarse proposals keep the prices too wide for a bound, which this power narrows. */
+  private static final double BOUND_EXPONENT = 1.6;
 
   /** Homes see this share of a term's width, because others move into the same slots. */
   private static final double CURVATURE_WIDTH_SHARE = 0.45;
@@ -126,6 +127,7 @@ final class RefinementPolicy {
   private double weightShare = 1;
 
   private double slowShare;
+  private boolean needsFullPoll;
 
   RefinementPolicy(
       SearchProblem problem, SearchParts parts, List<NodeLimit> nodeLimits, double[][] prices) {
@@ -133,6 +135,7 @@ final class RefinementPolicy {
     this.parts = parts;
     zones = parts.zones();
     averagePrices = prices;
+
     slotCount = prices[0].length;
     homeWatts = parts.scaleWatts() / problem.countAgents();
     cost = new SoftCost(problem, slotCount);
@@ -160,11 +163,16 @@ final class RefinementPolicy {
   void setCostPrices(double[] prices) {
     averagePrices = new double[averagePrices.length][slotCount];
     averagePrices[0] = prices;
+
     cost.setMultipliers(prices);
   }
 
   void resetViolatedLimits() {
     limits.forEach(SoftLimit::resetIfViolated);
+  }
+
+  void requireFullPoll() {
+    needsFullPoll = true;
   }
 
   void setSlowShare(double share) {
@@ -197,7 +205,7 @@ final class RefinementPolicy {
       this.schedule = schedule;
       zoneWatts = Vectors.convertAllWatts(zoneTotals);
       boolean isRepair = schedule.phase() == Schedule.Phase.REPAIR;
-      movesFew = problem.isAmendment() && !isRepair;
+      movesFew = problem.isAmendment() && !isRepair && progress.cycleCount() == 0;
       costShare = isRepair ? 1 : schedule.share();
       costGains = RefinementGains.createForCost(costShare, problem.countAgents());
       double reheatedShare = isRepair || movesFew ? computeReheatedShare(progress) : 0;
@@ -206,16 +214,12 @@ final class RefinementPolicy {
         limit.startIteration(
             sumZones(zoneWatts, limit),
             computeCostPriceSum(),
-            reheatedShare
-                * Math.min(
-                    1,
-                    limit.getViolatedIterationCount()
-                        / REHEATED_LENGTH
-                        / Math.sqrt(limit.getHomeCount())),
+            reheatedShare,
             /* newForbidsRise= */ schedule.share() > STRICT_SHARE);
         limitGains[index] = RefinementGains.createForLimit(costShare, limit, movesFew);
       }
       planPolls(progress);
+      cost.setExact(costShare > EXACT_SHARE);
       updatePrices(cost, costGains);
       streamPricedLimits().forEach(index -> updatePrices(limits.get(index), limitGains[index]));
       nextAveragePrices = schedule.isSearching() ? averagePrices(progress) : averagePrices;
@@ -254,7 +258,8 @@ final class RefinementPolicy {
     /** Sets the cohorts to poll and the movers that they should supply. */
     private void planPolls(Progress progress) {
       boolean hasLargePools =
-          progress.best().meetsLimits()
+          slowShare <= MAX_SLOW_SHARE
+              && progress.best().meetsLimits()
               && (!schedule.isSearching()
                   || progress.isWithinShare(progress.computeGap(), MAX_POOLED_GAP));
       double costPolledShare = computeCostPolledShare(progress);
@@ -277,18 +282,14 @@ final class RefinementPolicy {
           }
         }
         int minMovers = problem.zoneMinMovers()[zone];
-        boolean lacksMovers =
-            polledShare > 0
-                && problem.zoneCohortCounts()[zone] > 1
-                && Math.max(polledShare, 1.0 / problem.zoneCohortCounts()[zone])
-                        * zones[zone].maxMoverCount()
-                    < MIN_POLLED_POOL_COUNT * minMovers
-                && zones[zone].maxMoverCount() > 0;
+        // An amendment moves too few homes to learn how many can.
+        boolean knowsFlexibleCount = !problem.isAmendment() && zones[zone].maxMoverCount() > 0;
         polls.planZone(
             zone,
-            lacksMovers ? 1 : Math.min(1, polledShare),
+            Math.min(1, polledShare),
             moverShare,
-            hasLargePools ? zones[zone].computePoolSize(minMovers) : minMovers);
+            hasLargePools ? zones[zone].computePoolSize(minMovers) : minMovers,
+            knowsFlexibleCount ? zones[zone].maxMoverCount() : problem.zoneSizes()[zone]);
       }
     }
 
@@ -296,12 +297,15 @@ final class RefinementPolicy {
       boolean servesOnlyLimits =
           (movesFew || schedule.phase() == Schedule.Phase.REPAIR)
               && limits.stream().anyMatch(SoftLimit::isViolated);
+      if (needsFullPoll) {
+        return 1;
+      }
       if (schedule.isSearching() && servesOnlyLimits) {
         return 0;
       }
       return schedule.share() == 1
               || progress.iterationCount() % BOUND_INTERVAL == 0
-              || slowShare > MAX_ROTATED_SLOW_SHARE
+              || slowShare > MAX_SLOW_SHARE
           ? 1
           : Math.max(
               costGains.moverShare() / COST_MOVERS_PER_POLL,
@@ -351,7 +355,7 @@ final class RefinementPolicy {
 
     /**
      * The prices of a small node keep room for whole loads, which the linear relaxation does not
-     * need. So every other bound ignores the limits.
+     * need. So every other bound ignores the limits, or has narrower prices if none binds.
      */
     private double[][] selectBoundPrices(Progress progress) {
       if (!schedule.isSearching() || progress.iterationCount() % 2 == 1) {
@@ -360,6 +364,15 @@ final class RefinementPolicy {
       double[][] prices = new double[nextAveragePrices.length][];
       Arrays.fill(prices, new double[slotCount]);
       prices[0] = nextAveragePrices[0];
+      if (problem.getCostFunction().isPeak() && limits.stream().noneMatch(SoftLimit::hasPrices)) {
+        double[] narrow =
+            Arrays.stream(prices[0]).map(price -> StrictMath.pow(price, BOUND_EXPONENT)).toArray();
+        prices[0] =
+            problem
+                .getCostFunction()
+                .projectPeakPrices(
+                    Vectors.multiplyVector(narrow, 1 / Vectors.sumMagnitudes(narrow)));
+      }
       return prices;
     }
 
@@ -451,6 +464,10 @@ final class RefinementPolicy {
 
     @Override
     public BitSet approveProposals(List<Proposal> proposals) {
+      if (schedule.phase() == Schedule.Phase.PROOF) {
+        // Each gain between two proofs would become a round.
+        return new BitSet();
+      }
       List<SoftTerm> terms = Stream.concat(Stream.of(cost), limits.stream()).toList();
       approved =
           new SubsetSearch(
@@ -469,11 +486,13 @@ final class RefinementPolicy {
               ? parts.estimateBound(zoneTotals)
               : OptionalDouble.empty();
       polls.advanceTurns();
+      needsFullPoll = false;
       return bound;
     }
 
     private void learnFrom(IterationOutcome outcome) {
       averagePrices = nextAveragePrices;
+
       double[][] rejectedWatts = new double[zones.length][slotCount];
       int[] moverCounts = new int[zones.length];
       double[] squares = new double[zones.length];

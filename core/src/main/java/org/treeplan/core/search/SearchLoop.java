@@ -223,6 +223,14 @@ public final class SearchLoop {
     }
   }
 
+  /** Notes that a move has had no outcome, perhaps because no polled cohort can reply. */
+  public void recordMissingOutcome() {
+    if (!getSkippedCohorts().isEmpty()) {
+      policy.requireFullPoll();
+      step = null;
+    }
+  }
+
   /** Voids the proofs and the bound, because a home that they cover may have other plans. */
   public void recordPlanChange() {
     certifier.discardProofs();

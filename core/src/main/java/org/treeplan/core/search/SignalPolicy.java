@@ -59,6 +59,9 @@ interface SignalPolicy {
   /** Notes that an update has changed the totals. */
   default void recordUpdate() {}
 
+  /** Makes the next step poll all cohorts, if it would have skipped some. */
+  default void requireFullPoll() {}
+
   default void setSlowShare(double share) {}
 
   Step createStep(List<long[]> zoneTotals, Schedule schedule, Progress progress);

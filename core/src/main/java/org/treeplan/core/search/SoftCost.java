@@ -28,6 +28,7 @@ final class SoftCost implements SoftTerm {
   private double widthWatts;
   private double approvalWidthWatts;
   private double damping;
+  private boolean isExact;
 
   /** A smooth cost is priced this share of the way from its multipliers to its gradient. */
   private double gradientShare = 1;
@@ -48,6 +49,11 @@ final class SoftCost implements SoftTerm {
 
     maximum.setMultipliers(averagePrices);
     maximum.normalizeMultipliers(MULTIPLIER_LOG_RANGE);
+  }
+
+  /** Sets whether a smooth cost has its plain gradient, as it must to reach an exact optimum. */
+  void setExact(boolean newValue) {
+    isExact = newValue;
   }
 
   /** Returns the price per squared watt of a change; 0 for a peak, which has a width instead. */
@@ -80,7 +86,7 @@ final class SoftCost implements SoftTerm {
       SmoothTerm term = SmoothTerm.create(function, watts, scales.noiseWatts());
       approvalWidthWatts = scales.noiseWatts();
       gradientShare =
-          term.curvature() == 0 || hasWeights
+          term.curvature() == 0 || hasWeights || isExact
               ? 1
               : Math.min(1, SMOOTH_SHARE / Math.sqrt(gains.width()));
       prices = Vectors.interpolate(multipliers, term.gradient(), gradientShare);

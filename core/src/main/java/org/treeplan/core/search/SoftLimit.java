@@ -147,7 +147,11 @@ final class SoftLimit implements SoftTerm {
     shortfallWatts = limit.computeShortfall(watts);
     costPriceSum = newCostPriceSum;
     forbidsRise = newForbidsRise;
-    reheatedShare = isViolated() ? newReheatedShare : 0;
+    // A large node would move many homes, so it is reheated fully only after a long violation.
+    reheatedShare =
+        isViolated()
+            ? newReheatedShare * Math.min(1, violatedIterationCount / Math.sqrt(homeCount))
+            : 0;
     violatedIterationCount = isViolated() ? violatedIterationCount + 1 : 0;
     if (!isViolated()) {
       removableWatts = 0;

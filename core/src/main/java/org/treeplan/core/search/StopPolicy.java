@@ -18,7 +18,15 @@ record StopPolicy(SearchProblem problem) {
   static final double OPTIMAL_GAP = 0.0015;
 
   /** Below this gap, another refinement would gain too little for its polls. */
-  private static final double FINAL_GAP = 0.01;
+  private static final double FINAL_GAP = 0.005;
+
+  private static final double LARGE_FINAL_GAP = 0.01;
+
+  /** An amendment with this share of its peak above its start and its bound is refined again. */
+  private static final double MAX_AMENDMENT_EXCESS = 0.02;
+
+  /** That applies below this many times {@code min_movers} homes, where most have moved anyway. */
+  private static final int MIN_AMENDMENT_POOL_COUNT = 10;
 
   /** Nobody notices a smaller change of the gap, nor this excess of the peak over its bound. */
   private static final double NEGLIGIBLE_SHARE = 0.001;
@@ -46,7 +54,10 @@ record StopPolicy(SearchProblem problem) {
       return Optional.of(StopReason.OPTIMAL);
     }
     if (isAmendmentDone(progress)
-        || (isCycleEnd && (problem.isAmendment() || isStalled(progress)))) {
+        || (isCycleEnd
+            && (problem.isAmendment()
+                ? progress.cycleCount() > 0 || !hasCostlyAmendment(progress)
+                : isStalled(progress)))) {
       return Optional.of(StopReason.STALLED);
     }
     boolean isOverBudget =
@@ -80,6 +91,15 @@ record StopPolicy(SearchProblem problem) {
                 && progress.best().value() <= progress.initial().value()));
   }
 
+  /** Returns whether an amendment has raised the peak so far that it should move more homes. */
+  boolean hasCostlyAmendment(Progress progress) {
+    double toleranceWatts = MAX_AMENDMENT_EXCESS * Math.abs(progress.best().value());
+    return problem.getCostFunction().isPeak()
+        && problem.countAgents() < MIN_AMENDMENT_POOL_COUNT * problem.findHighestMinMovers()
+        && progress.best().value() - Math.max(progress.initial().value(), progress.lowerBound())
+            > toleranceWatts;
+  }
+
   /** Returns whether the gap is noticeably above that at the end of the last cycle. */
   boolean hasGapGrown(Progress progress) {
     return hasGapGrownBy(progress, NEGLIGIBLE_SHARE);
@@ -92,7 +112,8 @@ record StopPolicy(SearchProblem problem) {
 
   /** The first cycle after a resumption has only to restore the earlier gap. */
   private boolean isStalled(Progress progress) {
-    if (progress.isWithinShare(progress.computeGap(), FINAL_GAP)) {
+    if (progress.isWithinShare(
+        progress.computeGap(), problem.hasLargeRoster() ? LARGE_FINAL_GAP : FINAL_GAP)) {
       return true;
     }
     if (progress.cycleCount() == 0) {

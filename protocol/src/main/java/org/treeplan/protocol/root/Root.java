@@ -241,7 +241,9 @@ public final class Root {
         }
       }
       case SEARCHING, CERTIFYING ->
-          outcome.ifPresent(moves -> search.applyMoves(moves, task.millisUntilFinal()));
+          outcome.ifPresentOrElse(
+              moves -> search.applyMoves(moves, task.millisUntilFinal()),
+              loop::recordMissingOutcome);
       case WAITING, WARMING_UP, AWAITING_GATE, IDLE, FINISHED -> {}
     }
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -133,6 +134,73 @@ class SampledSearchTest {
     model.runUntilConverged();
 
     assertThat(computeGap(model, defaultWatts)).isLessThan(0.01);
+  }
+
+  @Test
+  void smallCongestedZonesMeetTheirLimitsAndARepairPollsOnlyThem() {
+    int zoneCount = 40;
+    int zoneSize = 60;
+    List<Grid.Node> nodes = new ArrayList<>();
+    for (int zone = 0; zone < zoneCount; zone++) {
+      List<PlanSet> homes = HOMES.subList(zone * zoneSize, (zone + 1) * zoneSize);
+      long limitWatts =
+          zone % 5 == 0 ? findFeasiblePeakWatts(homes) * 105 / 100 : Objective.MAX_CURVE_VALUE;
+      // No selection meets the last three limits, which are proved only after a repair.
+      nodes.add(
+          new Grid.Node(
+              "transformer" + zone,
+              Grid.NO_NODE,
+              zone >= zoneCount - 3 ? 0 : limitWatts,
+              Objective.MAX_CURVE_VALUE));
+    }
+    Grid grid = new Grid(nodes, IntStream.range(0, zoneCount).boxed().toList());
+    SearchModel model =
+        new SearchModel(
+            HOMES.subList(0, zoneCount * zoneSize),
+            zoneCount * zoneSize,
+            SearchSettings.create(Objective.of("peak")),
+            TreeSettings.create(12, 512, 32, 1),
+            grid,
+            agent -> agent / zoneSize,
+            IntStream.range(0, zoneCount).map(zone -> 5).toArray());
+    model.enableDisclosureRule();
+
+    int iterationCount = model.runUntilConverged().size();
+
+    assertThat(grid.findViolations(model.getCommittedZoneTotals(), 0))
+        .extracting(Grid.Violation::nodeIndex)
+        .containsExactly(zoneCount - 3, zoneCount - 2, zoneCount - 1);
+    assertThat(model.getLoop().getStopReport().orElseThrow().proofs()).hasSize(3);
+    assertThat(model.getPollsPerAgent()).isLessThan(iterationCount - 15);
+  }
+
+  /** Returns the peak that a central greedy search on the sum of fourth powers reaches. */
+  private static long findFeasiblePeakWatts(List<PlanSet> homes) {
+    long[] total = new long[Aggregate.getWidth(HomeGenerator.SLOT_COUNT)];
+    int[] selections = new int[homes.size()];
+    homes.forEach(home -> home.addTo(total, 0, 1));
+    for (int step = 0; step < 5 * homes.size(); step++) {
+      int agent = step % homes.size();
+      PlanSet home = homes.get(agent);
+      home.addTo(total, selections[agent], -1);
+      selections[agent] =
+          IntStream.range(0, home.getPlanCount())
+              .boxed()
+              .min(
+                  Comparator.comparingDouble(
+                      plan ->
+                          IntStream.range(0, HomeGenerator.SLOT_COUNT)
+                              .mapToDouble(
+                                  slot ->
+                                      Math.pow(
+                                          (double)
+                                              Math.max(0, total[slot] + home.getWatts(plan)[slot]),
+                                          4))
+                              .sum()))
+              .orElseThrow();
+      home.addTo(total, selections[agent], 1);
+    }
+    return Aggregate.getPeakWatts(total);
   }
 
   @Test
