@@ -24,6 +24,9 @@ final class PhaseSelector {
    */
   private static final int MAX_UNMOVED_COUNT = 3;
 
+  /** The same if only the coins of the disclosure rule have kept a pool from being opened. */
+  private static final int MAX_NEARLY_MOVED_COUNT = 20;
+
   /** An annealing takes over from a descent at this estimated gap. */
   private static final double ANNEALING_START_GAP = 0.008;
 
@@ -57,7 +60,10 @@ final class PhaseSelector {
   /** With the prices of an earlier cycle, a refinement starts later and is faster. */
   private static final Schedule RESUMED_CYCLE = new Schedule(Phase.REFINEMENT, 0.4, 48);
 
-  private static final double MAX_RESUMED_GAP = 0.06;
+  /** Slow homes get few turns, so they need more iterations. */
+ private static final Schedule SLOW_RESUMED_CYCLE = new Schedule(Phase.REFINEMENT, 0.3, SLOW_CYCLE.length());
+
+ private static final double MAX_RESUMED_GAP = 0.06;
 
   /** An amendment runs only this last share of a refinement, so that it moves few homes. */
   private static final double AMENDMENT_SHARE = 0.51;
@@ -82,6 +88,7 @@ final class PhaseSelector {
    * @param cost of the working total, if that could be committed
    * @param lowerBound by the members that have replied
    * @param hasMoved whether a proposal was approved
+   * @param hasNearlyMoved whether the movers were about enough for a pool
    * @param hasMoreReplies whether clearly more homes have replied than in recent iterations
    * @param isComplete whether every connected home has answered this iteration's signal
    */
@@ -91,8 +98,7 @@ final class PhaseSelector {
       double regret,
       double attendance,
       double polledShare,
-      boolean hasMoved,
-      boolean hasMoreReplies,
+      boolean hasMoved, boolean hasNearlyMoved, boolean hasMoreReplies,
       boolean isComplete,
       SignalPolicy.AnnealingStatus annealingStatus) {}
 
@@ -367,7 +373,7 @@ final class PhaseSelector {
     if (measurement.attendance() > 0) {
       unmovedCount = measurement.hasMoved() ? 0 : unmovedCount + 1;
     }
-    boolean isExhausted = unmovedCount >= MAX_UNMOVED_COUNT || measurement.regret() == 0;
+    boolean isExhausted = unmovedCount >= (measurement.hasNearlyMoved() ? MAX_NEARLY_MOVED_COUNT : MAX_UNMOVED_COUNT) || measurement.regret() == 0;
     boolean isFinished =
         !measurement.hasMoved()
             && (problem.settings().isClassic() || (measurement.attendance() > 0 && isExhausted))
@@ -518,9 +524,7 @@ final class PhaseSelector {
     boolean meetsLimits = progress.best().meetsLimits();
     boolean hasGapGrown = meetsLimits && stopPolicy.hasGapGrown(progress);
     boolean hasUnprovenViolation = !meetsLimits && !certifier.provesAnyViolation();
-    if (countRemaining() > 0 && hasGapGrown && progress.cycleCount() <= 1) {
-      return resumeCycle();
-    }
+    if (countRemaining() > 0 && hasGapGrown && progress.cycleCount() <= 1) { Schedule next = resumeCycle(); return next.equals(RESUMED_CYCLE) && slowHomes == SlowHomes.MISSED ? SLOW_RESUMED_CYCLE : next; }
     if (countRemaining() > 0 && hasUnprovenViolation) {
       return endCycle();
     }

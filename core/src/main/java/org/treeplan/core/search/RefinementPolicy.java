@@ -62,7 +62,7 @@ final class RefinementPolicy {
 
   private static final double MIN_LIMIT_POLL_COUNT = 3000;
 
-  /** A zone without a proposal is taken to have had this share of {@code min_movers}. */
+  /** A zone without a proposal is taken to have had at least this share of {@code min_movers}. */
   private static final double UNOPENED_MOVER_SHARE = 0.5;
 
   /**
@@ -504,12 +504,10 @@ final class RefinementPolicy {
         Vectors.addScaled(rejectedWatts[proposal.zone()], approved.get(index) ? 0 : 1, watts);
       }
       BitSet polledZones = new BitSet();
-      for (int zone = 0; zone < zones.length; zone++) {
-        if (polls.isPolled(zone)) {
-          polledZones.set(zone);
-          recordMovers(zone, moverCounts[zone], squares[zone]);
-        }
-      }
+      IntStream.range(0, zones.length).filter(polls::isPolled).forEach(polledZones::set);
+      // A pool can also stay closed for its lookahead or its anonymity count.
+      double unopenedPerZone = Math.max(0.0, outcome.moverCount() - Arrays.stream(moverCounts).sum()) / Math.max(1, polledZones.cardinality());
+      polledZones.stream().forEach(zone -> recordMovers(zone, moverCounts[zone], unopenedPerZone, squares[zone]));
       double[][] nextWatts = Vectors.convertAllWatts(outcome.zoneTotals());
       cost.updateMultipliers(
           addDither(sumZones(nextWatts, cost)), sumZones(rejectedWatts, cost), costGains);
@@ -527,10 +525,10 @@ final class RefinementPolicy {
       updateWeightShare();
     }
 
-    /** The root does not learn the movers of a zone that has had too few. */
-    private void recordMovers(int zone, int moverCount, double squaredWatts) {
+    /** The root learns only the sum of all zones' movers in pools that have stayed closed. */
+    private void recordMovers(int zone, int moverCount, double unopenedCount, double squaredWatts) {
       double count =
-          moverCount > 0 ? moverCount : UNOPENED_MOVER_SHARE * problem.zoneMinMovers()[zone];
+          Math.max(moverCount + unopenedCount, UNOPENED_MOVER_SHARE * problem.zoneMinMovers()[zone]);
       zones[zone] = zones[zone].correctRate(polls.getMoverTarget(zone) / count);
       if (moverCount > 0) {
         int flexibleCount = (int) Math.min(problem.zoneSizes()[zone], 2L * moverCount);
