@@ -61,9 +61,10 @@ final class PhaseSelector {
   private static final Schedule RESUMED_CYCLE = new Schedule(Phase.REFINEMENT, 0.4, 48);
 
   /** Slow homes get few turns, so they need more iterations. */
- private static final Schedule SLOW_RESUMED_CYCLE = new Schedule(Phase.REFINEMENT, 0.3, SLOW_CYCLE.length());
+  private static final Schedule SLOW_RESUMED_CYCLE =
+      new Schedule(Phase.REFINEMENT, 0.3, SLOW_CYCLE.length());
 
- private static final double MAX_RESUMED_GAP = 0.06;
+  private static final double MAX_RESUMED_GAP = 0.06;
 
   /** An amendment runs only this last share of a refinement, so that it moves few homes. */
   private static final double AMENDMENT_SHARE = 0.51;
@@ -98,7 +99,9 @@ final class PhaseSelector {
       double regret,
       double attendance,
       double polledShare,
-      boolean hasMoved, boolean hasNearlyMoved, boolean hasMoreReplies,
+      boolean hasMoved,
+      boolean hasNearlyMoved,
+      boolean hasMoreReplies,
       boolean isComplete,
       SignalPolicy.AnnealingStatus annealingStatus) {}
 
@@ -373,7 +376,9 @@ final class PhaseSelector {
     if (measurement.attendance() > 0) {
       unmovedCount = measurement.hasMoved() ? 0 : unmovedCount + 1;
     }
-    boolean isExhausted = unmovedCount >= (measurement.hasNearlyMoved() ? MAX_NEARLY_MOVED_COUNT : MAX_UNMOVED_COUNT) || measurement.regret() == 0;
+    boolean isExhausted =
+        unmovedCount >= (measurement.hasNearlyMoved() ? MAX_NEARLY_MOVED_COUNT : MAX_UNMOVED_COUNT)
+            || measurement.regret() == 0;
     boolean isFinished =
         !measurement.hasMoved()
             && (problem.settings().isClassic() || (measurement.attendance() > 0 && isExhausted))
@@ -524,7 +529,12 @@ final class PhaseSelector {
     boolean meetsLimits = progress.best().meetsLimits();
     boolean hasGapGrown = meetsLimits && stopPolicy.hasGapGrown(progress);
     boolean hasUnprovenViolation = !meetsLimits && !certifier.provesAnyViolation();
-    if (countRemaining() > 0 && hasGapGrown && progress.cycleCount() <= 1) { Schedule next = resumeCycle(); return next.equals(RESUMED_CYCLE) && slowHomes == SlowHomes.MISSED ? SLOW_RESUMED_CYCLE : next; }
+    if (countRemaining() > 0 && hasGapGrown && progress.cycleCount() <= 1) {
+      Schedule next = resumeCycle();
+      return next.equals(RESUMED_CYCLE) && slowHomes == SlowHomes.MISSED
+          ? SLOW_RESUMED_CYCLE
+          : next;
+    }
     if (countRemaining() > 0 && hasUnprovenViolation) {
       return endCycle();
     }

@@ -121,6 +121,17 @@ record RefinementGains(
             * limit.computeRemovableShare());
   }
 
+  RefinementGains multiplyWidth(double factor) {
+    return new RefinementGains(
+        factor * width,
+        approvalWidth,
+        multiplierRate,
+        rejectedRate,
+        selectivity,
+        sizeExponent,
+        moverShare);
+  }
+
   double computeWidthWatts(SoftTerm.Scales scales) {
     return Vectors.roundCoarsely(width * scales.noiseWatts() + MIN_WIDTH * scales.homeWatts());
   }

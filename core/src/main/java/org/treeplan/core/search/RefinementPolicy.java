@@ -52,6 +52,9 @@ final class RefinementPolicy {
   /** A smooth cost has its plain gradient after this share of a refinement. */
   private static final double EXACT_SHARE = 0.65;
 
+  /** A cost other than the peak gains from filling a met limit, whose width falls to this share. */
+  private static final double LAST_MET_WIDTH_SHARE = 0.5;
+
   /** About this share of the polled homes should move, for the cost and for a violated limit. */
   private static final double COST_MOVERS_PER_POLL = 0.14;
 
@@ -217,6 +220,11 @@ final class RefinementPolicy {
             reheatedShare,
             /* newForbidsRise= */ schedule.share() > STRICT_SHARE);
         limitGains[index] = RefinementGains.createForLimit(costShare, limit, movesFew);
+        if (!limit.isViolated() && !problem.getCostFunction().isPeak()) {
+          limitGains[index] =
+              limitGains[index].multiplyWidth(
+                  Vectors.interpolateGeometrically(1, LAST_MET_WIDTH_SHARE, costShare));
+        }
       }
       planPolls(progress);
       cost.setExact(costShare > EXACT_SHARE);
@@ -506,8 +514,11 @@ final class RefinementPolicy {
       BitSet polledZones = new BitSet();
       IntStream.range(0, zones.length).filter(polls::isPolled).forEach(polledZones::set);
       // A pool can also stay closed for its lookahead or its anonymity count.
-      double unopenedPerZone = Math.max(0.0, outcome.moverCount() - Arrays.stream(moverCounts).sum()) / Math.max(1, polledZones.cardinality());
-      polledZones.stream().forEach(zone -> recordMovers(zone, moverCounts[zone], unopenedPerZone, squares[zone]));
+      double unopenedPerZone =
+          Math.max(0.0, outcome.moverCount() - Arrays.stream(moverCounts).sum())
+              / Math.max(1, polledZones.cardinality());
+      polledZones.stream()
+          .forEach(zone -> recordMovers(zone, moverCounts[zone], unopenedPerZone, squares[zone]));
       double[][] nextWatts = Vectors.convertAllWatts(outcome.zoneTotals());
       cost.updateMultipliers(
           addDither(sumZones(nextWatts, cost)), sumZones(rejectedWatts, cost), costGains);
@@ -528,7 +539,8 @@ final class RefinementPolicy {
     /** The root learns only the sum of all zones' movers in pools that have stayed closed. */
     private void recordMovers(int zone, int moverCount, double unopenedCount, double squaredWatts) {
       double count =
-          Math.max(moverCount + unopenedCount, UNOPENED_MOVER_SHARE * problem.zoneMinMovers()[zone]);
+          Math.max(
+              moverCount + unopenedCount, UNOPENED_MOVER_SHARE * problem.zoneMinMovers()[zone]);
       zones[zone] = zones[zone].correctRate(polls.getMoverTarget(zone) / count);
       if (moverCount > 0) {
         int flexibleCount = (int) Math.min(problem.zoneSizes()[zone], 2L * moverCount);

@@ -197,7 +197,9 @@ public final class SearchLoop {
             boundWithoutRegret.stream().map(bound -> bound - regret).findFirst(),
             regret,
             attendance,
-            polledShare, hasApproved, 4 * outcome.moverCount() >= 3 * problem.findHighestMinMovers(),
+            polledShare,
+            hasApproved,
+            4 * outcome.moverCount() >= 3 * problem.findHighestMinMovers(),
             replyCount > (1 + MIN_REPLY_RISE) * recentReplyCount,
             outcome.isComplete() || polledShare < 1,
             getStep().getAnnealingStatus()));
