@@ -40,7 +40,7 @@ Restoring the cost takes most of a cap's time. In dry runs of 3,000 `mixed` home
 | 30 kW | 1,290; 140 | 30 kW; 90 kW |
 | 60 kW | 960; 290 | 75 kW; 135 kW |
 
-The default restores the cost. The benchmark now uses `--rolling`, as an operator in a hurry would.
+The default restores the cost. The benchmark now uses `--rolling`, as an operator in a hurry would. That form has not been timed with 40,000 homes.
 
 ## Novelty over a day
 

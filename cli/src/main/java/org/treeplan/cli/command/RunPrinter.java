@@ -59,6 +59,9 @@ record RunPrinter(StatusPrinter printer) {
         "Limits",
         (figures.meetsLimits() ? "can be met" : "not met")
             + describeWaitingHomes(figures.waitingCount()));
+    if (!figures.meetsLimits() && figures.unmetLimits().isEmpty()) {
+      printer.printRow("Not met", "a limit of the total or of a node, by less than 5,000 W");
+    }
     for (AssessmentView.UnmetLimit limit : figures.unmetLimits()) {
       printFormatted(
           limit.infeasible() ? "Infeasible" : "Not met",

@@ -201,7 +201,7 @@ final class RunViews {
         replacement.orElse(null),
         countStatuses(attendance),
         isCancelled
-            ? RunWarnings.listCancellations(run, assessment)
+            ? RunWarnings.listCancellations(run, assessment, amended)
             : RunWarnings.listWarnings(
                 run,
                 attendance,

@@ -71,7 +71,8 @@ final class RunWarnings {
     return finder.warnings;
   }
 
-  static List<Warning> listCancellations(RunStatus run, Optional<Assessment> assessment) {
+  static List<Warning> listCancellations(
+      RunStatus run, Optional<Assessment> assessment, Optional<RunStatus> base) {
     RunTerms terms = run.request().terms();
     if (!terms.isConditional()) {
       return List.of(createCancellation(run));
@@ -90,7 +91,12 @@ final class RunWarnings {
             new Warning(
                 "condition_not_met",
                 "This run did not meet every limit, and has changed nothing.",
-                "Ask for less, or omit --only-if-met to get as near as possible.",
+                base.filter(result -> !result.listShortfalls().isEmpty())
+                    .map(
+                        result ->
+                            "Run %s already misses a limit, which 'treeplan status' names. Meet or lift that, or omit --only-if-met."
+                                .formatted(result.id()))
+                    .orElse("Ask for less, or omit --only-if-met to get as near as possible."),
                 null));
   }
 

@@ -130,6 +130,17 @@ class AmendmentRoutesTest {
   }
 
   @Test
+  void anUnmetConditionPointsToALimitThatTheResultAlreadyMisses() {
+    amendUntil("17:02", "'reduce': {'watts': 1000, " + EVENING + "}");
+    readSuccess(openRun("17:04", "'only_if_met': true"));
+    replica.reportUnmetCondition();
+    setClock("17:04");
+
+    assertThat(replica.getJson("/v1/runs/" + DATE + "-3").at("/warnings/0/next_step").asText())
+        .contains("Run " + DATE + "-2 already misses a limit");
+  }
+
+  @Test
   void aRestoreDuringADryRunKeepsTheResult() {
     readSuccess(openRun("17:02", "'dry_run': true"));
 

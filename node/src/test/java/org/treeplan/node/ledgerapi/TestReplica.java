@@ -42,6 +42,7 @@ import org.treeplan.protocol.registry.ApiCredential;
 import org.treeplan.protocol.registry.Fingerprints;
 import org.treeplan.protocol.registry.Registry;
 import org.treeplan.protocol.registry.RegistryCommand;
+import org.treeplan.protocol.run.Assessment;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.run.TreeHealth;
@@ -234,6 +235,14 @@ final class TestReplica implements ReplicatedLog, AutoCloseable {
             .mapToObj(agent -> new Command.Backup(agent, new byte[1], true))
             .toList();
     ledger.execute(new Command.StoreBackups(key, backups)).join();
+  }
+
+  /** Reports that the oldest unfinished run misses a limit by less than the rounding. */
+  void reportUnmetCondition() {
+    var figures = new Assessment(0, 0, 0, 0, 0, 0, 0, false, List.of(), new int[0]);
+    ledger
+        .execute(new Command.RecordAssessment(createNode().checkRuns().get(0).key(), 0, figures))
+        .join();
   }
 
   /** Commits observations for the oldest unfinished run. */
