@@ -24,3 +24,17 @@ Zoning 1,000,000 homes into 8,500 zones takes 0.6 s inside the ledger's entry, a
 | In the run's request, like the other inputs | Every home gets the request |
 | In the grid that `grid set` sends | 22 MB in the log for each change of one curve |
 | **A table beside the grid, changed by differences** | Resolved when a run opens, so an amendment and a rolling one take the current curves |
+
+## The checks
+
+`mixed` seed 931, transformers of 20-400 homes, a fifth limited to 1.05 times the peak of a local search's selection. `solve` on 32 cores whose host was busy, most of all in the first run.
+
+| homes | seconds | limits missed | certified gap |
+| --- | --- | --- | --- |
+| 40,000 | 58, 39, 27 | 0, 0, 0 of 333 | 0.66%, 0.72%, 0.59% |
+| 250,000, with a cutoff of 170 s | 191, 115, 98 | 5, 0, 0 of 2,097 | 1.06%, 0.86%, 0.84% |
+
+A third to a half of each run precedes round 0. Limits at 1.1 times the linear bound are no such test: of the 6 of 350 that stayed unmet, all with 21-36 homes, a MILP solver met only 2 in 4 s.
+
+One simulated run of 40,000 homes under field conditions failed the check: 13 nodes exceeded in the total, 24 by the instructions, at a gap of 1.5%, with 875 homes not counted at what they follow.
+An outage of 96% of the homes delayed round 0 by 104 s. The cause was not isolated. The root's memory at 2,000 zones was not measured.

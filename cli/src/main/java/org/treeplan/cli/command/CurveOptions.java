@@ -194,6 +194,15 @@ final class CurveOptions {
 
     long @Nullable [] readWatts(
         @Nullable Path file, CurveSelection selection, Resampling resampling) throws IOException {
+      return readWatts(file, selection, resampling, UnaryOperator.identity());
+    }
+
+    long @Nullable [] readWatts(
+        @Nullable Path file,
+        CurveSelection selection,
+        Resampling resampling,
+        UnaryOperator<Curve> validateCurve)
+        throws IOException {
       if (file == null) {
         return null;
       }
@@ -201,13 +210,14 @@ final class CurveOptions {
           readValues(
               file,
               text ->
-                  Curve.parseWatts(
-                      text,
-                      notation,
-                      expandSelection(selection),
-                      requestedUnit,
-                      defaultUnit,
-                      resampling));
+                  validateCurve.apply(
+                      Curve.parseWatts(
+                          text,
+                          notation,
+                          expandSelection(selection),
+                          requestedUnit,
+                          defaultUnit,
+                          resampling)));
       return Arrays.stream(watts).mapToLong(CurveReader::roundWatts).toArray();
     }
 

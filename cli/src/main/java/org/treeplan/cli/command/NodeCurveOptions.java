@@ -12,6 +12,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.node.ledgerapi.DailyInputs;
 import org.treeplan.node.ledgerapi.NodeInputsBody;
+import org.treeplan.node.series.Curve;
 import org.treeplan.node.series.CurveSelection;
 import org.treeplan.node.series.Resampling;
 import org.treeplan.node.series.SeriesUnit;
@@ -79,7 +80,8 @@ final class NodeCurveOptions {
               nodeId,
               inputs.upperLimitWatts,
               inputs.lowerLimitWatts,
-              reader.readWatts(otherLoadFile, selection, Resampling.MEAN)));
+              reader.readWatts(
+                  otherLoadFile, selection, Resampling.MEAN, Curve::requireConsumption)));
     }
     return nodes.isEmpty() ? Optional.empty() : Optional.of(new NodeInputsBody(nodes));
   }

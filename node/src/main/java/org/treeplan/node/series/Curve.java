@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.treeplan.core.calendar.DeliveryDay;
@@ -19,6 +20,9 @@ import org.treeplan.protocol.runtime.RefusedException;
  * applies to those dates only. A file without dates follows the wall clock on every day.
  */
 public final class Curve {
+  private static final Pattern PRODUCTION =
+      Pattern.compile("(?i)generat|erzeugung|opwek|solar|\\bpv\\b");
+
   private static final long SECONDS_PER_DAY = 86_400;
 
   /** The steps that a count of values may imply. Any other count indicates missing values. */
@@ -63,6 +67,17 @@ public final class Curve {
         selection,
         CurveColumn.selectPower(table, selection, requestedUnit, defaultUnit, resampling),
         resampling);
+  }
+
+  /** Returns this, unless its header names power that a load would have as negative values. */
+  public Curve requireConsumption() {
+    String header = column.column().header();
+    if (FlowDirection.EXPORT.isMentionedIn(header) || PRODUCTION.matcher(header).find()) {
+      throw InputErrors.createError(
+          "the column %s may hold production, but is read as load; name it load, and write production as negative values"
+              .formatted(InputErrors.quoteText(header)));
+    }
+    return this;
   }
 
   /** Names the columns that have content but are not applied, if there are any. */

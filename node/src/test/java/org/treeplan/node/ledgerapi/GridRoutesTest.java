@@ -385,6 +385,18 @@ class GridRoutesTest {
     return LongStream.generate(() -> watts).limit(96).toArray();
   }
 
+  @Test
+  void keepsTheSmallZonesOfAResultUnderAGridWithoutThem() {
+    runWithSmallZones();
+    putGrid("north", null);
+    String cutoff = "2027-01-11T16:00:00+01:00";
+    openDayRun(cutoff);
+
+    JsonNode amendment = replica.getJson("/v1/runs/2027-01-12-2");
+    assertThat(amendment.get("unchecked_node_ids")).isEmpty();
+    assertThat(amendment.at("/nodes/2/restricted").asBoolean()).isTrue();
+  }
+
   private void runWithSmallZones() {
     putSmallZones("north");
     openDayRun(CUTOFF);
@@ -402,6 +414,10 @@ class GridRoutesTest {
   }
 
   private void putSmallZones(String smallParentId) {
+    putGrid(smallParentId, 5);
+  }
+
+  private void putGrid(String smallParentId, Integer minNodeMovers) {
     GridBody.Node south = createNode("south", null, HIGH_LIMIT_WATTS, 1020, 3000);
     var body =
         new GridBody(
@@ -410,7 +426,7 @@ class GridRoutesTest {
                 createNode("feeder", "north", HIGH_LIMIT_WATTS, 0, 1000),
                 createNode("small", smallParentId, 1, 1000, 1020),
                 south),
-            5);
+            minNodeMovers);
 
     listHostAgentIds().forEach(south.agentIds()::add);
     readSuccess(replica.sendRequest("PUT", PATH, Json.format(body)));

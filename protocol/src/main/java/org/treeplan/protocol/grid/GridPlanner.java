@@ -125,12 +125,11 @@ public final class GridPlanner {
     IntPredicate isCandidate =
         node -> placement.isExact(node) || baseIds.contains(tree.nodes().get(node).id());
 
-    // Zones only merge, and none gets a lower min_movers than it had.
+    // Zones only merge, and none gets a lower min_movers than it had. A merge cannot be undone and
+    // would lift the nodes' caps, so small zones outlast a grid that no longer permits them.
     OptionalInt baseMinMovers = Arrays.stream(base.runGrid().zoneMinMovers()).min();
     int smallMinMovers =
-        minNodeMovers == 0 || baseMinMovers.isEmpty()
-            ? 0
-            : Math.max(minNodeMovers, baseMinMovers.getAsInt());
+        baseMinMovers.isEmpty() ? 0 : Math.max(minNodeMovers, baseMinMovers.getAsInt());
     IntPredicate isStrict =
         agent ->
             smallMinMovers

@@ -115,8 +115,15 @@ class SmallZonesIT {
   }
 
   @Test
-  void showsAndClearsTheInputsOfNodes() {
+  void showsAndClearsTheInputsOfNodes() throws IOException {
     String options = " --date " + OperatorCluster.DATE;
+    writeRows("solar.csv", "time,generation (kW)", 24, hour -> "%02d:00,50".formatted(hour));
+    assertThat(
+            cluster
+                .runCommand(
+                    "inputs set --node t1 --other-load " + directory.resolve("solar.csv") + options)
+                .errorOutput())
+        .contains("may hold production");
 
     assertThat(cluster.readOutput("inputs show" + options))
         .contains("\"t1\"", "900000", "\"t10\"", "7000");
