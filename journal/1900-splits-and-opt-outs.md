@@ -37,3 +37,7 @@ A home that lags behind the seen totals is only assumed to be novel, so the spli
 | `RANDOM_ENROLLED` 810106 | A home lost its short plans, and submitted long ones with the same day. The token then resolved to a long candidate, and the selection showed a night that no round counts | In a zone with a lookahead, such a match gives only the counted values |
 | `RANDOM_ENROLLED` 812063 | The audit did not count a first plan of zeros as a change. Tracing it showed a real leak: a forwarded list in which an update changes only local costs had no pad, so the operator and three holders could open one home's | Every list of fewer than k members is padded (`LocalCostUpdateTest`), and a join always counts |
 | `RANDOM_DATE` 812004 | The checker took the poll of a leader that had resumed from a pause for one of the next epoch | It ignores earlier epochs |
+| `RANDOM_DATE` 4209, 9312, 813144, 814227; `RANDOM_GRID` 815023 | A move polled only zones in which no home could reply, and was repeated until the cutoff. Revisions and returns in the other zones were never reported | All zones are polled after a move without an outcome |
+| `RANDOM_DATE` 813033 | The checker read a run id that a faulty root had damaged | It reads decisions as the root sends them |
+
+**Not traced:** `RANDOM_DATE` 9200 at 831e96a1. An `--only-if-met` amendment reverted its second update before its first round, although that update lowers the final cost. Its homes were reported as waiting. The seed passes at 320974eb, but no fix is known.
