@@ -67,7 +67,11 @@ final class Recovery {
     while (true) {
       RecoveryScope scope = pollScope();
       Optional<Target> target =
-          findWarmTarget(scope).or(() -> findColdTarget(scope)).or(() -> findFencedTarget(scope));
+          mayHaveOpenElection()
+              ? findColdTarget(scope)
+              : findWarmTarget(scope)
+                  .or(() -> findColdTarget(scope))
+                  .or(() -> findFencedTarget(scope));
       if (target.isPresent()) {
         try {
           return reachTarget(target.get());
@@ -101,9 +105,7 @@ final class Recovery {
 
   /** Warm recovery: the other replicas commit a barrier. */
   private Optional<Target> findWarmTarget(RecoveryScope scope) {
-    return mayHaveOpenElection()
-        ? Optional.empty()
-        : client
+    return client
             .commitBarrier(scope.reports())
             .map(source -> new Target(Mode.WARM, source, scope.reports()));
   }
@@ -173,9 +175,7 @@ final class Recovery {
     // never notices its missing quorum. One that does not answer may be healthy.
     Set<ReplicaHealth.Role> roles =
         scope.reports().stream().map(report -> report.health().role()).collect(Collectors.toSet());
-    if (mayHaveOpenElection()
-        || (roles.contains(ReplicaHealth.Role.FOLLOWER)
-            && !roles.contains(ReplicaHealth.Role.LEADER))) {
+    if (roles.contains(ReplicaHealth.Role.FOLLOWER) && !roles.contains(ReplicaHealth.Role.LEADER)) {
       return Optional.empty();
     }
     return findFencingVoters(scope.listVoterReports())
