@@ -106,8 +106,8 @@ final class Recovery {
   /** Warm recovery: the other replicas commit a barrier. */
   private Optional<Target> findWarmTarget(RecoveryScope scope) {
     return client
-            .commitBarrier(scope.reports())
-            .map(source -> new Target(Mode.WARM, source, scope.reports()));
+        .commitBarrier(scope.reports())
+        .map(source -> new Target(Mode.WARM, source, scope.reports()));
   }
 
   /** Cold recovery: the highest log of all voters, none of which rebooted between two polls. */

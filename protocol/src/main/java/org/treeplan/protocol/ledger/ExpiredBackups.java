@@ -3,7 +3,6 @@ package org.treeplan.protocol.ledger;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.IntPredicate;
 import org.treeplan.protocol.message.Command;
 
 /**
@@ -11,24 +10,22 @@ import org.treeplan.protocol.message.Command;
  * during a long outage gets its devices back from it.
  *
  * @param table has the backups that retention has taken from their runs
+ * @param currentTables belong to the runs that accept backups
+ * @param expiredTables belong to the other runs, the newest first
  */
-record ExpiredBackups(BackupTable table) {
-  /**
-   * Empties the tables of the expired {@code results}, and keeps the backups without a successor.
-   */
-  void adoptBackups(List<RunRecord> results, long nowMillis) {
-    for (BackupTable expired : listExpiredTables(results, nowMillis)) {
-      table.inheritBackups(expired, createCurrentFilter(results, nowMillis));
-    }
+record ExpiredBackups(
+    BackupTable table, List<BackupTable> currentTables, List<BackupTable> expiredTables) {
+  /** Empties the expired tables, and keeps the backups without a successor. */
+  void adoptBackups() {
+    expiredTables.forEach(expired -> table.inheritBackups(expired, this::hasCurrentBackup));
   }
 
-  /** Also reads the {@code results} that have expired since retention was last applied. */
-  List<Command.Backup> findBackups(int[] agents, List<RunRecord> results, long nowMillis) {
+  List<Command.Backup> findBackups(int[] agents) {
     List<BackupTable> tables = new ArrayList<>(List.of(table));
-    tables.addAll(listExpiredTables(results, nowMillis));
+    tables.addAll(expiredTables);
     return Arrays.stream(agents)
         .distinct()
-        .filter(createCurrentFilter(results, nowMillis).negate())
+        .filter(agent -> !hasCurrentBackup(agent))
         .boxed()
         .flatMap(
             agent ->
@@ -39,20 +36,7 @@ record ExpiredBackups(BackupTable table) {
         .toList();
   }
 
-  /** {@code results} and the returned tables have the latest date first. */
-  private static List<BackupTable> listExpiredTables(List<RunRecord> results, long nowMillis) {
-    return results.stream()
-        .filter(run -> nowMillis >= run.getBackupExpiryMillis())
-        .map(RunRecord::getBackupTable)
-        .filter(expired -> expired.getLiveByteCount() > 0)
-        .toList();
-  }
-
-  /** Selects the agents that have a backup in one of the {@code results} that has not expired. */
-  private static IntPredicate createCurrentFilter(List<RunRecord> results, long nowMillis) {
-    return results.stream()
-        .filter(run -> nowMillis < run.getBackupExpiryMillis())
-        .<IntPredicate>map(run -> run.getBackupTable()::hasBackup)
-        .reduce(agent -> false, IntPredicate::or);
+  private boolean hasCurrentBackup(int agent) {
+    return currentTables.stream().anyMatch(current -> current.hasBackup(agent));
   }
 }

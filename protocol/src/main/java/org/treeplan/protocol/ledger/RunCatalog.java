@@ -60,7 +60,7 @@ final class RunCatalog {
   private final Map<Long, SeenHistory> historiesByKey = new TreeMap<>();
 
   private final Supplier<AppendBuffer> bufferFactory;
-  private final ExpiredBackups expiredBackups;
+  private final BackupTable expiredTable;
 
   /** Whether no run has opened since a restore, which may have lost a run for the same date. */
   private boolean isRestored;
@@ -73,7 +73,7 @@ final class RunCatalog {
       BackupTable expiredTable,
       boolean isRestored,
       long restoredAtMillis) {
-    expiredBackups = new ExpiredBackups(expiredTable);
+    this.expiredTable = expiredTable;
     this.restoredAtMillis = restoredAtMillis;
     this.bufferFactory = bufferFactory;
     this.isRestored = isRestored;
@@ -279,20 +279,26 @@ final class RunCatalog {
   }
 
   BackupTable getExpiredBackupTable() {
-    return expiredBackups.table();
+    return expiredTable;
   }
 
   Stream<BackupTable> streamBackupTables() {
-    return Stream.concat(
-        Stream.of(expiredBackups.table()), getAll().stream().map(RunRecord::getBackupTable));
+    return Stream.concat(Stream.of(expiredTable), getAll().stream().map(RunRecord::getBackupTable));
   }
 
   List<Command.Backup> findExpiredBackups(int[] agents, long nowMillis) {
-    return expiredBackups.findBackups(agents, listResultsFromLatest(), nowMillis);
+    return createExpiredBackups(nowMillis).findBackups(agents);
   }
 
-  private List<RunRecord> listResultsFromLatest() {
-    return List.copyOf(getResultsByDate().descendingMap().values());
+  private ExpiredBackups createExpiredBackups(long nowMillis) {
+    var backups = new ExpiredBackups(expiredTable, new ArrayList<>(), new ArrayList<>());
+    for (RunRecord run : getAll()) {
+      if (run.getBackupTable().getLiveByteCount() > 0) {
+        (acceptsBackups(run, nowMillis) ? backups.currentTables() : backups.expiredTables())
+            .add(0, run.getBackupTable());
+      }
+    }
+    return backups;
   }
 
   Optional<RunRecord> findByNonce(long nonce) {
@@ -301,7 +307,7 @@ final class RunCatalog {
 
   /** Discards old details of final runs, and whole rolling amendments that have been replaced. */
   void applyRetention(long nowMillis, int agentCount) {
-    expiredBackups.adoptBackups(listResultsFromLatest(), nowMillis);
+    createExpiredBackups(nowMillis).adoptBackups();
     long budgetBytes = Math.max(MIN_BUDGET_BYTES, BUDGET_BYTES_PER_AGENT * agentCount);
     Set<RunRecord> results = new HashSet<>(getResultsByDate().values());
     // Most late readings arrive within a week. After that, a delivery run displaces no result.

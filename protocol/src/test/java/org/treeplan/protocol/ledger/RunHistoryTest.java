@@ -135,6 +135,17 @@ class RunHistoryTest {
     assertThat(listExpiredBackups()).containsExactly("1=10", "2=20", "3=20");
   }
 
+  @Test
+  void keepsTheBackupsOfAResultThatARestoreHasHidden() {
+    storeBackups(ledger.completeFirstRun(ledger.createRequest(DATE), 9, 9, 9, 9), 10, 1);
+    ledger.openRun(ledger.createRequest(DATE));
+    ledger.execute(new Command.MarkRestored(1));
+
+    applyRetentionAfter(5);
+
+    assertThat(listExpiredBackups()).containsExactly("1=10");
+  }
+
   private void storeBackups(RunRecord run, int content, int... agents) {
     ledger.execute(
         new Command.StoreBackups(
