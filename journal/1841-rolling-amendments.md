@@ -42,6 +42,10 @@ Restoring the cost takes most of a cap's time. In dry runs of 3,000 `mixed` home
 
 The default restores the cost. The benchmark now uses `--rolling`, as an operator in a hurry would. That form has not been timed with 40,000 homes.
 
+In one run of it with 3,000 `mixed` homes on 4 shared cores, the instructions met a tight cap after 11 s and 5.5 polls, and stayed 0.4% or more below it through 8 amendments.
+Those had to restore the cap: 25 polls and 49 KB per home on average, and 57 changed instructions. So 2 MB lasts for about 40 such amendments, not 96.
+**Unexplained:** that cap changed 404 instructions, while its assessment said at most 180 moves, beside 75 revised homes.
+
 ## Novelty over a day
 
 `RollingAmendmentTest` was extended once to a whole day: 150 enrolled homes, of which 40 revise before each amendment, so a home revises about ten times as often as above. Each amendment that counted anybody had one seen total.
