@@ -197,6 +197,30 @@ class SearchLoopTest {
   }
 
   @Test
+  void anAmendmentPollsOnlyTheViolatedZoneUnlessThatHasHadNoOutcome() {
+    Grid grid =
+        new Grid(
+            List.of(new Grid.Node("feeder", Grid.NO_NODE, 90_000, 0)), List.of(0, Grid.NO_NODE));
+    SearchProblem problem =
+        new SearchProblem(
+            SearchSettings.create(PEAK).withAgentCount(AGENT_COUNT),
+            grid,
+            new int[] {AGENT_COUNT / 2, AGENT_COUNT / 2},
+            createCohortCounts(grid),
+            createMinMovers(grid),
+            true,
+            0);
+    loop =
+        new SearchLoop(
+            problem, Collections.nCopies(2, createTotals(PEAK_WATTS).get(0)), Optional.empty());
+    assertThat(loop.getSkippedCohorts().stream()).containsExactly(2, 3);
+
+    loop.recordMissingOutcome();
+
+    assertThat(loop.getSkippedCohorts().stream()).isEmpty();
+  }
+
+  @Test
   void provesALimitInfeasibleOnlyIfTheRegretIsBelowTheShortfall() {
     Grid grid = new Grid(List.of(new Grid.Node("feeder", Grid.NO_NODE, 90_000, 0)), List.of(0));
     loop = createLoop(PEAK, grid, 200, PEAK_WATTS);
