@@ -33,3 +33,10 @@ What remains: moves are exact, and a change above 5 kW shows in the rounding. A 
 ## A bug that only a crash showed
 
 Before round 0, polls carry no committed tokens, so no member says that it would wait again without the withheld sum. A new root found 0 waiting homes and never started. An epoch without a committed round now polls all members again.
+
+## Open
+
+A model reviewer showed both of these after the last repair.
+
+- The steps are public, so one cooperating home can shift an update across one. 16 dry runs then measured a slot exactly. Secret noise per run, or reusing a withheld update until k more homes have changed, might close that.
+- A rounded total can miss a cap that the exact one meets, so `--only-if-met` discarded a run with 1.2 kW to spare. The exact stage should begin within the rounding error. In that stage, a later update is also exact but not recorded.

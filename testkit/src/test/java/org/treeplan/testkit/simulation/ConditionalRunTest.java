@@ -120,7 +120,7 @@ class ConditionalRunTest {
     assertThat(date.getLatestRound().standardProfileCount()).isEqualTo(LATE_COUNT);
     assertThat(assessment.peakWatts())
         .isLessThan(assessment.peakBeforeWatts())
-        .isBetween(date.getPeakWatts() * 9 / 10, date.getPeakWatts() * 11 / 10);
+        .isBetween(date.getPeakWatts() * 19 / 20, date.getPeakWatts() * 21 / 20);
   }
 
   @ParameterizedTest
