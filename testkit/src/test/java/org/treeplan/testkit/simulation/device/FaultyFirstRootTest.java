@@ -9,11 +9,18 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.optimize.SearchSettings;
+import org.treeplan.protocol.message.Call;
+import org.treeplan.protocol.message.Message;
+import org.treeplan.protocol.message.RoleResult;
+import org.treeplan.protocol.message.RoleTask;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunStatus;
 import org.treeplan.protocol.run.TreeSettings;
+import org.treeplan.protocol.runtime.Peers;
 import org.treeplan.testkit.simulation.ClusterShape;
 import org.treeplan.testkit.simulation.LinkModel;
+import org.treeplan.testkit.simulation.Observer;
+import org.treeplan.testkit.simulation.Simulation;
 import org.treeplan.testkit.simulation.check.CheckedCluster;
 import org.treeplan.testkit.simulation.device.DeviceFault.Defect;
 import org.treeplan.testkit.simulation.device.DeviceFault.Output;
@@ -21,7 +28,7 @@ import org.treeplan.testkit.simulation.scenario.Scenario;
 
 /**
  * The root damages the total of round 0, which the operator has then seen. The default plans are no
- * longer novel, so only a deputy's copy of that total can count every home.
+ * longer novel, so only its deposit can count every home.
  */
 class FaultyFirstRootTest {
   private static final int MIN_MOVERS = 8;
@@ -41,8 +48,9 @@ class FaultyFirstRootTest {
         new CheckedCluster(
             1, new ClusterShape(homeCount, homeCount, homeCount, 3, 24, LinkModel.DATA_CENTER));
     var injector = DeviceFaultInjector.attachTo(cluster, new SplittableRandom(1), true);
-    for (int fault = 0; fault < faultCount; fault++) {
-      injector.addFault(new DeviceFault(Defect.FLIPPED_BIT, Output.ROOT_JOINS), 1);
+    injector.addFault(new DeviceFault(Defect.FLIPPED_BIT, Output.ROOT_JOINS), 1);
+    if (faultCount > 1) {
+      damageFirstDeputy(cluster.getSimulation());
     }
     RunRequest request =
         cluster.createRequest(
@@ -59,5 +67,38 @@ class FaultyFirstRootTest {
         .getLog()
         .getCommittedState()
         .getRun(cluster.getLatestRun().getId());
+  }
+
+  /** The first deputy that is asked for its mask flips a bit of it. */
+  private static void damageFirstDeputy(Simulation simulation) {
+    simulation.addObserver(
+        new Observer() {
+          private boolean hasFailed;
+
+          @Override
+          public void onDeliver(int from, int to, Message message) {
+            if (!hasFailed
+                && Peers.isHost(to)
+                && message instanceof Message.Forwarded forwarded
+                && forwarded.call() instanceof Call.RoleRequest request
+                && request.task() instanceof RoleTask.RevealDeposit) {
+              hasFailed = true;
+              simulation
+                  .getDeviceFaults()
+                  .damageOutput(request.agent(), FaultyFirstRootTest::damageMask);
+            }
+          }
+        });
+  }
+
+  private static Message damageMask(Message message) {
+    return DeviceOutputs.findResult(message, RoleResult.RevealedMask.class)
+        .map(
+            revealed -> {
+              byte[] seed = revealed.mask().seed().clone();
+              seed[0] ^= 1;
+              return (Message) RecordField.replaceField(message, ".call.result.mask.seed", seed);
+            })
+        .orElse(message);
   }
 }
