@@ -10,6 +10,7 @@ This index has the key decisions. Most other entries record single fixes.
 | A price signal over a tree of cohorts, with approval at the root | [0001](0001-plan-selection.md), [0010](0010-price-controller.md), [0013](0013-startup-schedule.md) |
 | One loop for every cost and limit, with a Newton step on the prices | [0320](0320-one-search-loop.md), [0321](0321-fitted-gains.md), [0300](0300-second-derivatives.md) |
 | Annealing on sampled cohorts | [1500](1500-sampled-annealing.md), [1501](1501-annealing-under-limits.md), [1502](1502-slow-homes-answer-once.md) |
+| **Homes price their own move against the steepest limit** | [1800](1800-curved-prices.md) |
 | Stop on a proof; the price of comfort | [0011](0011-certificate-and-comfort.md), [0102](0102-comfort-and-grid-limits.md) |
 | Classic I-EPOS on the same engine | [0060](0060-classic-mode.md) |
 | Prices per grid node, zones, and which nodes are enforced | [0220](0220-node-prices.md), [0221](0221-zones-in-the-tree.md), [0225](0225-enforced-nodes.md) |
@@ -25,6 +26,7 @@ This index has the key decisions. Most other entries record single fixes.
 | **Small zones,** floors per home, and thousands of zones | [1820](1820-small-zones.md), [1821](1821-thousands-of-zones.md) |
 | **Dry runs withhold their rounds**; rolling amendments | [1840](1840-withheld-rounds.md), [1841](1841-rolling-amendments.md) |
 | What a waiting home follows | [1361](1361-following-while-waiting.md) |
+| Random splits, masked deposits, and which cases are limits | [1900](1900-splits-and-opt-outs.md), [1901](1901-masked-deposits.md), [1902](1902-movers-of-the-day.md), [1903](1903-inherent-limits.md) |
 | Open only sums of 32 changes; who holds the masks | [0002](0002-privacy.md), [0100](0100-who-holds-the-masks.md) |
 | The leader coordinates, and homes only answer | [0150](0150-coordinator-and-roles.md), [0171](0171-messages-without-authority.md) |
 | Late replies count, and one rule for all waits | [0101](0101-late-replies.md), [0391](0391-one-wait-rule.md) |
@@ -40,6 +42,7 @@ This index has the key decisions. Most other entries record single fixes.
 | Membership changes, demotion and a slow leader | [1301](1301-slow-leader.md), [1302](1302-membership.md), [1303](1303-demotion.md), [1322](1322-learning-the-replicas.md) |
 | Reads without a write | [1304](1304-reads-without-a-write.md) |
 | Restores | [0075](0075-restore.md), [0570](0570-restore-identity.md) |
+| Two stalls in Ratis; a home's newest backup | [1940](1940-two-stalls-in-ratis.md), [1941](1941-the-newest-backup-stays.md) |
 | Protocol Buffers, and conversion of earlier formats | [0130](0130-protocol-buffers.md), [1340](1340-conversion-in-the-log.md), [1341](1341-conversion-of-a-host.md) |
 
 ## Homes
@@ -53,6 +56,7 @@ This index has the key decisions. Most other entries record single fixes.
 | One reader of time series, with parameters for ambiguous files | [0120](0120-one-time-series-reader.md), [1320](1320-parameters-for-ambiguous-files.md) |
 | **Metered delivery as a run of updates**, and readings on the host | [1860](1860-delivery-runs.md), [1861](1861-readings-on-the-host.md) |
 | The page and MQTT | [0236](0236-household-page.md), [0237](0237-mqtt.md) |
+| Loads of two dates; a device's sessions | [1880](1880-night-cases.md), [1881](1881-device-sessions.md) |
 
 ## Scale
 
@@ -72,7 +76,7 @@ This index has the key decisions. Most other entries record single fixes.
 | --- | --- |
 | The simulator's ground truth and privacy audit | [0050](0050-simulator-liveness.md), [1440](1440-ground-truth-and-audit.md), [1441](1441-small-splits.md) |
 | The history checker, and benchmarks that check their answers | [0055](0055-history-checker.md), [0046](0046-benchmark.md), [0160](0160-fleet-driver.md) |
-| Reviews of changed tests | [1460](1460-review-of-the-redesigns-tests.md), [1702](1702-review-of-checks-and-privacy.md) |
+| Reviews of changed tests | [1460](1460-review-of-the-redesigns-tests.md), [1702](1702-review-of-checks-and-privacy.md), [1942](1942-review-of-zones-and-conditions.md), [1943](1943-second-review.md) |
 
 ## Replaced
 

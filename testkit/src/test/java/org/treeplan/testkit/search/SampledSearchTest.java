@@ -154,16 +154,7 @@ class SampledSearchTest {
               Objective.MAX_CURVE_VALUE));
     }
     Grid grid = new Grid(nodes, IntStream.range(0, zoneCount).boxed().toList());
-    SearchModel model =
-        new SearchModel(
-            HOMES.subList(0, zoneCount * zoneSize),
-            zoneCount * zoneSize,
-            SearchSettings.create(Objective.of("peak")),
-            TreeSettings.create(12, 512, 32, 1),
-            grid,
-            agent -> agent / zoneSize,
-            IntStream.range(0, zoneCount).map(zone -> 5).toArray());
-    model.enableDisclosureRule();
+    SearchModel model = createSmallZoneModel(grid, zoneSize);
 
     int iterationCount = model.runUntilConverged().size();
 
@@ -172,6 +163,46 @@ class SampledSearchTest {
         .containsExactly(zoneCount - 3, zoneCount - 2, zoneCount - 1);
     assertThat(model.getLoop().getStopReport().orElseThrow().proofs()).hasSize(3);
     assertThat(model.getPollsPerAgent()).isLessThan(iterationCount - 15);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "five of a zone's 20 homes must move in every sum",
+      withExceptions = AssertionError.class)
+  void zonesOfTwentyHomesMeetTightLimits() {
+    int zoneCount = 20;
+    int zoneSize = 20;
+    List<Grid.Node> nodes = new ArrayList<>();
+    for (int zone = 0; zone < zoneCount; zone++) {
+      long peakWatts = findFeasiblePeakWatts(HOMES.subList(zone * zoneSize, (zone + 1) * zoneSize));
+      nodes.add(
+          new Grid.Node(
+              "transformer" + zone,
+              Grid.NO_NODE,
+              peakWatts * 103 / 100,
+              Objective.MAX_CURVE_VALUE));
+    }
+    Grid grid = new Grid(nodes, IntStream.range(0, zoneCount).boxed().toList());
+    SearchModel model = createSmallZoneModel(grid, zoneSize);
+
+    model.runUntilConverged();
+
+    assertThat(grid.findViolations(model.getCommittedZoneTotals(), 0)).isEmpty();
+  }
+
+  private static SearchModel createSmallZoneModel(Grid grid, int zoneSize) {
+    int homeCount = grid.getZoneCount() * zoneSize;
+    var model =
+        new SearchModel(
+            HOMES.subList(0, homeCount),
+            homeCount,
+            SearchSettings.create(Objective.of("peak")),
+            TreeSettings.create(12, 512, 32, 1),
+            grid,
+            agent -> agent / zoneSize,
+            IntStream.range(0, grid.getZoneCount()).map(zone -> 5).toArray());
+    model.enableDisclosureRule();
+    return model;
   }
 
   /** Returns the peak that a central greedy search on the sum of fourth powers reaches. */
