@@ -62,8 +62,8 @@ This index has the key decisions. Most other entries record single fixes.
 
 | Decision | Entries |
 | --- | --- |
-| **Where the time goes,** at 40,000 and 1,000,000 homes | [1580](1580-where-the-time-goes.md), [1581](1581-million-homes.md), [1703](1703-against-the-release.md) |
-| Gateways: threads, reconnects and pacing | [1520](1520-shards.md), [1523](1523-reconnects.md), [1524](1524-pacing.md) |
+| **Where the time goes,** at 40,000 and 1,000,000 homes | [1921](1921-million-homes-again.md), [1580](1580-where-the-time-goes.md), [1581](1581-million-homes.md), [1703](1703-against-the-release.md) |
+| Gateways: threads, reconnects and pacing | [1520](1520-shards.md), [1523](1523-reconnects.md), [1920](1920-prefetched-replies.md), [1922](1922-congestion-window.md), [1923](1923-evicted-handshakes.md) |
 | The leader's work and round trips | [1540](1540-leader-per-home-work.md), [1541](1541-round-trips.md) |
 | The ledger at a million homes | [1560](1560-enrollment-in-batches.md), [1562](1562-backups-in-shards.md), [1563](1563-ledger-at-a-million.md) |
 | The transport and standalone gateways | [0025](0025-transport.md), [0162](0162-standalone-gateways.md), [0247](0247-overload-and-reconnection.md) |
