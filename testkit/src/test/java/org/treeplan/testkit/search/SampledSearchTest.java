@@ -154,7 +154,7 @@ class SampledSearchTest {
               Objective.MAX_CURVE_VALUE));
     }
     Grid grid = new Grid(nodes, IntStream.range(0, zoneCount).boxed().toList());
-    SearchModel model = createSmallZoneModel(grid, zoneSize);
+    SearchModel model = createSmallZoneModel(HOMES, grid, zoneSize);
 
     int iterationCount = model.runUntilConverged().size();
 
@@ -167,34 +167,47 @@ class SampledSearchTest {
 
   @Test
   @ExpectedToFail(
-      value = "five of a zone's 20 homes must move in every sum",
+      value = "a large site moves only together with four other homes",
       withExceptions = AssertionError.class)
-  void zonesOfTwentyHomesMeetTightLimits() {
-    int zoneCount = 20;
+  void smallZonesWithLargeSitesMeetTightLimits() {
+    int zoneCount = 100;
     int zoneSize = 20;
+    List<PlanSet> homes =
+        IntStream.range(0, zoneCount * zoneSize)
+            .mapToObj(agent -> scalePlans(HOMES.get(agent), agent % 10 == 0 ? 10 : 1))
+            .toList();
     List<Grid.Node> nodes = new ArrayList<>();
     for (int zone = 0; zone < zoneCount; zone++) {
-      long peakWatts = findFeasiblePeakWatts(HOMES.subList(zone * zoneSize, (zone + 1) * zoneSize));
+      long peakWatts = findFeasiblePeakWatts(homes.subList(zone * zoneSize, (zone + 1) * zoneSize));
       nodes.add(
           new Grid.Node(
               "transformer" + zone,
               Grid.NO_NODE,
-              peakWatts * 103 / 100,
+              peakWatts * 101 / 100,
               Objective.MAX_CURVE_VALUE));
     }
     Grid grid = new Grid(nodes, IntStream.range(0, zoneCount).boxed().toList());
-    SearchModel model = createSmallZoneModel(grid, zoneSize);
+    SearchModel model = createSmallZoneModel(homes, grid, zoneSize);
 
     model.runUntilConverged();
 
     assertThat(grid.findViolations(model.getCommittedZoneTotals(), 0)).isEmpty();
   }
 
-  private static SearchModel createSmallZoneModel(Grid grid, int zoneSize) {
+  private static PlanSet scalePlans(PlanSet plans, int factor) {
+    return new PlanSet(
+        IntStream.range(0, plans.getPlanCount())
+            .mapToObj(plan -> IntStream.of(plans.getWatts(plan)).map(watts -> factor * watts).toArray())
+            .toArray(int[][]::new),
+        IntStream.range(0, plans.getPlanCount()).mapToLong(plans::getLocalCost).toArray(),
+        plans.getDefaultIndex());
+  }
+
+  private static SearchModel createSmallZoneModel(List<PlanSet> homes, Grid grid, int zoneSize) {
     int homeCount = grid.getZoneCount() * zoneSize;
     var model =
         new SearchModel(
-            HOMES.subList(0, homeCount),
+            homes.subList(0, homeCount),
             homeCount,
             SearchSettings.create(Objective.of("peak")),
             TreeSettings.create(12, 512, 32, 1),
