@@ -31,7 +31,7 @@ class PacerTest {
       new Pacer(window, () -> nowNanos, (host, listener) -> sampleListener = listener);
   private @Nullable Consumer<Outcome> sampleListener;
   private int messagesPerSecond = 6_000;
-  private long queueCapacity = 400;
+  private long queueCapacity = 300;
   private double linkLossShare;
   private double offlineShare;
   private long queueEndNanos;

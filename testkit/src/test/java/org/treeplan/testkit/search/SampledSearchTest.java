@@ -197,7 +197,8 @@ class SampledSearchTest {
   private static PlanSet scalePlans(PlanSet plans, int factor) {
     return new PlanSet(
         IntStream.range(0, plans.getPlanCount())
-            .mapToObj(plan -> IntStream.of(plans.getWatts(plan)).map(watts -> factor * watts).toArray())
+            .mapToObj(
+                plan -> IntStream.of(plans.getWatts(plan)).map(watts -> factor * watts).toArray())
             .toArray(int[][]::new),
         IntStream.range(0, plans.getPlanCount()).mapToLong(plans::getLocalCost).toArray(),
         plans.getDefaultIndex());

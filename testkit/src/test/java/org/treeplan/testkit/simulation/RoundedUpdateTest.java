@@ -40,7 +40,8 @@ class RoundedUpdateTest {
   @Test
   @ExpectedToFail(value = "the steps are public", withExceptions = AssertionError.class)
   void dryRunsWithACooperatingHomeDoNotMeasureASlot() {
-    int[] watts = IntStream.of(date.getPlans(COOPERATING_HOME).getWatts(0)).map(w -> w + 50).toArray();
+    int[] watts =
+        IntStream.of(date.getPlans(COOPERATING_HOME).getWatts(0)).map(w -> w + 50).toArray();
     submitRaisedPlan(watts, 0);
     long exactWatts = sumLatestPlans();
     long capWatts = committedWatts;
@@ -64,7 +65,9 @@ class RoundedUpdateTest {
   }
 
   @Test
-  @ExpectedToFail(value = "the verdict is about rounded totals", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "the verdict is about rounded totals",
+      withExceptions = AssertionError.class)
   void aCapAtTheExactTotalIsMet() {
     // One of these totals is rounded up.
     for (int attempt = 0; attempt < 2; attempt++) {
@@ -80,7 +83,9 @@ class RoundedUpdateTest {
   }
 
   private long sumLatestPlans() {
-    return IntStream.range(0, HOME_COUNT).mapToLong(agent -> date.getPlans(agent).getWatts(0)[SLOT]).sum();
+    return IntStream.range(0, HOME_COUNT)
+        .mapToLong(agent -> date.getPlans(agent).getWatts(0)[SLOT])
+        .sum();
   }
 
   private boolean meetsCapInDryRun(long capWatts) {
