@@ -126,7 +126,7 @@ final class CurveOptions {
       Optional<SeriesUnit> defaultUnit,
       CurveAligner aligner)
       throws IOException {
-    applyTo(options, createReader(requestedUnit, defaultUnit, aligner, UnaryOperator.identity()));
+    applyTo(options, createReader(requestedUnit, defaultUnit, aligner, UnaryOperator.identity(), UnaryOperator.identity()));
   }
 
   /** {@code expandName} rewrites the names of the files, the columns and the rows. */
@@ -134,7 +134,7 @@ final class CurveOptions {
       Optional<SeriesUnit> requestedUnit,
       Optional<SeriesUnit> defaultUnit,
       CurveAligner aligner,
-      UnaryOperator<String> expandName) {
+      UnaryOperator<String> expandName, UnaryOperator<Curve> validateScope) {
     var notation =
         new Notation(
             Optional.ofNullable(timeZone),
@@ -144,7 +144,7 @@ final class CurveOptions {
             ignoresTitle,
             appliesAllRows);
     return new CurveReader(
-        notation, requestedUnit, defaultUnit, aligner, expandName, spec.commandLine().getErr());
+        notation, requestedUnit, defaultUnit, aligner, expandName, validateScope, spec.commandLine().getErr());
   }
 
   void applyTo(DailyInputs options, CurveReader reader) throws IOException {
@@ -183,6 +183,7 @@ final class CurveOptions {
       Optional<SeriesUnit> defaultUnit,
       CurveAligner aligner,
       UnaryOperator<String> expandName,
+      UnaryOperator<Curve> validateScope,
       PrintWriter errorOutput) {
 
     double @Nullable [] readPrices(@Nullable Path file, CurveSelection selection)
@@ -228,7 +229,7 @@ final class CurveOptions {
       return InputErrors.parseAt(
           file.toString(),
           () -> {
-            Curve curve = parseCurve.apply(text);
+            Curve curve = validateScope.apply(parseCurve.apply(text));
             double[] values = aligner.alignCurve(curve);
             Stream.of(
                     curve.describeUnreadColumns(),

@@ -49,6 +49,11 @@ final class NodeCurveOptions {
       description = CurveOptions.ROWS_DESCRIPTION)
   private Map<String, String> otherLoadRows = new LinkedHashMap<>();
 
+  @Option(
+      names = "--other-load-zero-gaps",
+      description = "Read 0 W wherever no row with a start and an end applies.")
+  private boolean hasZeroGaps;
+
   /** Returns the curves of the nodes, or empty if the command is for the total of all homes. */
   Optional<NodeInputsBody> readNodes(
       CurveOptions curves, @Nullable String cost, Optional<SeriesUnit> unit, CurveAligner aligner)
@@ -58,11 +63,15 @@ final class NodeCurveOptions {
     if (nodeIds.isEmpty() && otherLoadFile != null) {
       throw new IllegalArgumentException("--other-load requires --node");
     }
+    if (hasZeroGaps && otherLoadFile == null) {
+      throw new IllegalArgumentException("--other-load-zero-gaps requires --other-load");
+    }
+    Curve.GapPolicy gapPolicy = hasZeroGaps ? Curve.GapPolicy.ZERO : Curve.GapPolicy.REFUSE;
     List<NodeInputsBody.Node> nodes = new ArrayList<>();
     for (String nodeId : nodeIds) {
       CurveOptions.CurveReader reader =
           curves.createReader(
-              unit, Optional.empty(), aligner, name -> name.replace(NODE_PLACEHOLDER, nodeId));
+              unit, Optional.empty(), aligner, name -> name.replace(NODE_PLACEHOLDER, nodeId), curve -> curve.requireNode(nodeId));
       DailyInputs inputs = new DailyInputs();
       curves.applyTo(inputs, reader);
       if (cost != null || inputs.prices != null || inputs.targetWatts != null) {
@@ -81,7 +90,7 @@ final class NodeCurveOptions {
               inputs.upperLimitWatts,
               inputs.lowerLimitWatts,
               reader.readWatts(
-                  otherLoadFile, selection, Resampling.MEAN, Curve::requireConsumption)));
+                  otherLoadFile, selection, Resampling.MEAN, curve -> curve.toLoad(gapPolicy))));
     }
     return nodes.isEmpty() ? Optional.empty() : Optional.of(new NodeInputsBody(nodes));
   }

@@ -85,7 +85,8 @@ public final class MeterRoutes {
         body,
         CsvOptions.parse(context::queryParam),
         Optional.ofNullable(context.queryParam("column")),
-        QueryParameters.parseChoice(context, "cumulative", List.of("false")).isPresent());
+        QueryParameters.parseChoice(context, "cumulative", List.of("false")).isPresent(),
+        Optional.ofNullable(context.queryParam("sign-convention")));
   }
 
   private void getReadings(Context context) {

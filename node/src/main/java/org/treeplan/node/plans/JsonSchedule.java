@@ -119,7 +119,11 @@ record JsonSchedule(DeliveryDay day, long maxWatts, boolean acceptsRollingDay) {
   }
 
   private static int parseSign(JsonNode plan) {
-    String convention = JsonPlans.findText(plan, "sign-convention").orElse("consumption-positive");
+    return JsonPlans.findText(plan, "sign-convention").map(JsonSchedule::parseSign).orElse(1);
+  }
+
+  /** Returns the factor that makes consumption positive. */
+  static int parseSign(String convention) {
     return switch (convention) {
       case "consumption-positive" -> 1;
       case "production-positive" -> -1;

@@ -6,6 +6,7 @@ import org.treeplan.node.series.Column.Quantity;
 import org.treeplan.node.series.CsvRow;
 import org.treeplan.node.series.InputErrors;
 import org.treeplan.node.series.SeriesTable;
+import org.treeplan.protocol.runtime.RefusedException;
 
 /** Decides which columns of a spreadsheet are plans. A home cannot follow any other column. */
 final class PlanColumns {
@@ -29,11 +30,19 @@ final class PlanColumns {
   }
 
   static void refuseCumulativeEnergy(List<Double> energies) {
-    refuseCumulativeEnergy(energies, DECLARATION_STEP);
+    if (mayBeOneWayRegister(energies)) {
+      throw createRegisterError(DECLARATION_STEP);
+    }
   }
 
-  /** A meter's register falls only to 0 during a dropout, and once a day at its reset. */
-  static void refuseCumulativeEnergy(List<Double> energies, String alternative) {
+  static RefusedException createRegisterError(String alternative) {
+    return InputErrors.createError(
+        "the values may be cumulative meter readings or the energy per step; send the differences of readings, or "
+            + alternative);
+  }
+
+  /** Such a register falls only to 0 during a dropout, and once a day at its reset. */
+  static boolean mayBeOneWayRegister(List<Double> energies) {
     int riseCount = 0;
     int fallCount = 0;
     for (int step = 1; step < energies.size(); step++) {
@@ -41,11 +50,7 @@ final class PlanColumns {
       riseCount += energy > energies.get(step - 1) ? 1 : 0;
       fallCount += energy < energies.get(step - 1) && energy != 0 ? 1 : 0;
     }
-    if (riseCount > 0 && fallCount <= 1) {
-      throw InputErrors.createError(
-          "the values may be cumulative meter readings or the energy per step; send the differences of readings, or "
-              + alternative);
-    }
+    return riseCount > 0 && fallCount <= 1;
   }
 
   private static boolean isPlan(Column column, List<CsvRow> rows, boolean tableHasUnits) {

@@ -1,17 +1,21 @@
 package org.treeplan.node.plans;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.BooleanNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.node.series.Column;
 import org.treeplan.node.series.InputErrors;
 import org.treeplan.node.series.InputText;
+import org.treeplan.node.series.LoadLabels;
 import org.treeplan.node.series.SeriesTable;
 import org.treeplan.node.series.SeriesUnit;
 import org.treeplan.node.series.Timeline;
@@ -28,8 +32,14 @@ public record ReadingsParser(DeliveryDay day, long maxWatts) {
   public static final List<String> CSV_PARAMETERS =
       Stream.concat(
               CsvOptions.PARAMETER_NAMES.stream().filter(name -> !name.equals("columns")),
-              Stream.of("column", "cumulative"))
+              Stream.of("column", "cumulative", "sign-convention"))
           .toList();
+
+  private static final Pattern REGISTER_HEADER =
+      Pattern.compile("(?iu)today|cumul|kumul|counter|register|(meter|teller|zähler)stand");
+
+  /** Noise reverses the energy per step after about 1.5 changes. */
+  private static final int MIN_REGISTER_RUN_LENGTH = 6;
 
   /**
    * Returns the watts of {@code {"value": 0.4, "unit": "kW"}}, or NaN for a placeholder such as
@@ -61,8 +71,20 @@ public record ReadingsParser(DeliveryDay day, long maxWatts) {
       throw InputErrors.createError(
           "expected one JSON object with start, duration, unit and values");
     }
-    return alignRows(
-        new JsonSchedule(day, maxWatts, /* acceptsRollingDay= */ false).parseRows(schedule));
+    JsonNode cumulative = ((ObjectNode) schedule).remove("cumulative");
+    if (cumulative != null && !cumulative.equals(BooleanNode.FALSE)) {
+      throw InputErrors.createError("cumulative must be false; send the differences of readings");
+    }
+    ReadingsUpdate update =
+        alignRows(
+            new JsonSchedule(day, maxWatts, /* acceptsRollingDay= */ false).parseRows(schedule));
+    if (cumulative == null && SeriesUnit.parse(JsonPlans.getText(schedule, "unit")).isEnergy()) {
+      refuseRegister(
+          schedule.path("values").valueStream().map(value -> value.asDouble(Double.NaN)).filter(Double::isFinite).toList(),
+          /* header= */ "",
+          "the field \"cumulative\": false");
+    }
+    return update;
   }
 
   /**
@@ -70,9 +92,10 @@ public record ReadingsParser(DeliveryDay day, long maxWatts) {
    *
    * @param columnName selects one of several columns
    * @param hasStepValues whether the sender states that the values are no cumulative register
+   * @param signConvention states that the column is the whole net load, whatever its labels
    */
   public ReadingsUpdate parseCsv(
-      byte[] body, CsvOptions options, Optional<String> columnName, boolean hasStepValues) {
+      byte[] body, CsvOptions options, Optional<String> columnName, boolean hasStepValues, Optional<String> signConvention) {
     List<SeriesTable> tables = CsvPlans.parseTables(body, options.notation().withGapsAllowed());
     if (tables.size() > 1) {
       throw InputErrors.createError("found " + tables.size() + " headers, expected one table");
@@ -80,22 +103,59 @@ public record ReadingsParser(DeliveryDay day, long maxWatts) {
     SeriesTable table = tables.get(0);
     Column column = selectColumn(table, columnName);
     SeriesUnit unit = CsvPlans.resolveUnit(table, column, day, options);
+    if (signConvention.isEmpty()) {
+      requireNetLoad(new LoadLabels(table, column));
+    }
+    int sign = signConvention.map(JsonSchedule::parseSign).orElse(1);
     var values = new ArrayList<Double>();
+    PowerRows rows =
+        CsvPlans.readRows(
+            table,
+            column,
+            table.createTimeline(day),
+            table.resolveDecimalSeparator(List.of(column)),
+            unit,
+            maxWatts,
+            values);
     ReadingsUpdate update =
         alignRows(
-            CsvPlans.readRows(
-                table,
-                column,
-                table.createTimeline(day),
-                table.resolveDecimalSeparator(List.of(column)),
-                unit,
-                maxWatts,
-                values));
+            new PowerRows(
+                rows.timeline(),
+                rows.hasValue(),
+                (row, stepSeconds) -> sign * rows.wattsReader().readValue(row, stepSeconds)));
     if (unit.isEnergy() && !hasStepValues) {
-      PlanColumns.refuseCumulativeEnergy(
-          values, "if they are the energy per step, set the parameter cumulative=false");
+      refuseRegister(values, column.header(), "the parameter cumulative=false");
     }
     return update;
+  }
+
+  private static void requireNetLoad(LoadLabels labels) {
+    Optional<String> label = labels.findOtherFlowLabel().or(labels::findOmittedExportHeader);
+    if (label.isPresent()) {
+      throw InputErrors.createError(
+          "the file names %s, so the column may not be the net load; send import minus export in one column, or if it is the whole net load, set the parameter sign-convention to consumption-positive or production-positive"
+              .formatted(InputErrors.quoteText(label.get())));
+    }
+  }
+
+  private static void refuseRegister(List<Double> energies, String header, String declaration) {
+    if (REGISTER_HEADER.matcher(header).find()
+        || PlanColumns.mayBeOneWayRegister(energies)
+        || mayBeNetRegister(energies)) {
+      throw PlanColumns.createRegisterError("if they are the energy per step, set " + declaration);
+    }
+  }
+
+  /** A net register falls during export, but changes its direction only a few times a day. */
+  private static boolean mayBeNetRegister(List<Double> energies) {
+    int[] signs =
+        IntStream.range(1, energies.size())
+            .map(step -> (int) Math.signum(energies.get(step) - energies.get(step - 1)))
+            .filter(sign -> sign != 0)
+            .toArray();
+    long runCount =
+        1 + IntStream.range(1, signs.length).filter(step -> signs[step] != signs[step - 1]).count();
+    return signs.length >= MIN_REGISTER_RUN_LENGTH * runCount;
   }
 
   private static Column selectColumn(SeriesTable table, Optional<String> name) {

@@ -1,14 +1,15 @@
 package org.treeplan.node.series;
 
 import java.time.Duration;
+import java.time.Instant;
 import java.time.LocalDate;
+import java.time.LocalTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.treeplan.core.calendar.DeliveryDay;
@@ -20,9 +21,6 @@ import org.treeplan.protocol.runtime.RefusedException;
  * applies to those dates only. A file without dates follows the wall clock on every day.
  */
 public final class Curve {
-  private static final Pattern PRODUCTION =
-      Pattern.compile("(?i)generat|erzeugung|opwek|solar|\\bpv\\b");
-
   private static final long SECONDS_PER_DAY = 86_400;
 
   /** The steps that a count of values may imply. Any other count indicates missing values. */
@@ -33,15 +31,33 @@ public final class Curve {
   private final UnreadColumns unreadColumns;
   private final Resampling resampling;
 
+  /** Set for a load, whose intervals may omit periods. */
+  private final Optional<GapPolicy> gapPolicy;
+
+  /** How a period that no interval of a load covers is read. */
+  public enum GapPolicy {
+    REFUSE,
+    ZERO
+  }
+
   private Curve(
       SeriesTable table, CurveSelection selection, CurveColumn column, Resampling resampling) {
     this.table = table;
     this.column = column;
     this.resampling = resampling;
+    gapPolicy = Optional.empty();
     unreadColumns = UnreadColumns.find(table, column.column(), selection);
     if (resampling.isLimit() && !table.notation().appliesAllRows()) {
       unreadColumns.refuseRowLabels(column);
     }
+  }
+
+  private Curve(Curve load, GapPolicy gapPolicy) {
+    table = load.table;
+    column = load.column;
+    unreadColumns = load.unreadColumns;
+    resampling = load.resampling;
+    this.gapPolicy = Optional.of(gapPolicy).filter(unused -> table.hasIntervals());
   }
 
   /** Parses prices, which keep the file's unit. */
@@ -69,14 +85,23 @@ public final class Curve {
         resampling);
   }
 
-  /** Returns this, unless its header names power that a load would have as negative values. */
-  public Curve requireConsumption() {
-    String header = column.column().header();
-    if (FlowDirection.EXPORT.isMentionedIn(header) || PRODUCTION.matcher(header).find()) {
+  /** Returns this curve as a load. Refuses labels that name production or restrict its rows. */
+  public Curve toLoad(GapPolicy policy) {
+    Optional<String> label = new LoadLabels(table, column.column()).findOtherFlowLabel();
+    if (label.isPresent()) {
       throw InputErrors.createError(
-          "the column %s may hold production, but is read as load; name it load, and write production as negative values"
-              .formatted(InputErrors.quoteText(header)));
+          "the column is labelled %s and may hold production, but is read as load; replace that label by load, and write production as negative values, or for a title set --ignore-title"
+              .formatted(InputErrors.quoteText(label.get())));
     }
+    if (table.hasIntervals() && !table.notation().appliesAllRows()) {
+      unreadColumns.refuseRowLabels(column);
+    }
+    return new Curve(this, policy);
+  }
+
+  /** Returns this, unless a column assigns one of its rows to a node other than {@code nodeId}. */
+  public Curve requireNode(String nodeId) {
+    unreadColumns.refuseOtherNodes(nodeId);
     return this;
   }
 
@@ -121,11 +146,11 @@ public final class Curve {
     if (!table.hasDates()) {
       return dayValues;
     }
-    Timeline timeline = table.createTimeline(day);
+    Timeline timeline = fillGaps(table.createTimeline(day), day);
     if (!resampling.isLimit()) {
       timeline =
           timeline.selectContiguousSteps(
-              day, row -> column.column().hasNumber(table.rows().subList(row, row + 1)));
+              day, row -> row < 0 || column.column().hasNumber(table.rows().subList(row, row + 1)));
     }
     long lookaheadSeconds =
         Duration.between(new Horizon(day, 0).getEnd(), timeline.getEnd()).toSeconds();
@@ -141,7 +166,7 @@ public final class Curve {
         timeline.resampleValues(
             stated,
             resampling,
-            (row, stepSeconds) -> readValue(table.rows().get(row), stepSeconds));
+            createReader(table.rows()));
     int[] daySlots = longest.mapToDaySlots();
     return IntStream.range(0, daySlots.length)
         .mapToDouble(slot -> values[slot < values.length ? slot : daySlots[slot]])
@@ -277,13 +302,37 @@ public final class Curve {
     try {
       Timeline timeline =
           isTimed
-              ? timestamps.get()
+              ? fillGaps(timestamps.get(), day)
               : Timeline.divideEvenly(day.getStart(), Duration.ofSeconds(daySeconds), rows.size());
       return timeline.resampleValues(
-          day, resampling, (row, stepSeconds) -> readValue(rows.get(row), stepSeconds));
+          day, resampling, createReader(rows));
     } catch (RefusedException e) {
       throw unreadColumns.explainDuplicates(e);
     }
+  }
+
+  /** Applies {@link #gapPolicy}, unless all of {@code day} is a gap, which indicates another date. */
+  private Timeline fillGaps(Timeline timeline, DeliveryDay day) {
+    if (gapPolicy.isEmpty()) {
+      return timeline;
+    }
+    Instant dayEnd = new Horizon(day, 0).getEnd();
+    List<Timeline.Step> gaps = timeline.listGaps(day.getStart(), dayEnd);
+    if (gaps.isEmpty() || gaps.get(0).equals(new Timeline.Step(-1, day.getStart(), dayEnd))) {
+      return timeline;
+    }
+    if (gapPolicy.get() == GapPolicy.REFUSE) {
+      throw InputErrors.createError(
+          "no row covers %s to %s; add one, or set --other-load-zero-gaps if the load is 0 W outside the rows"
+              .formatted(
+                  LocalTime.ofInstant(gaps.get(0).start(), day.timeZone()),
+                  LocalTime.ofInstant(gaps.get(0).end(), day.timeZone())));
+    }
+    return Timeline.fromSteps(Stream.concat(timeline.listSteps().stream(), gaps.stream()).toList());
+  }
+
+  private Timeline.ValueReader createReader(List<CsvRow> rows) {
+    return (row, stepSeconds) -> row < 0 ? 0 : readValue(rows.get(row), stepSeconds);
   }
 
   /**

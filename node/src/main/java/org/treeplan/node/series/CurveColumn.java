@@ -141,7 +141,7 @@ record CurveColumn(
   }
 
   /** Returns the distinct signs, 1 or -1, of the numbers other than zero. */
-  private static List<Integer> listSigns(Column column, List<CsvRow> rows) {
+  static List<Integer> listSigns(Column column, List<CsvRow> rows) {
     return column.listValues(rows).stream()
         .filter(DecimalSeparator::isNumberInAnyNotation)
         .filter(cell -> cell.matches(".*[1-9].*"))

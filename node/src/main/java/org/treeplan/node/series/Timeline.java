@@ -6,6 +6,7 @@ import java.time.LocalDate;
 import java.time.OffsetDateTime;
 import java.time.ZoneId;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Deque;
@@ -28,7 +29,7 @@ public final class Timeline {
     double readValue(int rowIndex, double stepSeconds);
   }
 
-  /** A {@code rowIndex} of -1 marks a step of {@link #padSteps}. */
+  /** A {@code rowIndex} of -1 marks a step without a row. */
   public record Step(int rowIndex, Instant start, Instant end) {
     Duration getLength() {
       return Duration.between(start, end);
@@ -145,6 +146,24 @@ public final class Timeline {
       padded.addLast(createStep(-1, padded.getLast().end, length));
     }
     return new Timeline(List.copyOf(padded), hasExplicitEnds);
+  }
+
+  /** Returns the periods from {@code start} to {@code end} that no step covers. */
+  List<Step> listGaps(Instant start, Instant end) {
+    List<Step> gaps = new ArrayList<>();
+    Instant coveredUntil = start;
+    for (Step step : steps) {
+      if (step.start.isBefore(end) && step.end.isAfter(coveredUntil)) {
+        if (step.start.isAfter(coveredUntil)) {
+          gaps.add(new Step(-1, coveredUntil, step.start));
+        }
+        coveredUntil = step.end;
+      }
+    }
+    if (coveredUntil.isBefore(end)) {
+      gaps.add(new Step(-1, coveredUntil, end));
+    }
+    return gaps;
   }
 
   /** Returns the dates in {@code zone} from the first step to the last. */

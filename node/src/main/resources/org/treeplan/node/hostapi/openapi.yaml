@@ -296,6 +296,7 @@ paths:
         - $ref: "#/components/parameters/Date"
         - {name: column, in: query, description: The header of the CSV column to read., schema: {type: string}}
         - {name: cumulative, in: query, description: States that rising energy values are no meter register., schema: {type: string, enum: ["false"]}}
+        - {name: sign-convention, in: query, description: "States that the CSV column is the whole net load, whatever its labels.", schema: {type: string, enum: [consumption-positive, production-positive]}}
       requestBody:
         required: true
         content:
@@ -308,6 +309,7 @@ paths:
                 duration: {type: string, example: PT24H}
                 unit: {$ref: "#/components/schemas/Unit"}
                 values: {type: array, items: {type: number, nullable: true}}
+                cumulative: {type: boolean, enum: [false], description: States that rising energy values are no meter register.}
                 sign-convention: {type: string, enum: [consumption-positive, production-positive]}
           text/csv:
             schema: {type: string}

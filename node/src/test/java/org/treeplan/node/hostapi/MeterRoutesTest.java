@@ -93,12 +93,69 @@ class MeterRoutesTest extends HomeRoutesFixture {
           time,load (W)/2027-02-01 00:00,1/2027-02-01 01:00,2        | cover no whole slot
           time,import (W),export (W)/00:00,1,0/01:00,2,0             | import minus export
           time,register (kWh)/00:00,11.1/01:00,11.4/02:00,11.9       | cumulative=false
+          time,Export (kW)/00:00,1/01:00,2                           | sign-convention
+          time,PV (kW)/00:00,1/01:00,2                               | sign-convention
+          time,Gas (kW)/00:00,1/01:00,2                              | sign-convention
+          Grid export/time,kW/00:00,1/01:00,2                        | sign-convention
+          time,direction,kW/00:00,import,1/01:00,export,2            | sign-convention
+          time;Register;kW/00:00;Injection;1/01:00;Injection;2       | sign-convention
+          time,Net today (kWh)/00:00,3/01:00,2/02:00,4/03:00,1       | cumulative=false
           """)
   void aRefusalNamesItsCauseAndKeepsTheReadings(String csv, String cause) throws IOException {
     putJson(TODAY, 0, "W", 400);
 
     assertThat(putCsv(400, csv, "").get("detail").asText()).contains(cause);
     assertThat(listHourlyValues(TODAY, 2)).containsExactly(400, null);
+  }
+
+  @Test
+  void readsAnExportColumnWithTheStatedSignConvention() throws IOException {
+    String csv = "time,Export (W)/00:00,600/01:00,-200";
+
+    putCsv(200, csv, "?sign-convention=production-positive");
+    assertThat(listHourlyValues(TODAY, 2)).containsExactly(-600, 200);
+    putCsv(200, csv, "?sign-convention=consumption-positive");
+    assertThat(listHourlyValues(TODAY, 2)).containsExactly(600, -200);
+  }
+
+  @Test
+  void refusesAnImportColumnBesideNonzeroExport() throws IOException {
+    String csv = "time,Import (W),Export (W),Net (W)/00:00,400,0.0,400/01:00,0,%s,-%<s";
+
+    assertThat(putCsv(400, csv.formatted(600), "?column=Import").get("detail").asText())
+        .contains("Export (W)", "sign-convention");
+    putCsv(200, csv.formatted(0), "?column=Import");
+    putCsv(200, csv.formatted(600), "?column=Net");
+    assertThat(listHourlyValues(TODAY, 2)).containsExactly(400, -600);
+  }
+
+  @Test
+  void refusesAJsonRegisterUnlessCumulativeIsFalse() throws IOException {
+    String body =
+        "{\"start\":\"2027-02-02T00:00+01:00\",\"duration\":\"PT3H\",\"unit\":\"kWh\",\"values\":[0.1,0.2,0.3]%s}";
+
+    assertThat(fetchStatus("PUT", TODAY_ROUTE, body.formatted(""))).isEqualTo(400);
+    assertThat(fetchStatus("PUT", TODAY_ROUTE, body.formatted(",\"cumulative\":true")))
+        .isEqualTo(400);
+    sendRequest("PUT", TODAY_ROUTE, body.formatted(",\"cumulative\":false"));
+    assertThat(listHourlyValues(TODAY, 3)).containsExactly(100, 200, 300);
+  }
+
+  @Test
+  void refusesANetRegisterThatFallsDuringExport() throws IOException {
+    var register = new StringBuilder("time,net (Wh)");
+    var steps = new StringBuilder(register);
+    int sumWattHours = 0;
+    for (int hour = 0; hour < 22; hour++) {
+      int wattHours = (hour >= 9 && hour < 16 ? -900 : 300) + hour * 37 % 100;
+      sumWattHours += wattHours;
+      register.append("/%02d:00,%d".formatted(hour, sumWattHours));
+      steps.append("/%02d:00,%d".formatted(hour, wattHours));
+    }
+
+    assertThat(putCsv(400, register.toString(), "").get("detail").asText())
+        .contains("cumulative=false");
+    putCsv(200, steps.toString(), "");
   }
 
   @Test

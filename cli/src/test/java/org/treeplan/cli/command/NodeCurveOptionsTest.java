@@ -1,0 +1,95 @@
+package org.treeplan.cli.command;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.LocalDate;
+import java.time.ZoneId;
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.treeplan.core.calendar.DeliveryDay;
+import org.treeplan.node.ledgerapi.NodeInputsBody;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+/** The files of {@code inputs set --node t1} on a day of 92 slots. A slash is a line break. */
+class NodeCurveOptionsTest {
+  private static final DeliveryDay DAY =
+      new DeliveryDay(LocalDate.of(2029, 3, 25), ZoneId.of("Europe/Amsterdam"), 900);
+
+  @Command
+  static final class Options {
+    @Mixin CurveOptions curves = new CurveOptions();
+    @Mixin NodeCurveOptions nodes = new NodeCurveOptions();
+  }
+
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          --other-load  | from,to,load (kW)/08:00,16:00,30                          | --other-load-zero-gaps
+          --other-load  | node,from,to,load (kW)/t2,00:00,24:00,30                  | node={node}
+          --upper-limit | Node ID,from,to,limit (kW)/t2,17:00,20:00,90              | Node ID={node}
+          --other-load  | site,from,to,load (kW)/a,00:00,12:00,30/b,12:00,24:00,20  | --all-rows
+          --other-load  | from,to,direction,kW/00:00,24:00,export,30                | may hold production
+          """)
+  void refusesAnAmbiguousFile(String option, String csv, String expectedRemedy) {
+    assertThatThrownBy(() -> readNode(option, csv)).hasMessageContaining(expectedRemedy);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "'08:00,16:00', 28, 32",
+    "'22:00,06:00', 0, 28",
+    "'2029-03-25 08:00,2029-03-25 16:00', 28, 32",
+    "'2029-03-25 22:00,2029-03-26 06:00', 84, 8"
+  })
+  void readsOmittedPeriodsAsZeroOnRequest(String period, int firstSlot, int slotCount)
+      throws IOException {
+    long[] watts =
+        readNode("--other-load", "from,to,load (kW)/" + period + ",30", "--other-load-zero-gaps")
+            .otherLoadWatts();
+
+    assertThat(Arrays.stream(watts).takeWhile(value -> value == 0)).hasSize(firstSlot);
+    assertThat(Arrays.stream(watts, 0, DAY.getSlotCount()).sum()).isEqualTo(30_000L * slotCount);
+  }
+
+  @Test
+  void readsTheRowsOfTheNode() throws IOException {
+    String csv = "node,from,to,load (kW)/t1,00:00,24:00,30";
+
+    assertThat(readNode("--other-load", csv).otherLoadWatts()).containsOnly(30_000);
+    assertThat(
+            readNode("--other-load", csv + "/t2,00:00,24:00,90", "--other-load-rows=node={node}")
+                .otherLoadWatts())
+        .containsOnly(30_000);
+  }
+
+  private NodeInputsBody.Node readNode(String option, String csv, String... otherArguments)
+      throws IOException {
+    Path file = Files.writeString(directory.resolve("input.csv"), csv.replace('/', '\n'));
+    var options = new Options();
+    new CommandLine(options)
+        .parseArgs(
+            Stream.concat(Stream.of("--node=t1", option + "=" + file), Stream.of(otherArguments))
+                .toArray(String[]::new));
+    return options
+        .nodes
+        .readNodes(options.curves, null, Optional.empty(), new CurveAligner.ForDay(DAY))
+        .orElseThrow()
+        .nodes()
+        .get(0);
+  }
+}
