@@ -71,6 +71,13 @@ public record DeliveryExport(List<DeliveryView> days) {
               "%,d with uncounted readings (too few homes to hide them, or a host lost data)",
               day.waitingHomeCount()));
     }
+    if (Objects.requireNonNullElse(day.unreachedHomeCount(), 0) > 0) {
+      parts.add(
+          String.format(
+              Locale.ROOT,
+              "%,d not reached (repeat --collect when they are online)",
+              day.unreachedHomeCount()));
+    }
     if (day.orderedWattHours() == null) {
       parts.add("no baseline, so no flexibility");
     } else if (day.deliveredWattHours() != null) {

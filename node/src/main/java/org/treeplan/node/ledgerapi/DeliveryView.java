@@ -29,6 +29,7 @@ import org.treeplan.protocol.run.RunStatus;
  * @param gapSlotCount the slots without a reading, summed over those homes
  * @param waitingHomeCount homes with new readings that the disclosure rule has left out; null for a
  *     node
+ * @param unreachedHomeCount homes that were offline at the end of the delivery run; null for a node
  * @param orderedWattHours the energy by which the plan is below the baseline; null without one
  * @param deliveredWattHours the part of it that was delivered; null also without a metered home
  */
@@ -42,6 +43,7 @@ public record DeliveryView(
     int meteredHomeCount,
     long gapSlotCount,
     @Nullable Integer waitingHomeCount,
+    @Nullable Integer unreachedHomeCount,
     @Nullable Long orderedWattHours,
     @Nullable Long deliveredWattHours,
     List<Slot> slots) {
@@ -112,6 +114,7 @@ public record DeliveryView(
             meteredCount,
             metered.map(Aggregate::getLocalCost).orElse(0L),
             nodeId == null ? delivery.map(RunStatus::waitingCount).orElse(0) : null,
+            nodeId == null ? delivery.map(run -> state.countUnreachedAgents(run.number())).orElse(0) : null,
             sumReductions(slots, slot -> Optional.ofNullable(slot.orderedFlexWatts), request),
             sumReductions(slots, slot -> Optional.ofNullable(slot.deliveredFlexWatts), request),
             slots));

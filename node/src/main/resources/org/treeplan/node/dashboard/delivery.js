@@ -13,6 +13,7 @@ function listDeliveryTiles(day) {
     `of ${formatNumber(day.home_count)}`,
     day.gap_slot_count > 0 && `${formatPercent(gapShare)} of their slots missing`,
     day.waiting_home_count > 0 && `${formatNumber(day.waiting_home_count)} with new readings wait`,
+    day.unreached_home_count > 0 && `${formatNumber(day.unreached_home_count)} not reached`,
   ];
   const formatEnergy = (wattHours) => (wattHours === null ? MISSING : `${formatPower(wattHours)}h`);
   return [

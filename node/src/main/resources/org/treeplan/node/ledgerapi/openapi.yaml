@@ -1119,6 +1119,7 @@ components:
         metered_home_count: {type: integer}
         gap_slot_count: {type: integer, description: "The slots without a reading, summed over the metered homes."}
         waiting_home_count: {type: [integer, "null"], description: Homes whose new readings the disclosure rule has left out. Null for a node.}
+        unreached_home_count: {type: [integer, "null"], description: Homes that were offline at the end of the delivery run. Null for a node.}
         ordered_watt_hours: {type: [integer, "null"], description: The energy by which the plan is below the baseline.}
         delivered_watt_hours: {type: [integer, "null"], description: The part of it that was delivered.}
         slots:

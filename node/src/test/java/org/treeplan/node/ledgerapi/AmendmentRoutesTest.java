@@ -80,6 +80,31 @@ class AmendmentRoutesTest {
   }
 
   @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesToRemoveANodeUntilItsCapIsLiftedOrHasEnded(boolean liftsCap) {
+    amendUntil("17:02", "'reduce': {'watts': 3000, 'node_id': 'feeder', " + EVENING + "}");
+
+    assertProblem(replica.sendRequest("DELETE", "/v1/grid", ""), 409, "--no-limits");
+
+    if (liftsCap) {
+      amendUntil("17:04", "'no_limits': true");
+    } else {
+      setClock("21:00");
+    }
+    readSuccess(replica.sendRequest("DELETE", "/v1/grid", ""));
+  }
+
+  @Test
+  void refusesAReductionAtARemovedNode() {
+    readSuccess(replica.sendRequest("DELETE", "/v1/grid", ""));
+
+    assertProblem(
+        openRun("17:02", "'reduce': {'watts': 3000, 'node_id': 'feeder', " + EVENING + "}"),
+        409,
+        "the grid lacks node feeder");
+  }
+
+  @ParameterizedTest
   @CsvSource(
       delimiter = '|',
       quoteCharacter = '"',

@@ -50,6 +50,7 @@ class DeliveryRoutesTest {
     JsonNode day = replica.getJson("/v1/delivery?from=2027-01-01&to=2027-01-31").at("/days/0");
     assertThat(day.get("delivery_run").asText()).isEqualTo("2027-01-12-delivery-1");
     assertThat(day.get("metered_home_count").asInt()).isZero();
+    assertThat(day.get("unreached_home_count")).isEqualTo(day.get("home_count"));
     assertThat(day.findValues("actual_watts")).hasSize(96).allMatch(JsonNode::isNull);
     assertThat(replica.listRunIds("")).containsExactly("2027-01-12-1");
   }

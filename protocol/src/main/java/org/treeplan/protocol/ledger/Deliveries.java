@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.optimize.SearchSettings;
 import org.treeplan.core.plan.Aggregate;
+import org.treeplan.protocol.attendance.AgentCondition;
 import org.treeplan.protocol.attendance.AttendanceTable;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.registry.Registry;
@@ -96,17 +97,28 @@ record Deliveries(RunCatalog runs) {
    * readings, which still have the tokens of the result. No token tells of a withdrawal.
    */
   int[] listUnmeteredAgents(int number) {
-    RunRecord run =
-        runs.streamByKind(RunKind.DELIVERY)
-            .filter(other -> other.getSpec().number() == number)
-            .findAny()
-            .orElseThrow();
+    RunRecord run = getRun(number);
     RunRecord result = runs.getByKey(getResultKey(run));
     run.requireSelections(result.hasSelections());
     return IntStream.range(0, run.getTokens().getSize())
         .filter(index -> run.getTokens().get(index).equals(result.getTokens().get(index)))
         .map(run.getRosterIndex()::getAgentNumber)
         .toArray();
+  }
+
+  /** Counts the agents that were out of contact at the end of the delivery run {@code number}. */
+  int countUnreachedAgents(int number) {
+    return Stream.of(AgentCondition.values())
+        .filter(condition -> !condition.isInContact())
+        .mapToInt(getRun(number).getAttendance()::countAgents)
+        .sum();
+  }
+
+  private RunRecord getRun(int number) {
+    return runs.streamByKind(RunKind.DELIVERY)
+        .filter(run -> run.getSpec().number() == number)
+        .findAny()
+        .orElseThrow();
   }
 
   /** Only the new run's tokens are needed from now on. */

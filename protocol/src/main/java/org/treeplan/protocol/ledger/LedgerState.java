@@ -174,6 +174,11 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
     return new Deliveries(runs).listUnmeteredAgents(number);
   }
 
+  /** Returns {@link Deliveries#countUnreachedAgents} of the delivery run {@code number}. */
+  public synchronized int countUnreachedAgents(int number) {
+    return new Deliveries(runs).countUnreachedAgents(number);
+  }
+
   /** Returns whether the ledger would accept {@code command} now. */
   public synchronized boolean canOpenDelivery(Command.OpenDelivery command, long nowMillis) {
     try {
@@ -581,6 +586,9 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
                     .grid()
                     .orElse(grid)
                     .withInputs(grid.inputs().applyChanges(change.nodeInputs())));
+    if (change.grid().isPresent()) {
+      admission.validateGrid();
+    }
     change.requests().forEach(admission::validateRequest);
     grid = admission.grid();
     change.requests().forEach(new RunLifecycle(admission)::openRun);

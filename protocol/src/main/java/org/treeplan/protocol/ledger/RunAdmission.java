@@ -10,6 +10,7 @@ import org.treeplan.protocol.grid.GridDefinition;
 import org.treeplan.protocol.grid.GridPlanner;
 import org.treeplan.protocol.privacy.RosterPolicy;
 import org.treeplan.protocol.registry.Registry;
+import org.treeplan.protocol.run.NodeCap;
 import org.treeplan.protocol.run.RunKind;
 import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.run.RunRequest;
@@ -75,11 +76,37 @@ record RunAdmission(
         request.date(),
         MAX_CANCELLED_RUN_COUNT);
     grid.inputs().requireSlotsOf(request);
+    requireCappedNodes(request);
     createPolicy(createRoster(request), request.tree()).validate();
     INVALID.require(
         !request.search().isClassic() || grid.nodes().isEmpty(),
         "the grid has %d nodes, but classic mode cannot enforce their limits; use the private search",
         grid.nodes().size());
+  }
+
+  /** Throws {@link RefusedException} if {@code grid} lacks a node that a current run caps. */
+  void validateGrid() {
+    runs.streamByKind(RunKind.PLANNING)
+        .filter(run -> !run.getRequest().terms().nodeCaps().isEmpty())
+        .filter(
+            run ->
+                run.getPhase().isActive()
+                    || runs.findResult(run.getRequest().date()).equals(Optional.of(run)))
+        .forEach(run -> requireCappedNodes(run.getRequest()));
+  }
+
+  /** An amendment has no total for a node outside {@code grid}, so it would ignore its cap. */
+  private void requireCappedNodes(RunRequest request) {
+    for (NodeCap cap : request.terms().nodeCaps()) {
+      long endMillis = request.getSlotStartMillis(cap.getEndSlot());
+      CONFLICT.require(
+          endMillis <= nowMillis
+              || grid.nodes().stream().anyMatch(entry -> entry.node().id().equals(cap.nodeId())),
+          "the grid lacks node %s, which a reduction caps until %s; keep the node until then, or first lift all caps with 'treeplan run --date %s --no-limits'",
+          cap.nodeId(),
+          Instant.ofEpochMilli(endMillis),
+          request.date());
+    }
   }
 
   /** Only runs of stand-ins that start from nothing may overlap, each with its own seen totals. */

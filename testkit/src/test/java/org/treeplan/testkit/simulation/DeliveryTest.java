@@ -115,6 +115,24 @@ class DeliveryTest {
     assertThat(countCurrentHomes()).isEqualTo(55);
   }
 
+  @Test
+  void reportsUnreachedHomesUntilACollectionReachesThem() {
+    submitNoisyReadings(IntStream.range(0, 50));
+    IntStream.range(30, 42).forEach(home -> simulation.getHost(home).killFor(30 * SECOND));
+    RunStatus first = collectReadings();
+    assertThat(countCurrentHomes()).isEqualTo(38);
+    assertThat(countUnreachedHomes(first)).isEqualTo(12);
+
+    simulation.getEvents().runFor(60 * SECOND);
+
+    assertThat(countUnreachedHomes(collectReadings())).isZero();
+    assertThat(countCurrentHomes()).isEqualTo(50);
+  }
+
+  private int countUnreachedHomes(RunStatus run) {
+    return simulation.getLog().getCommittedState().countUnreachedAgents(run.number());
+  }
+
   /** The plan to which they return is not novel, so they need 8 corrections or a split. */
   @Test
   void withdrawnReadingsWaitAndThenLeaveTheSum() {
