@@ -126,7 +126,14 @@ final class CurveOptions {
       Optional<SeriesUnit> defaultUnit,
       CurveAligner aligner)
       throws IOException {
-    applyTo(options, createReader(requestedUnit, defaultUnit, aligner, UnaryOperator.identity(), UnaryOperator.identity()));
+    applyTo(
+        options,
+        createReader(
+            requestedUnit,
+            defaultUnit,
+            aligner,
+            UnaryOperator.identity(),
+            UnaryOperator.identity()));
   }
 
   /** {@code expandName} rewrites the names of the files, the columns and the rows. */
@@ -134,7 +141,8 @@ final class CurveOptions {
       Optional<SeriesUnit> requestedUnit,
       Optional<SeriesUnit> defaultUnit,
       CurveAligner aligner,
-      UnaryOperator<String> expandName, UnaryOperator<Curve> validateScope) {
+      UnaryOperator<String> expandName,
+      UnaryOperator<Curve> validateScope) {
     var notation =
         new Notation(
             Optional.ofNullable(timeZone),
@@ -144,7 +152,13 @@ final class CurveOptions {
             ignoresTitle,
             appliesAllRows);
     return new CurveReader(
-        notation, requestedUnit, defaultUnit, aligner, expandName, validateScope, spec.commandLine().getErr());
+        notation,
+        requestedUnit,
+        defaultUnit,
+        aligner,
+        expandName,
+        validateScope,
+        spec.commandLine().getErr());
   }
 
   void applyTo(DailyInputs options, CurveReader reader) throws IOException {

@@ -71,7 +71,11 @@ final class NodeCurveOptions {
     for (String nodeId : nodeIds) {
       CurveOptions.CurveReader reader =
           curves.createReader(
-              unit, Optional.empty(), aligner, name -> name.replace(NODE_PLACEHOLDER, nodeId), curve -> curve.requireNode(nodeId));
+              unit,
+              Optional.empty(),
+              aligner,
+              name -> name.replace(NODE_PLACEHOLDER, nodeId),
+              curve -> curve.requireNode(nodeId));
       DailyInputs inputs = new DailyInputs();
       curves.applyTo(inputs, reader);
       if (cost != null || inputs.prices != null || inputs.targetWatts != null) {

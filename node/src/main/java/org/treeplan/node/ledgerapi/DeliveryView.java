@@ -114,7 +114,9 @@ public record DeliveryView(
             meteredCount,
             metered.map(Aggregate::getLocalCost).orElse(0L),
             nodeId == null ? delivery.map(RunStatus::waitingCount).orElse(0) : null,
-            nodeId == null ? delivery.map(run -> state.countUnreachedAgents(run.number())).orElse(0) : null,
+            nodeId == null
+                ? delivery.map(run -> state.countUnreachedAgents(run.number())).orElse(0)
+                : null,
             sumReductions(slots, slot -> Optional.ofNullable(slot.orderedFlexWatts), request),
             sumReductions(slots, slot -> Optional.ofNullable(slot.deliveredFlexWatts), request),
             slots));

@@ -80,7 +80,12 @@ public record ReadingsParser(DeliveryDay day, long maxWatts) {
             new JsonSchedule(day, maxWatts, /* acceptsRollingDay= */ false).parseRows(schedule));
     if (cumulative == null && SeriesUnit.parse(JsonPlans.getText(schedule, "unit")).isEnergy()) {
       refuseRegister(
-          schedule.path("values").valueStream().map(value -> value.asDouble(Double.NaN)).filter(Double::isFinite).toList(),
+          schedule
+              .path("values")
+              .valueStream()
+              .map(value -> value.asDouble(Double.NaN))
+              .filter(Double::isFinite)
+              .toList(),
           /* header= */ "",
           "the field \"cumulative\": false");
     }
@@ -95,7 +100,11 @@ public record ReadingsParser(DeliveryDay day, long maxWatts) {
    * @param signConvention states that the column is the whole net load, whatever its labels
    */
   public ReadingsUpdate parseCsv(
-      byte[] body, CsvOptions options, Optional<String> columnName, boolean hasStepValues, Optional<String> signConvention) {
+      byte[] body,
+      CsvOptions options,
+      Optional<String> columnName,
+      boolean hasStepValues,
+      Optional<String> signConvention) {
     List<SeriesTable> tables = CsvPlans.parseTables(body, options.notation().withGapsAllowed());
     if (tables.size() > 1) {
       throw InputErrors.createError("found " + tables.size() + " headers, expected one table");

@@ -162,11 +162,7 @@ public final class Curve {
         resampling.isLimit()
             ? longest
             : Horizon.ofSeconds(day, Math.min(lookaheadSeconds, SECONDS_PER_DAY));
-    double[] values =
-        timeline.resampleValues(
-            stated,
-            resampling,
-            createReader(table.rows()));
+    double[] values = timeline.resampleValues(stated, resampling, createReader(table.rows()));
     int[] daySlots = longest.mapToDaySlots();
     return IntStream.range(0, daySlots.length)
         .mapToDouble(slot -> values[slot < values.length ? slot : daySlots[slot]])
@@ -304,14 +300,15 @@ public final class Curve {
           isTimed
               ? fillGaps(timestamps.get(), day)
               : Timeline.divideEvenly(day.getStart(), Duration.ofSeconds(daySeconds), rows.size());
-      return timeline.resampleValues(
-          day, resampling, createReader(rows));
+      return timeline.resampleValues(day, resampling, createReader(rows));
     } catch (RefusedException e) {
       throw unreadColumns.explainDuplicates(e);
     }
   }
 
-  /** Applies {@link #gapPolicy}, unless all of {@code day} is a gap, which indicates another date. */
+  /**
+   * Applies {@link #gapPolicy}, unless all of {@code day} is a gap, which indicates another date.
+   */
   private Timeline fillGaps(Timeline timeline, DeliveryDay day) {
     if (gapPolicy.isEmpty()) {
       return timeline;
