@@ -48,6 +48,12 @@ public record DeliveryExport(List<DeliveryView> days) {
         .collect(Collectors.joining(","));
   }
 
+  private static void addHomeCount(List<String> parts, @Nullable Integer count, String label) {
+    if (count != null && count > 0) {
+      parts.add(String.format(Locale.ROOT, "%,d %s", count, label));
+    }
+  }
+
   private static String describeDay(DeliveryView day) {
     if (day.deliveryRun() == null) {
       return day.date() + ": no readings have been collected; after the day, pass --collect";
@@ -64,20 +70,12 @@ public record DeliveryExport(List<DeliveryView> days) {
               day.gapSlotCount(),
               (long) day.meteredHomeCount() * day.slots().size()));
     }
-    if (Objects.requireNonNullElse(day.waitingHomeCount(), 0) > 0) {
-      parts.add(
-          String.format(
-              Locale.ROOT,
-              "%,d with uncounted readings (too few homes to hide them, or a host lost data)",
-              day.waitingHomeCount()));
-    }
-    if (Objects.requireNonNullElse(day.unreachedHomeCount(), 0) > 0) {
-      parts.add(
-          String.format(
-              Locale.ROOT,
-              "%,d not reached (repeat --collect when they are online)",
-              day.unreachedHomeCount()));
-    }
+    addHomeCount(
+        parts,
+        day.waitingHomeCount(),
+        "with uncounted readings (too few homes to hide them, or a host lost data)");
+    addHomeCount(
+        parts, day.unreachedHomeCount(), "not reached (repeat --collect when they are online)");
     if (day.orderedWattHours() == null) {
       parts.add("no baseline, so no flexibility");
     } else if (day.deliveredWattHours() != null) {
