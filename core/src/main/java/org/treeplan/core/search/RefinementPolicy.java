@@ -345,6 +345,14 @@ final class RefinementPolicy {
       return PriceEstimator.addDither(watts, seed, DITHER_RANGE * homeWatts);
     }
 
+    /**
+     * While the total is unchanged, so is its dither, and consecutive prices would give {@code
+     * rejectedWatts} exactly. A sum of 0 gets no dither, which would be a constant bias.
+     */
+    private double[] ditherRejectedSum(double[] rejectedWatts) {
+      return Vectors.sumMagnitudes(rejectedWatts) == 0 ? rejectedWatts : addDither(rejectedWatts);
+    }
+
     private double[][] averagePrices(Progress progress) {
       double[][] prices =
           Stream.concat(Stream.of(cost), limits.stream())
@@ -521,14 +529,17 @@ final class RefinementPolicy {
           .forEach(zone -> recordMovers(zone, moverCounts[zone], unopenedPerZone, squares[zone]));
       double[][] nextWatts = Vectors.convertAllWatts(outcome.zoneTotals());
       cost.updateMultipliers(
-          addDither(sumZones(nextWatts, cost)), sumZones(rejectedWatts, cost), costGains);
+          addDither(sumZones(nextWatts, cost)),
+          ditherRejectedSum(sumZones(rejectedWatts, cost)),
+          costGains);
       for (int index = 0; index < limitGains.length; index++) {
         SoftLimit limit = limits.get(index);
         if (limit.getZones().intersects(polledZones)) {
           double[] watts = sumZones(nextWatts, limit);
           double[] rejected = sumZones(rejectedWatts, limit);
           if (limit.hasPrices()) {
-            limit.updateMultipliers(addDither(watts), rejected, limitGains[index]);
+            limit.updateMultipliers(
+                addDither(watts), ditherRejectedSum(rejected), limitGains[index]);
           }
           limit.updateWeight(watts, rejected, costShare);
         }
