@@ -62,7 +62,7 @@ This index has the key decisions. Most other entries record single fixes.
 
 | Decision | Entries |
 | --- | --- |
-| **Where the time goes,** at 40,000 and 1,000,000 homes | [1921](1921-million-homes-again.md), [1580](1580-where-the-time-goes.md), [1581](1581-million-homes.md), [1703](1703-against-the-release.md) |
+| **Where the time goes,** at 40,000 and 1,000,000 homes | [1924](1924-forty-thousand-again.md), [1921](1921-million-homes-again.md), [1580](1580-where-the-time-goes.md), [1581](1581-million-homes.md), [1703](1703-against-the-release.md) |
 | Gateways: threads, reconnects and pacing | [1520](1520-shards.md), [1523](1523-reconnects.md), [1920](1920-prefetched-replies.md), [1922](1922-congestion-window.md), [1923](1923-evicted-handshakes.md) |
 | The leader's work and round trips | [1540](1540-leader-per-home-work.md), [1541](1541-round-trips.md) |
 | The ledger at a million homes | [1560](1560-enrollment-in-batches.md), [1562](1562-backups-in-shards.md), [1563](1563-ledger-at-a-million.md) |
@@ -76,7 +76,7 @@ This index has the key decisions. Most other entries record single fixes.
 | --- | --- |
 | The simulator's ground truth and privacy audit | [0050](0050-simulator-liveness.md), [1440](1440-ground-truth-and-audit.md), [1441](1441-small-splits.md) |
 | The history checker, and benchmarks that check their answers | [0055](0055-history-checker.md), [0046](0046-benchmark.md), [0160](0160-fleet-driver.md) |
-| Reviews of changed tests | [1460](1460-review-of-the-redesigns-tests.md), [1702](1702-review-of-checks-and-privacy.md), [1942](1942-review-of-zones-and-conditions.md), [1943](1943-second-review.md) |
+| Reviews of changed tests | [1460](1460-review-of-the-redesigns-tests.md), [1702](1702-review-of-checks-and-privacy.md), [1942](1942-review-of-zones-and-conditions.md), [1943](1943-second-review.md), [1944](1944-review-of-curved-prices.md) |
 
 ## Replaced
 
