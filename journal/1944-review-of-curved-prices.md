@@ -34,3 +34,4 @@ A 15-line patch dithers the rejected sums. Finding 3's error becomes 0.7-1.1 kW,
 Search tests: 99 pass, one aborts, and **`aFeasibleLimitIsMetWithSixLargeSites` fails**; it passes unpatched. On seeds 1-100, both versions miss four. I changed no test.
 
 The patch is applied. Without it, step matching recovered a change of one of 500 homes from the rounds alone in `RemainingExposureTest`; with it, none. That is one seed, not a guarantee.
+It also moved two tests: the added cap now passes on 60 seeds, and six large sites fail on seed 7, as on 4 of 100 with or without it.

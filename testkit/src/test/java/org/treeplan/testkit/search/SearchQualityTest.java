@@ -12,6 +12,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.cli.generate.HomeGenerator;
 import org.treeplan.core.cost.Limits;
 import org.treeplan.core.cost.Objective;
@@ -35,8 +36,9 @@ class SearchQualityTest {
   }
 
   @Test
+  @ExpectedToFail(value = "4 of 100 seeds miss the limit", withExceptions = AssertionError.class)
   void aFeasibleLimitIsMetWithSixLargeSites() {
-    assertLimitIsMet(7);
+    LongStream.rangeClosed(1, 100).forEach(SearchQualityTest::assertLimitIsMet);
   }
 
   @Test

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.cli.generate.HomeGenerator;
 import org.treeplan.core.cost.Limits;
 import org.treeplan.core.cost.Objective;
@@ -21,9 +20,6 @@ class AddedCapTest {
   private static final int CAP_END_SLOT = 54;
 
   @Test
-  @ExpectedToFail(
-      value = "an amendment of few homes sometimes stalls above the peak of a first run",
-      withExceptions = AssertionError.class)
   void anAmendmentEndsWithinThreePercentOfAFirstRun() {
     LongStream.rangeClosed(1, 20).forEach(AddedCapTest::assertPeakOfFirstRun);
   }
