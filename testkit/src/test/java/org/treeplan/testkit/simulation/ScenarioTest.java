@@ -10,6 +10,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.testkit.simulation.check.CheckedCluster;
 import org.treeplan.testkit.simulation.check.RunTruth;
@@ -66,6 +67,12 @@ class ScenarioTest {
   })
   void invariantsHoldInSeedsThatOnceFailed(Name name, long seed) {
     assertFinalRun(name, seed);
+  }
+
+  @Test
+  @ExpectedToFail("a delivery total and earlier ones leave one home's load; the cause is unknown")
+  void aDeliveryRunIsolatesNoHome() {
+    assertFinalRun(Name.RANDOM_GRID, 930452);
   }
 
   private static void assertFinalRun(Name name, long seed) {
