@@ -9,8 +9,9 @@ This index has the key decisions. Most other entries record single fixes.
 | --- | --- |
 | A price signal over a tree of cohorts, with approval at the root | [0001](0001-plan-selection.md), [0010](0010-price-controller.md), [0013](0013-startup-schedule.md) |
 | One loop for every cost and limit, with a Newton step on the prices | [0320](0320-one-search-loop.md), [0321](0321-fitted-gains.md), [0300](0300-second-derivatives.md) |
-| Annealing on sampled cohorts | [1500](1500-sampled-annealing.md), [1501](1501-annealing-under-limits.md), [1502](1502-slow-homes-answer-once.md) |
-| **Homes price their own move against the steepest limit** | [1800](1800-curved-prices.md) |
+| Annealing on sampled cohorts | [1500](1500-sampled-annealing.md), [1501](1501-annealing-under-limits.md), [1502](1502-slow-homes-answer-once.md), [2002](2002-missing-cohorts.md) |
+| Slow homes, and the waits under field conditions | [2020](2020-field-sweep.md), [2021](2021-slow-homes-are-not-awaited.md) |
+| **Homes price their own move against the steepest limit** | [1800](1800-curved-prices.md), [2000](2000-priced-totals.md), [2001](2001-persistent-limits.md) |
 | Stop on a proof; the price of comfort | [0011](0011-certificate-and-comfort.md), [0102](0102-comfort-and-grid-limits.md) |
 | Classic I-EPOS on the same engine | [0060](0060-classic-mode.md) |
 | Prices per grid node, zones, and which nodes are enforced | [0220](0220-node-prices.md), [0221](0221-zones-in-the-tree.md), [0225](0225-enforced-nodes.md) |
@@ -21,10 +22,10 @@ This index has the key decisions. Most other entries record single fixes.
 
 | Decision | Entries |
 | --- | --- |
-| **One counted plan per home, under one disclosure rule** | [1280](1280-one-counted-plan.md), [1360](1360-splices.md), [1400](1400-updates.md), [1420](1420-ledger-without-anchors.md) |
+| **One counted plan per home, under one disclosure rule** | [1280](1280-one-counted-plan.md), [1360](1360-splices.md), [1400](1400-updates.md), [1420](1420-ledger-without-anchors.md), [2060](2060-reveal-checksums.md), [2063](2063-sixteen-coins.md) |
 | Deposits of a recorded round; the reserve at the gate | [1600](1600-deposits.md), [1602](1602-reserve.md) |
-| **Small zones,** floors per home, and thousands of zones | [1820](1820-small-zones.md), [1821](1821-thousands-of-zones.md) |
-| **Dry runs withhold their rounds**; rolling amendments | [1840](1840-withheld-rounds.md), [1841](1841-rolling-amendments.md) |
+| **Small zones,** floors per home, and thousands of zones | [1820](1820-small-zones.md), [1821](1821-thousands-of-zones.md), [2061](2061-a-small-zone-in-the-total.md) |
+| **Dry runs withhold their rounds**; rolling amendments | [1840](1840-withheld-rounds.md), [1841](1841-rolling-amendments.md), [2040](2040-withheld-updates-are-seen.md), [2041](2041-evening-and-whole-day.md) |
 | What a waiting home follows | [1361](1361-following-while-waiting.md) |
 | Random splits, masked deposits, and which cases are limits | [1900](1900-splits-and-opt-outs.md), [1901](1901-masked-deposits.md), [1902](1902-movers-of-the-day.md), [1903](1903-inherent-limits.md) |
 | Open only sums of 32 changes; who holds the masks | [0002](0002-privacy.md), [0100](0100-who-holds-the-masks.md) |
@@ -57,26 +58,27 @@ This index has the key decisions. Most other entries record single fixes.
 | **Metered delivery as a run of updates**, and readings on the host | [1860](1860-delivery-runs.md), [1861](1861-readings-on-the-host.md) |
 | The page and MQTT | [0236](0236-household-page.md), [0237](0237-mqtt.md) |
 | Loads of two dates; a device's sessions | [1880](1880-night-cases.md), [1881](1881-device-sessions.md) |
+| A session gets its energy once; ambiguous readings and node columns; the regression cases | [2081](2081-energy-once-per-session.md), [2080](2080-ambiguous-readings-and-nodes.md), [2082](2082-regression-cases.md) |
 
 ## Scale
 
 | Decision | Entries |
 | --- | --- |
-| **Where the time goes,** at 40,000 and 1,000,000 homes | [1924](1924-forty-thousand-again.md), [1921](1921-million-homes-again.md), [1580](1580-where-the-time-goes.md), [1581](1581-million-homes.md), [1703](1703-against-the-release.md) |
-| Gateways: threads, reconnects and pacing | [1520](1520-shards.md), [1523](1523-reconnects.md), [1920](1920-prefetched-replies.md), [1922](1922-congestion-window.md), [1923](1923-evicted-handshakes.md) |
-| The leader's work and round trips | [1540](1540-leader-per-home-work.md), [1541](1541-round-trips.md) |
+| **Where the time goes,** at 40,000 and 1,000,000 homes | [2142](2142-against-the-releases.md), [2102](2102-million-homes-on-new-seeds.md), [2100](2100-small-machines.md), [1924](1924-forty-thousand-again.md), [1921](1921-million-homes-again.md), [1580](1580-where-the-time-goes.md), [1581](1581-million-homes.md), [1703](1703-against-the-release.md) |
+| Gateways: threads, reconnects and pacing | [1520](1520-shards.md), [1523](1523-reconnects.md), [1920](1920-prefetched-replies.md), [1922](1922-congestion-window.md), [1923](1923-evicted-handshakes.md), [2101](2101-reconnect-tail.md) |
+| The leader's work and round trips | [1540](1540-leader-per-home-work.md), [1541](1541-round-trips.md), [2121](2121-fewer-steps.md) |
 | The ledger at a million homes | [1560](1560-enrollment-in-batches.md), [1562](1562-backups-in-shards.md), [1563](1563-ledger-at-a-million.md) |
 | The transport and standalone gateways | [0025](0025-transport.md), [0162](0162-standalone-gateways.md), [0247](0247-overload-and-reconnection.md) |
-| The cost of a connection and of a reply | [0249](0249-cost-of-a-connection.md), [0250](0250-resident-memory.md), [0242](0242-reply-path.md), [0390](0390-gateway-shards.md) |
-| Cold `solve` | [0047](0047-cold-solve.md), [0240](0240-shared-processes.md), [0400](0400-cold-solve.md) |
+| The cost of a connection and of a reply | [0249](0249-cost-of-a-connection.md), [0250](0250-resident-memory.md), [2103](2103-heap-of-a-root.md), [0242](0242-reply-path.md), [0390](0390-gateway-shards.md) |
+| Cold `solve` | [0047](0047-cold-solve.md), [0240](0240-shared-processes.md), [0400](0400-cold-solve.md), [2122](2122-demo.md) |
 
 ## Tests
 
 | Decision | Entries |
 | --- | --- |
-| The simulator's ground truth and privacy audit | [0050](0050-simulator-liveness.md), [1440](1440-ground-truth-and-audit.md), [1441](1441-small-splits.md) |
+| The simulator's ground truth and privacy audit | [0050](0050-simulator-liveness.md), [1440](1440-ground-truth-and-audit.md), [1441](1441-small-splits.md), [2062](2062-biased-sweeps.md), [2143](2143-the-closing-attendance.md) |
 | The history checker, and benchmarks that check their answers | [0055](0055-history-checker.md), [0046](0046-benchmark.md), [0160](0160-fleet-driver.md) |
-| Reviews of changed tests | [1460](1460-review-of-the-redesigns-tests.md), [1702](1702-review-of-checks-and-privacy.md), [1942](1942-review-of-zones-and-conditions.md), [1943](1943-second-review.md), [1944](1944-review-of-curved-prices.md) |
+| Reviews of changed tests | [1460](1460-review-of-the-redesigns-tests.md), [1702](1702-review-of-checks-and-privacy.md), [1942](1942-review-of-zones-and-conditions.md), [1943](1943-second-review.md), [1944](1944-review-of-curved-prices.md), [2120](2120-review-of-six-changed-checks.md), [2140](2140-review-of-exact-verdicts.md), [2141](2141-second-review-of-changed-checks.md) |
 
 ## Replaced
 
@@ -92,4 +94,5 @@ The fixes of these mechanisms, which are most entries from 0500 to 1230, went wi
 | Inferring cars, batteries and night loads from power | [0509](0509-energy-in-fixed-slots.md), [0510](0510-setpoints-follow-the-power.md), [0511](0511-carry-over-of-other-lengths.md), [0702](0702-named-loads.md), [0703](0703-removed-night-loads.md), [0920](0920-changes-that-both-days-make.md), [0922](0922-omitted-night-loads.md), [1126](1126-loads-that-hid-a-change.md) | [1380](1380-no-guessed-loads.md) |
 | Header patterns that guess at ambiguous files | [0820](0820-phases-counters-and-labels.md), [0829](0829-input-rules-that-fail-closed.md) | [1320](1320-parameters-for-ambiguous-files.md) |
 | A wire encoding derived from the record types | [0007](0007-wire-codec.md) | [0130](0130-protocol-buffers.md) |
+| Rounded inputs of a dry run's search | [1840](1840-withheld-rounds.md) | [2040](2040-withheld-updates-are-seen.md) |
 | Hand-fitted cooling cycles | [0140](0140-cooling-cycles.md), [0141](0141-tuned-numbers.md) | [0320](0320-one-search-loop.md) |

@@ -15,4 +15,8 @@ public final class ApiException extends RuntimeException {
   public boolean isBadInput() {
     return status / 100 == 4 && status != 401 && status != 403 && status != 429;
   }
+
+  public boolean isForbidden() {
+    return status == 403;
+  }
 }

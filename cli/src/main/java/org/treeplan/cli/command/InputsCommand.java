@@ -14,6 +14,7 @@ import org.treeplan.cli.client.ClientOptions;
 import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.node.http.Json;
 import org.treeplan.node.ledgerapi.DailyInputs;
+import org.treeplan.node.ledgerapi.GridView;
 import org.treeplan.node.ledgerapi.NodeInputsBody;
 import org.treeplan.node.series.InputErrors;
 import picocli.CommandLine.Command;
@@ -43,6 +44,16 @@ public final class InputsCommand {
     JsonNode sendRequest(String method, @Nullable DailyInputs body)
         throws IOException, InterruptedException {
       return client.createClient().sendJson(method, "/v1/inputs/" + date, body, JsonNode.class);
+    }
+
+    List<String> fetchGridNodeIds() throws IOException, InterruptedException {
+      return client
+          .createClient()
+          .sendJson("GET", "/v1/grid", null, GridView.class)
+          .nodes()
+          .stream()
+          .map(GridView.Node::nodeId)
+          .toList();
     }
 
     /** Changes the inputs of nodes, or without {@code change} reads all. */
@@ -90,7 +101,11 @@ public final class InputsCommand {
             .createDay(options.date);
     Optional<NodeInputsBody> nodes =
         nodeCurves.readNodes(
-            curves, cost, CostOptions.parseUnit(unit), new CurveAligner.ForDay(day));
+            curves,
+            cost,
+            CostOptions.parseUnit(unit),
+            new CurveAligner.ForDay(day),
+            nodeCurves.hasNodes() ? options.fetchGridNodeIds() : List.of());
     if (nodes.isPresent()) {
       List<String> ids =
           options.requestNodes(nodes.get()).stream().map(NodeInputsBody.Node::nodeId).toList();

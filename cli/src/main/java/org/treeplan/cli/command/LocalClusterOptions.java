@@ -25,6 +25,10 @@ public final class LocalClusterOptions {
   private static final int MIN_AGENTS_WITH_GATEWAYS = 100_000;
 
   private static final int DEFAULT_AGENTS_PER_HOST = 2500;
+  private static final int AGENTS_PER_SHARED_HOST = 1500;
+
+  /** Leaves cores to the replicas, the gateways and the compilers. */
+  private static final double SHARED_HOSTS_PER_CORE = 0.875;
 
   @Option(
       names = "--hosts",
@@ -93,12 +97,25 @@ public final class LocalClusterOptions {
    * (journal/0240-shared-processes.md).
    */
   public ClusterSpec shareProcesses(ClusterSpec spec) {
+    int agentCount = spec.plans().agents().size();
+    int hosts = spec.hostCount();
+    if (hostCount == null && hostProcessCount == null) {
+      int coreCount = Runtime.getRuntime().availableProcessors();
+      hosts = Math.max(hosts, computeSharedHostCount(agentCount, coreCount));
+    }
     int gateways =
-        spec.plans().agents().size() < MIN_AGENTS_WITH_GATEWAYS
+        agentCount < MIN_AGENTS_WITH_GATEWAYS
             ? 0
-            : Math.min(MAX_GATEWAY_COUNT, spec.hostCount() / HOSTS_PER_GATEWAY);
-    return spec.withLayout(
-        createLayout(spec.hostCount(), 1, gateways > spec.replicaCount() ? gateways : 0, 1));
+            : Math.min(MAX_GATEWAY_COUNT, hosts / HOSTS_PER_GATEWAY);
+    return spec.withProcessCounts(hosts, spec.replicaCount())
+        .withLayout(createLayout(hosts, 1, gateways > spec.replicaCount() ? gateways : 0, 1));
+  }
+
+  /** In a shared JVM, a host costs little more than its thread (journal/2122-demo.md). */
+  static int computeSharedHostCount(int agentCount, int coreCount) {
+    return Math.min(
+        MAX_HOST_COUNT,
+        Math.min(agentCount / AGENTS_PER_SHARED_HOST, (int) (SHARED_HOSTS_PER_CORE * coreCount)));
   }
 
   private ProcessLayout createLayout(

@@ -14,6 +14,7 @@ import org.treeplan.node.ledgerapi.DailyInputs;
 import org.treeplan.node.ledgerapi.NodeInputsBody;
 import org.treeplan.node.series.Curve;
 import org.treeplan.node.series.CurveSelection;
+import org.treeplan.node.series.NodeScope;
 import org.treeplan.node.series.Resampling;
 import org.treeplan.node.series.SeriesUnit;
 import picocli.CommandLine.Option;
@@ -54,9 +55,17 @@ final class NodeCurveOptions {
       description = "Read 0 W wherever no row with a start and an end applies.")
   private boolean hasZeroGaps;
 
+  boolean hasNodes() {
+    return !nodeIds.isEmpty();
+  }
+
   /** Returns the curves of the nodes, or empty if the command is for the total of all homes. */
   Optional<NodeInputsBody> readNodes(
-      CurveOptions curves, @Nullable String cost, Optional<SeriesUnit> unit, CurveAligner aligner)
+      CurveOptions curves,
+      @Nullable String cost,
+      Optional<SeriesUnit> unit,
+      CurveAligner aligner,
+      List<String> gridNodeIds)
       throws IOException {
     CurveSelection selection =
         CurveOptions.createSelection("--other-load", otherLoadFile, otherLoadColumn, otherLoadRows);
@@ -68,14 +77,15 @@ final class NodeCurveOptions {
     }
     Curve.GapPolicy gapPolicy = hasZeroGaps ? Curve.GapPolicy.ZERO : Curve.GapPolicy.REFUSE;
     List<NodeInputsBody.Node> nodes = new ArrayList<>();
-    for (String nodeId : nodeIds) {
+    for (NodeScope scope : NodeScope.createScopes(nodeIds, gridNodeIds)) {
+      String nodeId = scope.getNodeId();
       CurveOptions.CurveReader reader =
           curves.createReader(
               unit,
               Optional.empty(),
               aligner,
               name -> name.replace(NODE_PLACEHOLDER, nodeId),
-              curve -> curve.requireNode(nodeId));
+              curve -> curve.requireNode(scope));
       DailyInputs inputs = new DailyInputs();
       curves.applyTo(inputs, reader);
       if (cost != null || inputs.prices != null || inputs.targetWatts != null) {

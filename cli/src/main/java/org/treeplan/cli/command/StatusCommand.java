@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.cli.client.ApiClient;
+import org.treeplan.cli.client.ApiException;
 import org.treeplan.cli.client.ClientOptions;
 import org.treeplan.cli.client.RunClient;
 import org.treeplan.node.ledgerapi.ReplicaView;
@@ -30,12 +31,19 @@ public final class StatusCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     ApiClient api = client.createClient();
     StatusPrinter printer = new StatusPrinter(spec.commandLine().getOut());
-    // The replicas come first, because only their route responds without a quorum.
-    ReplicaView.Listing replicas =
-        api.sendJson("GET", "/v1/replicas", null, ReplicaView.Listing.class);
-    printer.printReplicas(replicas.replicas());
     HealthPrinter health = new HealthPrinter(printer);
-    health.printWarnings(replicas.warnings());
+    try {
+      // The replicas come first, because only their route responds without a quorum.
+      ReplicaView.Listing replicas =
+          api.sendJson("GET", "/v1/replicas", null, ReplicaView.Listing.class);
+      printer.printReplicas(replicas.replicas());
+      health.printWarnings(replicas.warnings());
+    } catch (ApiException e) {
+      // A grid credential may read all but the replicas.
+      if (!e.isForbidden()) {
+        throw e;
+      }
+    }
     health.printVersions(
         api.sendJson("GET", "/v1/versions", null, VersionView.Listing.class).versions());
     printer.printSchedule(ScheduleCommand.sendRequest(api, "GET", null));

@@ -5,6 +5,8 @@ import java.io.IOException;
 import java.net.BindException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.concurrent.ThreadLocalRandom;
 import org.treeplan.node.config.Endpoint;
 
@@ -28,16 +30,31 @@ public final class PortBlock implements Closeable {
   }
 
   public static PortBlock reserveAnyBlock() throws IOException {
-    int offset = ThreadLocalRandom.current().nextInt(BLOCK_COUNT);
+    int blockCount = countBlocksBelow(readFirstEphemeralPort());
+    int offset = ThreadLocalRandom.current().nextInt(blockCount);
     for (int attempt = 1; ; attempt++) {
       try {
-        return new PortBlock(FIRST_PORT + (offset + attempt) % BLOCK_COUNT * BLOCK_SIZE);
+        return new PortBlock(FIRST_PORT + (offset + attempt) % blockCount * BLOCK_SIZE);
       } catch (BindException error) {
-        if (attempt == BLOCK_COUNT) {
-          throw new IOException("all " + BLOCK_COUNT + " loopback port blocks are in use", error);
+        if (attempt == blockCount) {
+          throw new IOException("all " + blockCount + " loopback port blocks are in use", error);
         }
       }
     }
+  }
+
+  /** Returns all blocks if none lies below {@code port}. */
+  static int countBlocksBelow(int port) {
+    int count = (port - FIRST_PORT) / BLOCK_SIZE;
+    return count > 0 ? Math.min(BLOCK_COUNT, count) : BLOCK_COUNT;
+  }
+
+  /** Returns 0 on a system other than Linux. Their default ranges lie above all blocks. */
+  private static int readFirstEphemeralPort() throws IOException {
+    Path file = Path.of("/proc/sys/net/ipv4/ip_local_port_range");
+    return Files.isReadable(file)
+        ? Integer.parseInt(Files.readAllLines(file).get(0).split("\\s", -1)[0])
+        : 0;
   }
 
   /** Reserves the block that contains {@code port}, for an existing cluster. */

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.time.LocalDate;
 import java.time.ZoneId;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -42,6 +43,11 @@ class NodeCurveOptionsTest {
           --other-load  | from,to,load (kW)/08:00,16:00,30                          | --other-load-zero-gaps
           --other-load  | node,from,to,load (kW)/t2,00:00,24:00,30                  | node={node}
           --upper-limit | Node ID,from,to,limit (kW)/t2,17:00,20:00,90              | Node ID={node}
+          --other-load  | from,to,t2 (kW)/00:00,24:00,30                            | names the node "t2"
+          --upper-limit | from,to,limit_T77_kW/17:00,20:00,90                       | names the node "T77"
+          --upper-limit | from,to,main street limit (kW)/17:00,20:00,90             | --*-column
+          --upper-limit | Limits of t2/from,to,limit (kW)/17:00,20:00,90            | --ignore-title
+          --upper-limit | Station,from,to,limit (kW)/t2,17:00,20:00,90              | Station={node}
           --other-load  | site,from,to,load (kW)/a,00:00,12:00,30/b,12:00,24:00,20  | --all-rows
           --other-load  | from,to,direction,kW/00:00,24:00,export,30                | may hold production
           """)
@@ -77,6 +83,34 @@ class NodeCurveOptionsTest {
         .containsOnly(30_000);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          from,to,school (kW)/00:00,24:00,30                           | --all-rows
+          Main Street/from,to,t1 (kW)/00:00,24:00,30                   | --all-rows
+          feeder,site,from,to,kW/Main Street,t1,00:00,24:00,30         | --all-rows
+          from,to,t1 (kW),t2 (kW)/00:00,24:00,90,30                    | --other-load-column=t2
+          site,from,to,kW/t1,00:00,24:00,90/t2,00:00,24:00,30          | --other-load-rows=site=t2
+          Load of t2/from,to,kW/00:00,24:00,30                         | --ignore-title
+          """)
+  void readsAFileThatNamesTheNodeOrIsSelectedExplicitly(String csv, String argument)
+      throws IOException {
+    assertThat(readNode("--other-load", csv, argument).otherLoadWatts()).containsOnly(30_000);
+  }
+
+  @Test
+  void refusesAColumnWhoseNodeIdOnlyStartsWithTheSelectedOne() {
+    assertThatThrownBy(
+            () ->
+                readNode(
+                    "--other-load",
+                    "from,to,t10 (kW),t2 (kW)/00:00,24:00,30,40",
+                    "--other-load-column={node}"))
+        .hasMessageContaining("names the node \"t10\"");
+  }
+
   private NodeInputsBody.Node readNode(String option, String csv, String... otherArguments)
       throws IOException {
     Path file = Files.writeString(directory.resolve("input.csv"), csv.replace('/', '\n'));
@@ -87,7 +121,12 @@ class NodeCurveOptionsTest {
                 .toArray(String[]::new));
     return options
         .nodes
-        .readNodes(options.curves, null, Optional.empty(), new CurveAligner.ForDay(DAY))
+        .readNodes(
+            options.curves,
+            null,
+            Optional.empty(),
+            new CurveAligner.ForDay(DAY),
+            List.of("Main Street", "t1", "t2"))
         .orElseThrow()
         .nodes()
         .get(0);

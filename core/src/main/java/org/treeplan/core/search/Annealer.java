@@ -30,8 +30,10 @@ final class Annealer {
     CORRECTING
   }
 
-  /** The cohorts that learn the prices. */
-  private static final double SAMPLE_COHORT_COUNT = 36;
+  /** The cohorts that learn the prices: at the default plans, and after a descent. */
+  private static final double COLD_SAMPLE_COHORT_COUNT = 48;
+
+  private static final double LEVEL_SAMPLE_COHORT_COUNT = 36;
 
   /** The iterations of settling per factor e by which the roster exceeds the sample. */
   private static final double SETTLING_RATE = 1.3;
@@ -78,6 +80,12 @@ final class Annealer {
   private static final double MAX_FINAL_STEP = 2;
   private static final double CORRECTION_STEP = 0.42;
 
+  /** A sweep's step can be longer, because it has the proposals of all cohorts. */
+  private static final double MAX_SWEEP_STEP = 1.3;
+
+  /** With a smaller share of the expected replies, a sweep has missed whole cohorts. */
+  private static final double MIN_SWEEP_ATTENDANCE = 0.99;
+
   /** The covariance from a step of length 1, relative to that of all homes' choices. */
   private static final double COVARIANCE_PER_STEP = 1.3;
 
@@ -103,6 +111,12 @@ final class Annealer {
 
   /** The answer of missing homes is extrapolated from no smaller share of the polled ones. */
   private static final double MIN_ATTENDANCE = 0.5;
+
+  /**
+   * The first sweep ignores up to this share of slow homes, since an awaited poll lasts as long as
+   * several others. If they matter, the last bound shows it, and a later sweep awaits them.
+   */
+  private static final double MAX_IGNORED_SHARE = 0.025;
 
   private final PeakTerm term;
   private final LocalCostPricer localCostPricer;
@@ -179,7 +193,10 @@ final class Annealer {
     isAwaited = false;
     baseFeatures = Features.convertTotals(zoneTotals);
     features = baseFeatures;
-    sample = isRepeated ? sample.selectAll() : sample.resize(SAMPLE_COHORT_COUNT);
+    sample =
+        isRepeated
+            ? sample.selectAll()
+            : sample.resize(isCold ? COLD_SAMPLE_COHORT_COUNT : LEVEL_SAMPLE_COHORT_COUNT);
     finalScale = isRepeated && progress.cycleCount() > 0 ? REPEATED_SCALE : 1;
     firstResponse = isCold ? COLD_START_RESPONSE : LEVEL_START_RESPONSE;
     point =
@@ -304,6 +321,10 @@ final class Annealer {
     }
     double expectedAttendance = isAwaited ? 1 : punctualShare;
     isAwaited = false;
+    boolean leavesCohortsBehind =
+        stage == Stage.SWEEPING
+            && sweepGain == Double.POSITIVE_INFINITY
+            && attendance < MIN_SWEEP_ATTENDANCE * expectedAttendance;
     double[][] offered = new double[features.length][slotCount + 1];
     for (IterationOutcome.Proposal proposal : outcome.proposals()) {
       Vectors.addScaled(
@@ -345,6 +366,8 @@ final class Annealer {
       case SETTLING -> settleModel(model, watts);
       case SWEEPING, CORRECTING -> correctModel(model, watts);
     }
+    // Their whole change would dominate the next answer, and spoil the Hessian.
+    lastStep = lastStep.filter(unused -> !leavesCohortsBehind);
   }
 
   /** Takes the gains of successive sweeps as a geometric series. */
@@ -431,7 +454,7 @@ final class Annealer {
     if (!sample.isComplete() || punctualShare < 1) {
       clock -= redrawnShare;
       redrawnShare = 0;
-      startSweep(/* awaitsSlowHomes= */ true);
+      startSweep(/* awaitsSlowHomes= */ 1 - punctualShare > MAX_IGNORED_SHARE);
     }
   }
 
@@ -484,7 +507,8 @@ final class Annealer {
   /** {@code movingShare} of the homes count toward the change that the step causes. */
   private void takeStep(LogitModel model, LogitModel.Step newtonStep, double movingShare) {
     AnnealingGains gains = AnnealingGains.select(stage);
-    LogitModel.Step step = model.shortenStep(newtonStep, MAX_STEP);
+    LogitModel.Step step =
+        model.shortenStep(newtonStep, stage == Stage.SWEEPING ? MAX_SWEEP_STEP : MAX_STEP);
     double freezeWatts = gains.freezeFactor() * movingShare * model.predictChangeWatts(step);
     inverseFreezeWatts =
         Vectors.roundCoarsely(1 / Math.max(freezeWatts, MIN_FREEZE_SHARE * typicalMoveWatts));

@@ -33,7 +33,7 @@ final class AnnealingMonitor {
   private static final double MAX_FINAL_GAP = 0.004;
 
   /** Below this gap, a further sweep gains nothing for its 2-4 polls. */
-  private static final double MIN_RESWEEP_GAP = 0.0022;
+  static final double MIN_RESWEEP_GAP = 0.0022;
 
   private int idleCount;
 
@@ -48,11 +48,13 @@ final class AnnealingMonitor {
   /**
    * Judges an iteration that has led to {@code progress}.
    *
+   * @param hasExactBound whether every home has answered the poll of the lower bound
    * @param isLast whether it was the last of {@link #MAX_ITERATION_COUNT}
    */
   Verdict judgeIteration(
       AnnealingStatus status,
       Progress progress,
+      boolean hasExactBound,
       boolean isGaining,
       boolean isLast,
       int remainingCount) {
@@ -64,8 +66,10 @@ final class AnnealingMonitor {
     boolean hasColdBest = !isCooling && !hasHotBest;
     idleCount = status == AnnealingStatus.CONVERGING && !isGaining ? idleCount + 1 : 0;
     boolean meetsLimits = progress.best().meetsLimits();
+    // A bound that extrapolates the regret of missing homes can be too high.
     if (hasColdBest
         && meetsLimits
+        && (hasExactBound || idleCount > 0)
         && progress.isWithinShare(progress.computeGap(), StopPolicy.OPTIMAL_GAP)) {
       return Verdict.STOP;
     }

@@ -72,15 +72,14 @@ record AnnealingPolicy(
 
     private final List<long[]> zoneTotals;
     private final double initialCost;
-    private final Signal signal;
-    private final List<ZoneSignal> zoneSignals;
+    private final Poll poll;
     private boolean hasViolatedLimit;
 
     AnnealingStep(List<long[]> zoneTotals, Schedule schedule, Progress progress) {
       this.zoneTotals = zoneTotals;
       initialCost = progress.initial().value();
       int[] weights = parts.selectCostWeights(schedule, annealer.getBoundPrices());
-      signal =
+      Signal signal =
           new Signal(
               new long[0],
               Vectors.toFloats(point.prices()),
@@ -90,30 +89,17 @@ record AnnealingPolicy(
               parts.localCostPricer().createUnweightedPrices(point.comfortPrice(), weights.length));
       ChoiceRule rule = new ChoiceRule(0, 0, 0, 0, annealer.getRule(), RateRule.NONE);
       // The Hessian and the approval of a correction need one proposal per cohort.
-      zoneSignals =
+      List<ZoneSignal> zoneSignals =
           IntStream.range(0, zoneTotals.size())
               .mapToObj(zone -> ZoneSignal.createUnpriced(rule, problem.zoneMinMovers()[zone]))
               .toList();
+      poll =
+          new Poll(signal, zoneSignals, sample.findSkippedCohorts(), sample.computePolledShare());
     }
 
     @Override
-    public Signal getSignal() {
-      return signal;
-    }
-
-    @Override
-    public List<ZoneSignal> getZoneSignals() {
-      return zoneSignals;
-    }
-
-    @Override
-    public BitSet findSkippedCohorts() {
-      return sample.findSkippedCohorts();
-    }
-
-    @Override
-    public double computePolledShare() {
-      return sample.computePolledShare();
+    public Poll getPoll() {
+      return poll;
     }
 
     @Override

@@ -102,6 +102,10 @@ final class Certifier {
     hasWaitingHomes = newValue;
   }
 
+  boolean hasCompleteRegret() {
+    return hasCompleteRegret;
+  }
+
   /** Returns whether {@link Progress#lowerBound} holds for the plans of all connected homes. */
   boolean coversAllHomes() {
     return hasCompleteRegret && !hasWaitingHomes;

@@ -46,13 +46,8 @@ final class ClassicPolicy implements SignalPolicy {
     }
 
     @Override
-    public Signal getSignal() {
-      return signal;
-    }
-
-    @Override
-    public List<ZoneSignal> getZoneSignals() {
-      return List.of(ZoneSignal.NONE);
+    public Poll getPoll() {
+      return Poll.createFull(signal, List.of(ZoneSignal.NONE));
     }
 
     @Override

@@ -39,7 +39,7 @@ record DescentPolicy(
     private final double[] watts;
     private final DescentGains gains;
     private final List<ChoiceRule> rules;
-    private final Signal signal;
+    private final Poll poll;
     private boolean hasBindingLimit;
 
     DescentStep(List<long[]> zoneTotals, Schedule schedule, Progress progress) {
@@ -55,7 +55,7 @@ record DescentPolicy(
       rules = Arrays.stream(parts.zones()).map(this::createRule).toList();
       double comfortValue =
           Math.scalb(COMFORT_SHARE * progress.computeSaving(), -progress.cycleCount());
-      signal =
+      Signal signal =
           new Signal(
               new long[0],
               Vectors.toFloats(estimator.getPrices()),
@@ -66,6 +66,14 @@ record DescentPolicy(
                   .localCostPricer()
                   .createPrices(
                       total, comfortValue, /* weightShare= */ 1, /* pricesUnfairness= */ false));
+      poll =
+          Poll.createFull(
+              signal,
+              IntStream.range(0, rules.size())
+                  .mapToObj(
+                      zone ->
+                          ZoneSignal.createUnpriced(rules.get(zone), problem.zoneMinMovers()[zone]))
+                  .toList());
     }
 
     private ChoiceRule createRule(ZoneState zone) {
@@ -75,16 +83,8 @@ record DescentPolicy(
     }
 
     @Override
-    public Signal getSignal() {
-      return signal;
-    }
-
-    @Override
-    public List<ZoneSignal> getZoneSignals() {
-      return IntStream.range(0, rules.size())
-          .mapToObj(
-              zone -> ZoneSignal.createUnpriced(rules.get(zone), problem.zoneMinMovers()[zone]))
-          .toList();
+    public Poll getPoll() {
+      return poll;
     }
 
     @Override
@@ -102,7 +102,7 @@ record DescentPolicy(
               terms,
               Vectors.convertAllWatts(zoneTotals),
               proposals,
-              delta -> parts.priceLocalCosts(signal, delta));
+              delta -> parts.priceLocalCosts(poll.signal(), delta));
       BitSet approved = search.findSubset();
       hasBindingLimit = search.hasBindingLimit();
       return approved;

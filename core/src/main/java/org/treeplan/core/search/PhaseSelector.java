@@ -30,9 +30,12 @@ final class PhaseSelector {
   /** An annealing takes over from a descent at this estimated gap. */
   private static final double ANNEALING_START_GAP = 0.008;
 
+  /** The noise and the comfort price of a descent keep its bound about this far below the best. */
+  private static final double DESCENT_GAP_BIAS = 0.004;
+
   /**
-   * Slow homes answer a descent with stale moves. With more of them an annealing is faster, because
-   * they need to answer only one of its polls.
+   * Slow homes answer a descent with stale moves, and an annealing must wait for them. With more of
+   * them a refinement is faster, at twice the polls (journal/2021-slow-homes-are-not-awaited.md).
    */
   private static final double MAX_DESCENT_SLOW_SHARE = 0.04;
 
@@ -203,6 +206,11 @@ final class PhaseSelector {
     return progress.isWithinShare(cost - progress.lowerBound() - remainingRise, share);
   }
 
+  /** Returns by how much {@link #isEstimatedWithinGap} typically overestimates a small gap. */
+  double getGapBias() {
+    return schedule.phase() == Phase.DESCENT && boundRise > 0 ? DESCENT_GAP_BIAS : 0;
+  }
+
   /** Returns whether every move awaits all homes, because the search has failed without some. */
   boolean awaitsSlowHomes() {
     return slowHomes == SlowHomes.AWAITED && reason.isEmpty();
@@ -216,12 +224,22 @@ final class PhaseSelector {
     timeLimitCount = iterationCount;
   }
 
-  /** Replaces a descent that has not begun, if {@code share} of the homes are slow. */
+  /**
+   * Takes the {@code share} of the homes that are slow. With many, the search refines, unless a
+   * descent or an annealing has begun, or polls of all cohorts would take too long.
+   */
   void setSlowShare(double share) {
     slowShare = share;
-    if (schedule.equals(DESCENT) && share > MAX_DESCENT_SLOW_SHARE && canStartAnnealing()) {
-      schedule = COLD_ANNEALING;
+    if (share <= MAX_DESCENT_SLOW_SHARE || !canStartAnnealing()) {
+      return;
     }
+    if (schedule.equals(DESCENT)) {
+      schedule = problem.skipsDescent() ? COLD_ANNEALING : CYCLE;
+    }
+    canAnneal =
+        problem.skipsDescent()
+            || schedule.phase() == Phase.DESCENT
+            || schedule.phase() == Phase.ANNEALING;
   }
 
   /** Continues because homes have returned or have new plans. */
@@ -234,6 +252,13 @@ final class PhaseSelector {
     if (isStopping) {
       schedule = Schedule.createFixed(Phase.PROBE);
     }
+  }
+
+  /** Returns whether a refinement that has not met the limits has ended before its schedule. */
+  boolean abandonRefinement() {
+    boolean isAbandoned = schedule.phase() == Phase.REFINEMENT && !progress.best().meetsLimits();
+    schedule = isAbandoned ? endCycle() : schedule;
+    return isAbandoned;
   }
 
   /** Repeats the last iteration of a stopped search, which awaits every home. */
@@ -449,6 +474,7 @@ final class PhaseSelector {
     return switch (annealingMonitor.judgeIteration(
         measurement.annealingStatus(),
         progress,
+        certifier.hasCompleteRegret(),
         isGaining,
         schedule.share() == 1,
         countRemaining())) {
@@ -527,7 +553,11 @@ final class PhaseSelector {
    */
   private Schedule endBound() {
     boolean meetsLimits = progress.best().meetsLimits();
-    boolean hasGapGrown = meetsLimits && stopPolicy.hasGapGrown(progress);
+    boolean hasGapGrown =
+        meetsLimits
+            && stopPolicy.hasGapGrown(progress)
+            && !(canAnneal
+                && progress.isWithinShare(progress.computeGap(), AnnealingMonitor.MIN_RESWEEP_GAP));
     boolean hasUnprovenViolation = !meetsLimits && !certifier.provesAnyViolation();
     if (countRemaining() > 0 && hasGapGrown && progress.cycleCount() <= 1) {
       Schedule next = resumeCycle();

@@ -9,10 +9,8 @@ import java.util.BitSet;
  * is polled in its share of the iterations. Not thread-safe.
  */
 final class PollPlan {
-  /**
-   * The mover target exceeds {@code min_movers} by this share, so that most pools can be opened.
-   */
-  private static final double MOVER_MARGIN = 0.35;
+  /** The mover target is this many deviations above the most movers that cannot be opened. */
+  private static final double MOVER_MARGIN = 2.1;
 
   /** No more of the polled homes are meant to move. */
   private static final double MAX_MOVER_SHARE = 0.5;
@@ -61,7 +59,8 @@ final class PollPlan {
     double share = Math.min(MAX_MOVER_SHARE, flexibleShare * moverShare / polledShares[zone]);
     moverTargets[zone] =
         Math.max(
-            Math.max(poolSize, (1 + MOVER_MARGIN) * minMovers), share * countPolledHomes(zone));
+            Math.max(poolSize, minMovers - 1 + MOVER_MARGIN * Math.sqrt(minMovers)),
+            share * countPolledHomes(zone));
   }
 
   boolean isPolled(int zone) {

@@ -61,12 +61,12 @@ record RefinementGains(
   /** The limit of a node of up to this many homes has the following constant gains. */
   private static final double SMALL_NODE_HOME_COUNT = 130;
 
-  private static final double SMALL_NODE_WIDTH = 2.9;
-  private static final double SMALL_NODE_APPROVAL_WIDTH = 1.7;
-  private static final double SMALL_NODE_MULTIPLIER_RATE = 0.031;
-  private static final double SMALL_NODE_SELECTIVITY = 16;
-  private static final double SMALL_NODE_SIZE_EXPONENT = 1.5;
-  private static final double LIMIT_REJECTED_RATE = 0.07;
+  private static final double SMALL_NODE_WIDTH = 4.3;
+  private static final double SMALL_NODE_APPROVAL_WIDTH = 0.9;
+  private static final double SMALL_NODE_MULTIPLIER_RATE = 0.058;
+  private static final double SMALL_NODE_SELECTIVITY = 20;
+  private static final double SMALL_NODE_SIZE_EXPONENT = 1.1;
+  private static final double LIMIT_REJECTED_RATE = 0.081;
 
   /** Over this range of the home count's logarithm, they move this far toward the cost's. */
   private static final double LARGE_NODE_LOG_RANGE = 3.1;
@@ -75,7 +75,7 @@ record RefinementGains(
   private static final double AMENDMENT_BLEND = 0.4;
 
   /** The share of the homes that move, per share of the load that a limit must lose. */
-  private static final double MOVERS_PER_EXCESS = 0.74;
+  private static final double MOVERS_PER_EXCESS = 0.78;
 
   private static final double AMENDMENT_MOVERS_PER_EXCESS = 0.52;
 

@@ -72,12 +72,15 @@ final class RefinementPolicy {
    * A repair leaves a local optimum by treating a share of the load as a further excess: one at its
    * start, for the largest sites, and one in every few iterations. Each decays by a power.
    */
-  private static final double FIRST_REHEATED_SHARE = 0.42;
+  private static final double FIRST_REHEATED_SHARE = 0.79;
 
-  private static final double FIRST_REHEATING_EXPONENT = 9.1;
-  private static final double PERIODIC_REHEATED_SHARE = 1;
-  private static final double PERIODIC_REHEATING_EXPONENT = 2.9;
-  private static final int REHEATING_PERIOD = 4;
+  private static final double FIRST_REHEATING_EXPONENT = 6.8;
+  private static final double PERIODIC_REHEATED_SHARE = 1.6;
+  private static final double PERIODIC_REHEATING_EXPONENT = 3;
+  private static final int REHEATING_PERIOD = 3;
+
+  /** The periodic ones also fade during a repair: a limit near the optimum needs fine steps. */
+  private static final double FADING_EXPONENT = 2.2;
 
   /** The summed local cost is worth this share of the cost saved, at the start and at the end. */
   private static final double FIRST_COMFORT_SHARE = 0.014;
@@ -122,6 +125,7 @@ final class RefinementPolicy {
   private final int[][] zoneLimits;
 
   private final PollPlan polls;
+  private final PricedTotals[] pricedTotals;
 
   /** The moving average of the cost's prices, and then of each limit's. */
   private double[][] averagePrices;
@@ -156,6 +160,10 @@ final class RefinementPolicy {
     }
     zoneLimits = paths.stream().map(path -> path.build().toArray()).toArray(int[][]::new);
     polls = new PollPlan(problem);
+    pricedTotals =
+        Arrays.stream(problem.zoneMinMovers())
+            .mapToObj(minMovers -> new PricedTotals(minMovers, zones.length))
+            .toArray(PricedTotals[]::new);
   }
 
   double[][] getAveragePrices() {
@@ -193,20 +201,21 @@ final class RefinementPolicy {
   private final class RefinementStep implements SignalPolicy.Step {
     private final List<long[]> zoneTotals;
     private final double[][] zoneWatts;
+    private final double[][] pricedWatts;
     private final Schedule schedule;
     private final boolean movesFew;
     private final double costShare;
     private final RefinementGains costGains;
     private final RefinementGains[] limitGains = new RefinementGains[limits.size()];
     private final double[][] nextAveragePrices;
-    private final Signal signal;
-    private final List<ZoneSignal> zoneSignals;
+    private final Poll poll;
     private BitSet approved = new BitSet();
 
     RefinementStep(List<long[]> zoneTotals, Schedule schedule, Progress progress) {
       this.zoneTotals = zoneTotals;
       this.schedule = schedule;
       zoneWatts = Vectors.convertAllWatts(zoneTotals);
+      pricedWatts = selectPricedWatts(zoneWatts);
       boolean isRepair = schedule.phase() == Schedule.Phase.REPAIR;
       movesFew = problem.isAmendment() && !isRepair && progress.cycleCount() == 0;
       costShare = isRepair ? 1 : schedule.share();
@@ -238,7 +247,7 @@ final class RefinementPolicy {
               Vectors.interpolateGeometrically(FIRST_COMFORT_SHARE, LAST_COMFORT_SHARE, costShare)
                   * progress.computeSaving(),
               -progress.cycleCount());
-      signal =
+      Signal signal =
           new Signal(
               new long[0],
               Vectors.toFloats(cost.getPrices()),
@@ -252,15 +261,18 @@ final class RefinementPolicy {
                       comfortValue,
                       weightShare,
                       costShare > UNFAIRNESS_SHARE));
-      zoneSignals =
+      List<ZoneSignal> zoneSignals =
           IntStream.range(0, zones.length).mapToObj(zone -> createSignal(zone, weights)).toList();
+      poll = new Poll(signal, zoneSignals, polls.findSkippedCohorts(), polls.computePolledShare());
     }
 
     private double computeReheatedShare(Progress progress) {
       double periodShare =
           (double) (progress.totalIterationCount() % REHEATING_PERIOD) / REHEATING_PERIOD;
       return FIRST_REHEATED_SHARE * StrictMath.pow(1 - schedule.share(), FIRST_REHEATING_EXPONENT)
-          + PERIODIC_REHEATED_SHARE * StrictMath.pow(1 - periodShare, PERIODIC_REHEATING_EXPONENT);
+          + PERIODIC_REHEATED_SHARE
+              * StrictMath.pow(1 - periodShare, PERIODIC_REHEATING_EXPONENT)
+              * (movesFew ? 1 : StrictMath.pow(1 - schedule.share(), FADING_EXPONENT));
     }
 
     /** Sets the cohorts to poll and the movers that they should supply. */
@@ -330,7 +342,7 @@ final class RefinementPolicy {
       }
       if (poolCount > 0) {
         term.updatePrices(
-            addDither(sumZones(zoneWatts, term)),
+            addDither(sumZones(pricedWatts, term)),
             gains,
             new SoftTerm.Scales(Math.sqrt(variance / slotCount), poolCount, homeWatts));
       }
@@ -346,11 +358,16 @@ final class RefinementPolicy {
     }
 
     /**
-     * While the total is unchanged, so is its dither, and consecutive prices would give {@code
-     * rejectedWatts} exactly. A sum of 0 gets no dither, which would be a constant bias.
+     * While the total is unchanged, so is its dither, and consecutive prices would give the
+     * rejected sum exactly. A sum of 0 gets no dither, which would be a constant bias.
      */
-    private double[] ditherRejectedSum(double[] rejectedWatts) {
-      return Vectors.sumMagnitudes(rejectedWatts) == 0 ? rejectedWatts : addDither(rejectedWatts);
+    private void updateMultipliers(
+        SoftTerm term, double[][] watts, double[][] rejectedWatts, RefinementGains gains) {
+      double[] rejected = sumZones(rejectedWatts, term);
+      term.updateMultipliers(
+          addDither(sumZones(watts, term)),
+          Vectors.sumMagnitudes(rejected) == 0 ? rejected : addDither(rejected),
+          gains);
     }
 
     private double[][] averagePrices(Progress progress) {
@@ -459,23 +476,8 @@ final class RefinementPolicy {
     }
 
     @Override
-    public Signal getSignal() {
-      return signal;
-    }
-
-    @Override
-    public List<ZoneSignal> getZoneSignals() {
-      return zoneSignals;
-    }
-
-    @Override
-    public BitSet findSkippedCohorts() {
-      return polls.findSkippedCohorts();
-    }
-
-    @Override
-    public double computePolledShare() {
-      return polls.computePolledShare();
+    public Poll getPoll() {
+      return poll;
     }
 
     @Override
@@ -487,7 +489,7 @@ final class RefinementPolicy {
       List<SoftTerm> terms = Stream.concat(Stream.of(cost), limits.stream()).toList();
       approved =
           new SubsetSearch(
-                  terms, zoneWatts, proposals, delta -> parts.priceLocalCosts(signal, delta))
+                  terms, zoneWatts, proposals, delta -> parts.priceLocalCosts(poll.signal(), delta))
               .findSubset();
       return approved;
     }
@@ -498,7 +500,7 @@ final class RefinementPolicy {
         learnFrom(outcome);
       }
       OptionalDouble bound =
-          outcome.replyCount() > 0 && computePolledShare() == 1
+          outcome.replyCount() > 0 && poll.polledShare() == 1
               ? parts.estimateBound(zoneTotals)
               : OptionalDouble.empty();
       polls.advanceTurns();
@@ -528,20 +530,21 @@ final class RefinementPolicy {
       polledZones.stream()
           .forEach(zone -> recordMovers(zone, moverCounts[zone], unopenedPerZone, squares[zone]));
       double[][] nextWatts = Vectors.convertAllWatts(outcome.zoneTotals());
-      cost.updateMultipliers(
-          addDither(sumZones(nextWatts, cost)),
-          ditherRejectedSum(sumZones(rejectedWatts, cost)),
-          costGains);
+      for (List<Proposal> proposals : IterationOutcome.groupByZone(outcome.proposals())) {
+        pricedTotals[proposals.get(0).zone()].recordProposals(proposals);
+      }
+      double[][] pricedNext = selectPricedWatts(nextWatts);
+      double[][] pricedRejected =
+          Features.addRows(
+              selectPricedWatts(Features.addRows(nextWatts, 1, rejectedWatts)), -1, pricedNext);
+      updateMultipliers(cost, pricedNext, pricedRejected, costGains);
       for (int index = 0; index < limitGains.length; index++) {
         SoftLimit limit = limits.get(index);
         if (limit.getZones().intersects(polledZones)) {
-          double[] watts = sumZones(nextWatts, limit);
-          double[] rejected = sumZones(rejectedWatts, limit);
           if (limit.hasPrices()) {
-            limit.updateMultipliers(
-                addDither(watts), ditherRejectedSum(rejected), limitGains[index]);
+            updateMultipliers(limit, pricedNext, pricedRejected, limitGains[index]);
           }
-          limit.updateWeight(watts, rejected, costShare);
+          limit.updateWeight(sumZones(nextWatts, limit), sumZones(rejectedWatts, limit), costShare);
         }
       }
       updateWeightShare();
@@ -569,6 +572,12 @@ final class RefinementPolicy {
         weightShare = Math.min(1, weightShare * Math.sqrt(WEIGHT_DECAY));
       }
     }
+  }
+
+  private double[][] selectPricedWatts(double[][] zoneWatts) {
+    double[][] pricedWatts = new double[zoneWatts.length][];
+    Arrays.setAll(pricedWatts, zone -> pricedTotals[zone].selectTotal(zoneWatts[zone]));
+    return pricedWatts;
   }
 
   private IntStream streamPricedLimits() {

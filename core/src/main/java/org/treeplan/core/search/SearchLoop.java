@@ -27,6 +27,9 @@ public final class SearchLoop {
    */
   private static final double MIN_HOT_GAIN_SHARE = 0.005;
 
+  /** A run that waits for its cutoff retries about as often. */
+  private static final int MAX_LIMIT_RETRY_COUNT = 4;
+
   private final SearchProblem problem;
   private final Certifier certifier;
   private final PhaseSelector phases;
@@ -41,6 +44,8 @@ public final class SearchLoop {
   private boolean hasApproved;
   private boolean isWithheld;
   private boolean hasEndedPhase;
+  private double slowShare;
+  private int limitRetryCount;
   private double recentReplyCount = Double.NaN;
 
   /** Starts at {@code committedTotals}, or resumes there from {@code saved}. */
@@ -93,17 +98,17 @@ public final class SearchLoop {
 
   /** Returns the signal of the next iteration. It stays the same until the search advances. */
   public Signal getSignal() {
-    return getStep().getSignal();
+    return getStep().getPoll().signal();
   }
 
   /** Returns what each zone adds to {@link #getSignal}. */
   public List<ZoneSignal> getZoneSignals() {
-    return getStep().getZoneSignals();
+    return getStep().getPoll().zoneSignals();
   }
 
   /** Returns the cohorts that the next iteration does not poll. */
   public BitSet getSkippedCohorts() {
-    return getStep().findSkippedCohorts();
+    return (BitSet) getStep().getPoll().skippedCohorts().clone();
   }
 
   /** Returns whether the next iteration is for a proof, and so must await every connected home. */
@@ -141,7 +146,8 @@ public final class SearchLoop {
    */
   public boolean isWithinGap(List<long[]> totals, double share) {
     ApproximateCost cost = problem.computeCost(totals);
-    return cost.meetsLimits() && phases.isEstimatedWithinGap(cost.value(), share);
+    return cost.meetsLimits()
+        && phases.isEstimatedWithinGap(cost.value(), share + phases.getGapBias());
   }
 
   /** Returns whether the next iteration should run on a newly drawn tree. */
@@ -159,19 +165,27 @@ public final class SearchLoop {
   }
 
   public void recordOutcome(IterationOutcome outcome) {
-    double polledShare = getStep().computePolledShare();
+    double polledShare = getStep().getPoll().polledShare();
     OptionalDouble boundWithoutRegret = getStep().recordOutcome(outcome);
     if (polledShare == 1) {
+      // Slow roles may keep an awaited poll from ending before the close. The silent homes are
+      // fixed at their plans of the best total, which this move does not change.
+      boolean mayBeLast =
+          slowShare > 0
+              && !phases.hasTimeLeft()
+              && problem.computeCost(zoneTotals).equals(phases.getProgress().best());
       certifier.recordRegrets(
           zoneTotals,
           outcome,
-          needsAllReplies() || getStep().getSlowHomeRule() == SlowHomeRule.AWAIT);
+          mayBeLast || needsAllReplies() || getStep().getSlowHomeRule() == SlowHomeRule.AWAIT);
     }
     certifier.recordTotals(outcome.zoneTotals());
-    // The replies also rise whenever a sample widens, or an annealing awaits the slow homes.
+    // The replies also rise whenever a sample widens, or slow homes are awaited or answer late.
     boolean isAnnealing = phases.getSchedule().phase() == Schedule.Phase.ANNEALING;
     double replyCount =
-        isAnnealing || polledShare < 1 ? outcome.activeAgentCount() : outcome.replyCount();
+        isAnnealing || polledShare < 1 || slowShare > MIN_REPLY_RISE
+            ? outcome.activeAgentCount()
+            : outcome.replyCount();
     zoneTotals = copyTotals(outcome.zoneTotals());
     boolean isHot =
         isAnnealing && getStep().getAnnealingStatus() == SignalPolicy.AnnealingStatus.COOLING;
@@ -260,6 +274,12 @@ public final class SearchLoop {
     return isStopped() && certifier.needsAllReplies();
   }
 
+  /** Ends a refinement that has not met the limits, so that their proofs or a repair follow. */
+  public void abandonRefinement() {
+    hasEndedPhase |= phases.abandonRefinement();
+    step = null;
+  }
+
   /** Makes a search that {@link #lacksReplies} await every home once more. */
   public void awaitAllReplies() {
     phases.repeatBound();
@@ -323,6 +343,7 @@ public final class SearchLoop {
 
   /** Sets the share of the homes that do not reply promptly. No move may be under way. */
   public void setSlowShare(double share) {
+    slowShare = share;
     policy.setSlowShare(share);
     Schedule previous = phases.getSchedule();
     phases.setSlowShare(share);
@@ -342,6 +363,11 @@ public final class SearchLoop {
    */
   public boolean isWithinPollBudget(double elapsedShare) {
     return !hasLargeRoster() && StopPolicy.isWithinPollBudget(phases.getProgress(), elapsedShare);
+  }
+
+  /** Returns false once only the last bound fits before the close. */
+  public boolean hasTimeLeft() {
+    return phases.hasTimeLeft();
   }
 
   public boolean hasLargeRoster() {
@@ -372,6 +398,16 @@ public final class SearchLoop {
   public boolean hasAbandonedLimit() {
     return phases.getReason().equals(Optional.of(StopReason.BUDGET))
         && !phases.getProgress().best().meetsLimits();
+  }
+
+  /**
+   * Returns whether a run that cannot wait should {@link #resume} at once for an abandoned limit. A
+   * {@code max_iterations} below the default asks for a short search, and gets no retry.
+   */
+  public boolean claimLimitRetry() {
+    return hasAbandonedLimit()
+        && problem.settings().maxIterations() >= SearchSettings.DEFAULT_MAX_ITERATIONS
+        && limitRetryCount++ < MAX_LIMIT_RETRY_COUNT;
   }
 
   public Optional<StopReport> getStopReport() {

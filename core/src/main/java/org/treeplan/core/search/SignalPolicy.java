@@ -4,16 +4,12 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalDouble;
-import org.treeplan.core.optimize.Signal;
-import org.treeplan.core.optimize.ZoneSignal;
 
 /** Sets the signals of one run, and approves their answers. Not thread-safe. */
 interface SignalPolicy {
   /** One iteration's signals, which answer the totals from which they were created. */
   interface Step {
-    Signal getSignal();
-
-    List<ZoneSignal> getZoneSignals();
+    Poll getPoll();
 
     BitSet approveProposals(List<IterationOutcome.Proposal> proposals);
 
@@ -22,15 +18,6 @@ interface SignalPolicy {
      * the signal had weights for one.
      */
     OptionalDouble recordOutcome(IterationOutcome outcome);
-
-    default BitSet findSkippedCohorts() {
-      return new BitSet();
-    }
-
-    /** Returns the share of the homes that are polled, which is 1 only if no cohort is skipped. */
-    default double computePolledShare() {
-      return 1;
-    }
 
     default SlowHomeRule getSlowHomeRule() {
       return SlowHomeRule.ACCEPT_LATE;

@@ -1,11 +1,10 @@
 package org.treeplan.core.search;
 
-import java.util.BitSet;
 import org.treeplan.core.cost.CostFunction;
 import org.treeplan.core.optimize.Vectors;
 
 /** The global cost in a refinement: a {@link SoftMaximum} for a peak, and otherwise itself. */
-final class SoftCost implements SoftTerm {
+final class SoftCost extends SoftTerm {
   private static final double MULTIPLIER_LOG_RANGE = 4.2;
 
   /** {@link #gradientShare} at a {@link RefinementGains#width} of 1. */
@@ -18,15 +17,11 @@ final class SoftCost implements SoftTerm {
   private static final double DAMPING_FACTOR = 0.65;
 
   private final CostFunction function;
-  private final BitSet zones;
 
   /** Weighted local terms must be compared with the exact cost. */
   private final boolean hasWeights;
 
   private final SoftMaximum maximum;
-  private double[] prices;
-  private double widthWatts;
-  private double approvalWidthWatts;
   private double damping;
   private boolean isExact;
 
@@ -36,17 +31,15 @@ final class SoftCost implements SoftTerm {
   private double[] multipliers;
 
   SoftCost(SearchProblem problem, int slotCount) {
+    super(problem.listAllZones(), slotCount);
     function = problem.getCostFunction();
-    zones = problem.listAllZones();
     hasWeights = !problem.getObjective().weights().isZero();
     maximum = new SoftMaximum(function, slotCount);
-    prices = new double[slotCount];
     multipliers = new double[slotCount];
   }
 
   /** Continues from prices that another phase or another root has found. */
   void setMultipliers(double[] averagePrices) {
-
     maximum.setMultipliers(averagePrices);
     maximum.normalizeMultipliers(MULTIPLIER_LOG_RANGE);
   }
@@ -62,22 +55,7 @@ final class SoftCost implements SoftTerm {
   }
 
   @Override
-  public BitSet getZones() {
-    return zones;
-  }
-
-  @Override
-  public double[] getPrices() {
-    return prices;
-  }
-
-  @Override
-  public double getWidthWatts() {
-    return widthWatts;
-  }
-
-  @Override
-  public void updatePrices(double[] watts, RefinementGains gains, Scales scales) {
+  void updatePrices(double[] watts, RefinementGains gains, Scales scales) {
     if (function.isPeak()) {
       widthWatts = gains.computeWidthWatts(scales);
       approvalWidthWatts = gains.computeApprovalWidthWatts(widthWatts, scales);
@@ -104,7 +82,7 @@ final class SoftCost implements SoftTerm {
   }
 
   @Override
-  public void updateMultipliers(double[] watts, double[] rejectedWatts, RefinementGains gains) {
+  void updateMultipliers(double[] watts, double[] rejectedWatts, RefinementGains gains) {
     if (function.isPeak()) {
       maximum.raiseMultipliers(gains.computeRises(watts, rejectedWatts, widthWatts));
       maximum.normalizeMultipliers(MULTIPLIER_LOG_RANGE);

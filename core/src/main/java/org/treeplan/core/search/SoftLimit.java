@@ -1,7 +1,6 @@
 package org.treeplan.core.search;
 
 import java.util.Arrays;
-import java.util.BitSet;
 import org.treeplan.core.cost.CostFunction;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.grid.Grid;
@@ -13,17 +12,17 @@ import org.treeplan.core.optimize.Vectors;
  * are positive at the upper limit and negative at the lower one. Once the limit is met, no approval
  * violates it again.
  */
-final class SoftLimit implements SoftTerm {
+final class SoftLimit extends SoftTerm {
   private static final CostFunction PEAK = Objective.of("peak").getCostFunction();
 
   /** The range of a weight other than 0, and the least one of a violated limit. */
   private static final double MIN_WEIGHT = 0.049;
 
-  private static final double MAX_WEIGHT = 32;
+  private static final double MAX_WEIGHT = 63;
   private static final double MIN_VIOLATED_WEIGHT = 2.1;
 
   /** The change of the weight's logarithm: if violated, if only the proposals are, and else. */
-  private static final double VIOLATED_WEIGHT_RATE = 0.16;
+  private static final double VIOLATED_WEIGHT_RATE = 0.18;
 
   private static final double BINDING_WEIGHT_RATE = 0.12;
   private static final double SLACK_WEIGHT_RATE = 0.42;
@@ -37,13 +36,13 @@ final class SoftLimit implements SoftTerm {
   /**
    * Any excess raises a multiplier's logarithm by this, because the dither can hide a small one.
    */
-  private static final double VIOLATED_SLOT_RATE = 0.16;
+  private static final double VIOLATED_SLOT_RATE = 0.2;
 
-  private static final double MULTIPLIER_DECAY = 0.0023;
+  private static final double MULTIPLIER_DECAY = 0.002;
   private static final double MULTIPLIER_LOG_RANGE = 14;
 
   /** The width grows by this share of the removable excess. */
-  private static final double WIDTH_PER_EXCESS = 0.2;
+  private static final double WIDTH_PER_EXCESS = 0.26;
 
   /** The factors on the removable excess after an iteration with a gain, and without. */
   private static final double REMOVABLE_GROWTH = 1.2;
@@ -62,14 +61,11 @@ final class SoftLimit implements SoftTerm {
   private final int homeCount;
   private final int slotCount;
   private SoftMaximum maximum;
-  private double[] prices;
 
   /** The sum of the prices' magnitudes, relative to {@link #costPriceSum}. */
   private double weight;
 
   private double costPriceSum = 1;
-  private double widthWatts;
-  private double approvalWidthWatts;
   private double shortfallWatts;
   private double loadWatts = 1;
 
@@ -84,12 +80,12 @@ final class SoftLimit implements SoftTerm {
   private boolean forbidsRise;
 
   SoftLimit(NodeLimit limit, int homeCount, int slotCount, double weight) {
+    super(limit.zones(), slotCount);
     this.limit = limit;
     this.homeCount = homeCount;
     this.slotCount = slotCount;
     this.weight = weight;
     maximum = new SoftMaximum(PEAK, 2 * slotCount);
-    prices = new double[slotCount];
     unpricedWatts = new double[2 * slotCount];
   }
 
@@ -166,22 +162,7 @@ final class SoftLimit implements SoftTerm {
   }
 
   @Override
-  public BitSet getZones() {
-    return limit.zones();
-  }
-
-  @Override
-  public double[] getPrices() {
-    return prices;
-  }
-
-  @Override
-  public double getWidthWatts() {
-    return widthWatts;
-  }
-
-  @Override
-  public void updatePrices(double[] watts, RefinementGains gains, Scales scales) {
+  void updatePrices(double[] watts, RefinementGains gains, Scales scales) {
     widthWatts =
         Vectors.roundCoarsely(
             gains.computeWidthWatts(scales)
@@ -215,7 +196,7 @@ final class SoftLimit implements SoftTerm {
   }
 
   @Override
-  public void updateMultipliers(double[] watts, double[] rejectedWatts, RefinementGains gains) {
+  void updateMultipliers(double[] watts, double[] rejectedWatts, RefinementGains gains) {
     double[] rejected =
         Vectors.createVector(
             2 * slotCount,

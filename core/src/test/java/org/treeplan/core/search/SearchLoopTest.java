@@ -53,6 +53,31 @@ class SearchLoopTest {
   }
 
   @Test
+  void theLateRepliesOfSlowHomesAreNoReturn() {
+    loop.setSlowShare(0.2);
+    for (int iteration = 0; iteration < 5; iteration++) {
+      runIteration(PEAK_WATTS, 800, 5000);
+    }
+
+    runIteration(PEAK_WATTS, AGENT_COUNT, 50_000);
+
+    assertThat(loop.hasEndedPhase()).isFalse();
+  }
+
+  @Test
+  void withSlowHomesAMoveAtTheBestTotalGivesAPartialBoundOnceTheTimeIsUp() {
+    loop.setSlowShare(0.2);
+    runIteration(PEAK_WATTS, 900, 5000);
+    assertThat(loop.getCertificate()).isEmpty();
+    loop.setTimeLimit(0);
+
+    runIteration(PEAK_WATTS, 800, 5000);
+
+    assertThat(loop.getCertificate().map(Certificate::coveredAgentCount)).contains(800);
+    assertThat(loop.needsAllReplies()).isTrue();
+  }
+
+  @Test
   void stopsAtMaxIterations() {
     loop = createLoop(PEAK, Grid.NONE, 30, 2 * PEAK_WATTS);
 

@@ -4,7 +4,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneId;
-import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -12,24 +11,15 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.treeplan.protocol.runtime.RefusedException;
 
 /**
- * A described device and its recent events. Each event ends the session of the one before, and adds
- * its own, which replaces the regular sessions that it overlaps. Immutable.
- *
- * <pre>
- * event        its session lasts                              and needs
- * plugged_in   until the departure                            the stated or regular energy
- * charge_now   until it has run, or the current one's end     the stated or lacking energy, at once
- * finished     until the current one's end                    nothing
- * skip         until the current or next one's end            nothing
- * unplugged    one minute, so that later ones stay            nothing
- * </pre>
+ * A described device and the sessions of its recent events, which take precedence over the regular
+ * ones. {@link EventRules} creates them. Immutable.
  *
  * @param number is in the name of its setpoint, and is never reused
  * @param describedAt when the description last changed; of a heat pump its mean power, from which
  *     its pauses and their energy count
+ * @param isPlugged whether {@code plugged_in} has been reported, and no {@code unplugged} since
  * @param credit see {@link Credit}
  */
 public record Device(
@@ -38,11 +28,10 @@ public record Device(
     DeviceDescription description,
     Instant describedAt,
     List<Session> eventSessions,
+    boolean isPlugged,
     @Nullable Credit credit) {
   /** Energy that a regular session had got before an edit postponed its start to {@code start}. */
   public record Credit(Instant start, long wattMinutes) {}
-
-  private static final Duration MAX_SESSION_LENGTH = Duration.ofDays(7);
 
   /** No plan in force has a regular session that an older event has replaced. */
   private static final Duration EVENT_RETENTION = Duration.ofDays(2);
@@ -65,21 +54,62 @@ public record Device(
     return Stream.concat(
             eventSessions.stream(),
             listRegularSessions(date, zone).stream()
-                .filter(regular -> eventSessions.stream().noneMatch(regular::overlaps))
-                .map(
-                    regular ->
-                        new Session(
-                            regular.start(),
-                            regular.end(),
-                            Math.max(0, regular.wattMinutes() - getCredit(regular)),
-                            null)))
+                .filter(regular -> eventSessions.stream().noneMatch(own -> own.replaces(regular)))
+                .map(this::computeRegularRest)
+                .filter(regular -> regular.start().isBefore(regular.end())))
         .sorted(Comparator.comparing(Session::start))
         .toList();
+  }
+
+  /** A regular session lacks its credit, and waits for an extra run that has begun before it. */
+  private Session computeRegularRest(Session regular) {
+    return new Session(
+        eventSessions.stream()
+            .filter(regular::overlaps)
+            .map(Session::end)
+            .max(Comparator.naturalOrder())
+            .orElse(regular.start()),
+        regular.end(),
+        Math.max(0, regular.wattMinutes() - getCredit(regular)),
+        null);
   }
 
   /** Returns the session that contains {@code now}, or else the next by the end of tomorrow. */
   public Optional<Session> findSession(Instant now, ZoneId zone) {
     return findUnended(listSessions(LocalDate.ofInstant(now, zone), zone), now);
+  }
+
+  /** Returns the session that a car would resume if it returned at {@code now}. */
+  public Optional<Session> findInterruptedSession(Instant now) {
+    return findLatestEventSession()
+        .filter(
+            session -> session.replacedUntil() == null || session.findReplacedUntil().isAfter(now))
+        .map(Session::interrupted)
+        .filter(session -> session.end().isAfter(now));
+  }
+
+  /** Returns whether the car could resume a session, but has had the time for a drive. */
+  public boolean hasLongInterruption(Instant now) {
+    return findInterruptedSession(now)
+        .flatMap(unused -> findLatestEventSession())
+        .filter(unplugging -> !unplugging.start().plus(EventRules.MAX_REPLUG_DELAY).isAfter(now))
+        .isPresent();
+  }
+
+  public Device withoutInterruptedSession() {
+    return withEvents(
+        eventSessions.stream()
+            .map(
+                session ->
+                    session.interrupted() == null
+                        ? session
+                        : Session.createUnplugging(session.start(), null, null))
+            .toList(),
+        isPlugged);
+  }
+
+  Optional<Session> findLatestEventSession() {
+    return eventSessions.stream().reduce((earlier, later) -> later);
   }
 
   /**
@@ -89,92 +119,84 @@ public record Device(
    * @param dispatches what the device has been told
    */
   public Device applyEvent(DeviceEvent event, Instant now, ZoneId zone, List<Dispatch> dispatches) {
-    boolean isApplicable =
-        description instanceof Car
-            || (description instanceof Appliance
-                && (event.type() == DeviceEvent.Type.FINISHED
-                    || event.type() == DeviceEvent.Type.SKIP
-                    || event.equals(DeviceEvent.of(DeviceEvent.Type.CHARGE_NOW))));
-    if (!isApplicable) {
-      throw new IllegalArgumentException(
-          "%s takes no such event; an ev takes all, and a shiftable device finished, skip and charge_now without energy_kwh"
-              .formatted(name));
+    return new EventRules(this, now, zone, dispatches).applyEvent(event);
+  }
+
+  /** Ends the earlier sessions at {@code now}, and drops those that {@code added} continues. */
+  Device withSessions(List<Session> added, Instant now) {
+    if (added.isEmpty()) {
+      return this;
     }
-    Optional<Session> current =
-        findSession(now, zone)
-            .filter(session -> isAffectedBy(event, session, now, zone))
-            .map(this::joinRest);
-    List<Session> added =
-        switch (event.type()) {
-          case PLUGGED_IN -> createPluggedSession(event, now, zone, current).stream().toList();
-          case CHARGE_NOW -> createImmediateSessions(event, now, zone, current, dispatches);
-          case FINISHED, SKIP ->
-              List.of(
-                  new Session(now, requireCurrentSession(event, current).end(), 0, event.type()));
-          case UNPLUGGED ->
-              List.of(new Session(now, now.plusSeconds(60), 0, DeviceEvent.Type.UNPLUGGED));
-        };
-    return added.isEmpty() ? this : addSessions(added, now);
+    Instant firstStart = Collections.min(List.of(now, added.get(0).start()));
+    Stream<Session> earlier =
+        eventSessions.stream()
+            .skip(Math.max(0, eventSessions.size() + added.size() - MAX_EVENT_COUNT))
+            .filter(session -> session.start().isBefore(firstStart))
+            .filter(session -> session.end().isAfter(now.minus(EVENT_RETENTION)))
+            .map(session -> session.end().isAfter(now) ? session.withEnd(now) : session);
+    return withEvents(Stream.concat(earlier, added.stream()).toList(), isPlugged);
   }
 
-  /** Returns an immediate charge together with the rest of the session that it has split. */
-  private Session joinRest(Session current) {
-    return eventSessions.stream()
-        .filter(
-            rest ->
-                current.event() == DeviceEvent.Type.CHARGE_NOW
-                    && rest.start().isAfter(current.start()))
-        .findFirst()
-        .map(
-            rest ->
-                new Session(
-                    current.start(),
-                    rest.end(),
-                    description.computeMaxWatts()
-                            * Duration.between(current.start(), current.end()).toMinutes()
-                        + rest.wattMinutes(),
-                    rest.event()))
-        .orElse(current);
-  }
-
-  /**
-   * A session that has yet to start counts as current once the car is plugged in for it, or if an
-   * appliance starts early on its day. Otherwise it stays, so that a car which leaves in between is
-   * still charged, and a late report of the last run cancels no next one.
-   */
-  private boolean isAffectedBy(DeviceEvent event, Session session, Instant now, ZoneId zone) {
-    boolean startsEarly =
-        description instanceof Appliance
-            && event.type() == DeviceEvent.Type.CHARGE_NOW
-            && LocalDate.ofInstant(session.start(), zone).equals(LocalDate.ofInstant(now, zone));
-    return event.type() == DeviceEvent.Type.SKIP
-        || session.contains(now)
-        || session.event() == DeviceEvent.Type.PLUGGED_IN
-        || startsEarly;
+  Device withEvents(List<Session> sessions, boolean isNowPlugged) {
+    return new Device(name, number, description, describedAt, sessions, isNowPlugged, credit);
   }
 
   /** Returns the device with {@code other}, which also applies to the latest event's session. */
   Device withDescription(DeviceDescription other, Instant now, ZoneId zone) {
-    var changed = new Device(name, number, other, now, List.of(), null);
-    var adapted = new ArrayList<Session>();
-    for (Session session : eventSessions) {
-      // An immediate charge that now takes longer postpones the rest of its session.
-      Instant free = adapted.isEmpty() ? Instant.MIN : adapted.get(adapted.size() - 1).end();
-      adapted.add(
-          session.end().isAfter(now)
-              ? changed.adaptSession(session, now, zone).withEarliestStart(free)
-              : session);
-    }
     boolean keepsBalance =
         description instanceof HeatPump pump
             && other instanceof HeatPump edited
             && pump.powerWatts().equals(edited.powerWatts());
-    return new Device(
-        name, number, other, keepsBalance ? describedAt : now, List.copyOf(adapted), credit);
+    var changed =
+        new Device(
+            name, number, other, keepsBalance ? describedAt : now, List.of(), isPlugged, credit);
+    var adapted = new ArrayList<Session>();
+    for (Session session : eventSessions) {
+      // An immediate charge that now takes longer postpones the rest of its session.
+      Instant free = adapted.isEmpty() ? Instant.MIN : adapted.get(adapted.size() - 1).end();
+      Session interrupted = session.interrupted();
+      if (interrupted != null && interrupted.end().isAfter(now)) {
+        adapted.add(
+            Session.createUnplugging(
+                session.start(),
+                adaptSession(interrupted, changed, now, zone),
+                session.replacedUntil()));
+      } else if (session.end().isAfter(now)) {
+        adapted.add(adaptSession(session, changed, now, zone).withEarliestStart(free));
+      } else {
+        adapted.add(session);
+      }
+    }
+    return changed.withEvents(List.copyOf(adapted), isPlugged);
+  }
+
+  /** A session gets what its event has not stated, and an immediate run the time that it needs. */
+  private Session adaptSession(Session session, Device edited, Instant now, ZoneId zone) {
+    Instant time = Collections.min(List.of(session.start(), now));
+    long earlierWattMinutes =
+        findRegularSession(time, zone).map(Session::wattMinutes).orElse(session.wattMinutes());
+    Session adapted =
+        edited
+            .findRegularSession(time, zone)
+            .map(regular -> session.withRegularSession(regular, earlierWattMinutes, now))
+            .orElse(session);
+    return session.event() == DeviceEvent.Type.CHARGE_NOW
+        ? adapted.withTimeFor(edited.description.computeMaxWatts())
+        : adapted;
   }
 
   /** Returns this edited device, whose open window keeps what that of {@code earlier} has got. */
-  public Device withCreditOf(Device earlier, Instant now, ZoneId zone, List<Dispatch> dispatches) {
+  public Device withDeliveriesOf(
+      Device earlier, Instant now, ZoneId zone, List<Dispatch> dispatches) {
+    if (description instanceof Appliance appliance) {
+      return withSessions(
+          earlier.findSession(now, zone).stream()
+              .flatMap(
+                  session ->
+                      earlier.continueRun(appliance, session, now, zone, dispatches).stream())
+              .toList(),
+          now);
+    }
     Optional<Credit> moved =
         earlier
             .findRegularSession(now, zone)
@@ -190,7 +212,60 @@ public record Device(
                                         + Dispatch.sumWattMinutes(dispatches, before.start(), now)
                                         - Dispatch.sumWattMinutes(dispatches, after.start(), now))))
             .filter(found -> found.wattMinutes() > 0);
-    return new Device(name, number, description, describedAt, eventSessions, moved.orElse(null));
+    return new Device(
+        name, number, description, describedAt, eventSessions, isPlugged, moved.orElse(null));
+  }
+
+  /**
+   * A run that has begun goes on at the edited power until it has the edited duration. It stands
+   * for the edited window, as does one that has ended or is cancelled. Empty if it has yet to
+   * begin.
+   */
+  private Optional<Session> continueRun(
+      Appliance appliance, Session session, Instant now, ZoneId zone, List<Dispatch> dispatches) {
+    List<Dispatch> unitRuns =
+        dispatches.stream().map(run -> new Dispatch(run.start(), run.end(), 1)).toList();
+    long elapsedMinutes = Dispatch.sumWattMinutes(unitRuns, session.start(), now);
+    if (elapsedMinutes == 0 && session.wattMinutes() > 0) {
+      return Optional.empty();
+    }
+    boolean isRunning = Dispatch.sumWattMinutes(unitRuns, now, now.plusSeconds(60)) > 0;
+    long remainingMinutes =
+        isRunning ? Math.max(0, appliance.duration().toMinutes() - elapsedMinutes) : 0;
+    Instant replacedUntil =
+        findRegularSession(session.start(), zone).stream()
+            .filter(window -> session.replaces(window))
+            .flatMap(window -> findEditedWindow(appliance, window, zone).stream())
+            .map(Session::end)
+            .filter(session.start()::isBefore)
+            .findFirst()
+            .orElse(session.start().plusSeconds(1));
+    return Optional.of(
+        Session.createStated(
+                session.start(),
+                now.plus(Duration.ofMinutes(remainingMinutes)),
+                Dispatch.sumWattMinutes(dispatches, session.start(), now)
+                    + appliance.powerWatts() * remainingMinutes,
+                session.event(),
+                replacedUntil)
+            .withEarliestEnd(replacedUntil));
+  }
+
+  /** Returns the window that overlaps {@code earlier} the longest, or else that of its date. */
+  private static Optional<Session> findEditedWindow(
+      Appliance appliance, Session earlier, ZoneId zone) {
+    LocalDate date = LocalDate.ofInstant(earlier.start(), zone);
+    return date.minusDays(1)
+        .datesUntil(date.plusDays(2))
+        .flatMap(day -> appliance.listSessions(day, zone).stream())
+        .filter(earlier::overlaps)
+        .max(
+            Comparator.comparing(
+                window ->
+                    Duration.between(
+                        Collections.max(List.of(window.start(), earlier.start())),
+                        Collections.min(List.of(window.end(), earlier.end())))))
+        .or(() -> appliance.listSessions(date, zone).stream().findFirst());
   }
 
   private long getCredit(Session regular) {
@@ -198,134 +273,15 @@ public record Device(
   }
 
   /** Returns the device with the events of {@code other}, which may have an older description. */
-  Device withEventsOf(Device other, Instant now, ZoneId zone) {
-    return new Device(
-        name,
-        number,
-        description,
-        describedAt,
+  public Device withEventsOf(Device other, Instant now, ZoneId zone) {
+    return withEvents(
         description.equals(other.description)
             ? other.eventSessions
             : other.withDescription(description, now, zone).eventSessions,
-        credit);
+        other.isPlugged);
   }
 
-  /** An immediate run gets the time that it needs, and a plug-in what it has not stated. */
-  private Session adaptSession(Session session, Instant now, ZoneId zone) {
-    return session.event() == DeviceEvent.Type.CHARGE_NOW
-        ? session.withTimeFor(description.computeMaxWatts())
-        : findRegularSession(Collections.min(List.of(session.start(), now)), zone)
-            .map(regular -> session.withRegularSession(regular, now))
-            .orElse(session);
-  }
-
-  /** Empty if a bare event only repeats what is known, as after a charger has reconnected. */
-  private Optional<Session> createPluggedSession(
-      DeviceEvent event, Instant now, ZoneId zone, Optional<Session> current) {
-    Optional<Session> plugged =
-        current.filter(
-            session -> session.event() != null && session.event() != DeviceEvent.Type.UNPLUGGED);
-    if (event.equals(DeviceEvent.of(DeviceEvent.Type.PLUGGED_IN)) && plugged.isPresent()) {
-      return Optional.empty();
-    }
-    // A new departure continues the session of a car that is known to be there.
-    Optional<Session> continued = plugged.filter(unused -> event.energyKwh() == null);
-    Optional<Session> stated =
-        continued
-            .or(() -> plugged.filter(session -> session.event() == DeviceEvent.Type.PLUGGED_IN))
-            .or(() -> findRegularSession(now, zone));
-    Instant start =
-        event.departure() == null
-            ? stated.map(Session::start).filter(now::isBefore).orElse(now)
-            : continued.map(Session::start).filter(now::isAfter).orElse(now);
-    Instant end =
-        event.departure() == null
-            ? requireSession(stated, "departure").end()
-            : event.departure().toInstant().truncatedTo(ChronoUnit.MINUTES);
-    if (!end.isAfter(now) || end.isAfter(now.plus(MAX_SESSION_LENGTH))) {
-      throw new IllegalArgumentException(
-          "departure is %s, expected a time within %s days after %s"
-              .formatted(
-                  event.departure(),
-                  MAX_SESSION_LENGTH.toDays(),
-                  now.atZone(zone).toOffsetDateTime()));
-    }
-    long wattMinutes =
-        event.energyKwh() == null
-            ? requireSession(stated, "energy_kwh").wattMinutes()
-            : Session.toWattMinutes(event.energyKwh());
-    return Optional.of(
-        new Session(
-            start,
-            end,
-            wattMinutes,
-            DeviceEvent.Type.PLUGGED_IN,
-            event.energyKwh() == null && stated.orElseThrow().followsDescribedEnergy(),
-            event.departure() == null && stated.orElseThrow().followsDescribedEnd()));
-  }
-
-  /** Energy that the current session lacks beyond the stated one is still due by its end. */
-  private List<Session> createImmediateSessions(
-      DeviceEvent event,
-      Instant now,
-      ZoneId zone,
-      Optional<Session> current,
-      List<Dispatch> dispatches) {
-    long lacking =
-        current
-            .map(
-                session ->
-                    session.wattMinutes()
-                        - Dispatch.sumWattMinutes(dispatches, session.start(), now))
-            .orElse(0L);
-    long wattMinutes;
-    if (event.energyKwh() != null) {
-      wattMinutes = Session.toWattMinutes(event.energyKwh());
-      Session.requireCapacity(
-          event.energyKwh(), description.computeMaxWatts(), MAX_SESSION_LENGTH.toMinutes());
-    } else if (lacking > 0) {
-      wattMinutes = lacking;
-    } else if (description instanceof Appliance appliance) {
-      wattMinutes = appliance.computeWattMinutes();
-    } else {
-      wattMinutes = requireSession(findRegularSession(now, zone), "energy_kwh").wattMinutes();
-    }
-    int maxWatts = description.computeMaxWatts();
-    Session immediate =
-        new Session(now, now, wattMinutes, DeviceEvent.Type.CHARGE_NOW).withTimeFor(maxWatts);
-    Optional<Session> longer = current.filter(session -> session.end().isAfter(immediate.end()));
-    long rest = lacking - maxWatts * Duration.between(now, immediate.end()).toMinutes();
-    if (longer.isEmpty() || rest <= 0) {
-      return List.of(longer.map(session -> immediate.withEnd(session.end())).orElse(immediate));
-    }
-    return List.of(
-        immediate,
-        new Session(
-            Collections.max(List.of(immediate.end(), longer.get().start())),
-            longer.get().end(),
-            rest,
-            DeviceEvent.Type.PLUGGED_IN));
-  }
-
-  private Device addSessions(List<Session> added, Instant now) {
-    Stream<Session> earlier =
-        eventSessions.stream()
-            .skip(Math.max(0, eventSessions.size() + added.size() - MAX_EVENT_COUNT))
-            .filter(
-                session ->
-                    session.start().isBefore(now) && !session.start().equals(added.get(0).start()))
-            .filter(session -> session.end().isAfter(now.minus(EVENT_RETENTION)))
-            .map(session -> session.end().isAfter(now) ? session.withEnd(now) : session);
-    return new Device(
-        name,
-        number,
-        description,
-        describedAt,
-        Stream.concat(earlier, added.stream()).toList(),
-        credit);
-  }
-
-  private Optional<Session> findRegularSession(Instant now, ZoneId zone) {
+  Optional<Session> findRegularSession(Instant now, ZoneId zone) {
     return findUnended(listRegularSessions(LocalDate.ofInstant(now, zone), zone), now);
   }
 
@@ -345,25 +301,5 @@ public record Device(
 
   private static Optional<Session> findUnended(List<Session> sessions, Instant now) {
     return sessions.stream().filter(session -> session.end().isAfter(now)).findFirst();
-  }
-
-  /** A late report cannot be told from an early one, so only {@code skip} cancels the next run. */
-  private Session requireCurrentSession(DeviceEvent event, Optional<Session> current) {
-    return current.orElseThrow(
-        () ->
-            new RefusedException(
-                RefusedException.Reason.CONFLICT,
-                event.type() == DeviceEvent.Type.SKIP
-                    ? name + " has no session by the end of tomorrow"
-                    : name
-                        + " has no current session; send the event skip to cancel the next one"));
-  }
-
-  private Session requireSession(Optional<Session> session, String fieldName) {
-    return session.orElseThrow(
-        () ->
-            new IllegalArgumentException(
-                "%s is missing, and %s has no session by the end of tomorrow to take it from"
-                    .formatted(fieldName, name)));
   }
 }

@@ -1,6 +1,7 @@
 package org.treeplan.node.devices;
 
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,7 @@ public record DeviceState(
    * @param remainingKwh what the device has yet to get
    * @param shortfallKwh the part of that which is not planned by the end, or by the end of the
    *     plans
+   * @param unverifiedKwh what counts as delivered, but was planned while the host was down
    */
   public record SessionState(
       Instant start,
@@ -33,10 +35,17 @@ public record DeviceState(
       double energyKwh,
       double remainingKwh,
       double shortfallKwh,
+      double unverifiedKwh,
       DeviceEvent.@Nullable Type event) {
 
-    public static SessionState create(Session session, List<Dispatch> dispatches, Instant now) {
-      long energy = session.wattMinutes();
+    /** The host was down from {@code downtimeStart} until {@code downtimeEnd}. */
+    public static SessionState create(
+        Session session,
+        List<Dispatch> dispatches,
+        Instant now,
+        Instant downtimeStart,
+        Instant downtimeEnd) {
+      long energy = Math.max(0, session.wattMinutes());
       return new SessionState(
           session.start(),
           session.end(),
@@ -46,6 +55,11 @@ public record DeviceState(
           Session.toKwh(
               Math.max(
                   0, energy - Dispatch.sumWattMinutes(dispatches, session.start(), session.end()))),
+          Session.toKwh(
+              Dispatch.sumWattMinutes(
+                  dispatches,
+                  Collections.max(List.of(session.start(), downtimeStart)),
+                  downtimeEnd)),
           session.event());
     }
   }

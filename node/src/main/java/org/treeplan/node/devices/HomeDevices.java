@@ -52,7 +52,8 @@ public record HomeDevices(
     Device device =
         known
             .map(earlier -> earlier.withDescription(description, now, zone))
-            .orElseGet(() -> new Device(name, nextNumber, description, now, List.of(), null));
+            .orElseGet(
+                () -> new Device(name, nextNumber, description, now, List.of(), false, null));
     boolean takesNumber = known.isEmpty() && device.findSetpointName().isPresent();
     return new HomeDevices(nextNumber + (takesNumber ? 1 : 0), devices, forecasts)
         .withDevice(device);

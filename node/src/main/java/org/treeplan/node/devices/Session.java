@@ -1,5 +1,6 @@
 package org.treeplan.node.devices;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
@@ -10,9 +11,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * Energy that a device needs between two whole minutes.
  *
+ * @param wattMinutes negative if an edit has lowered the need below what earlier parts delivered
  * @param event that has created it; null for a regular session of the description
  * @param followsDescribedEnergy whether a plug-in has left the energy to the description
  * @param followsDescribedEnd the same for the departure
+ * @param replacedUntil regular sessions that start from then on wait for this one instead of being
+ *     replaced by it; null for its end. For an unplugging, a car must return before then to resume
+ * @param interrupted for an unplugging, the session that the car resumes if it returns in time
  */
 public record Session(
     Instant start,
@@ -20,13 +25,33 @@ public record Session(
     long wattMinutes,
     DeviceEvent.@Nullable Type event,
     boolean followsDescribedEnergy,
-    boolean followsDescribedEnd) {
+    boolean followsDescribedEnd,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Instant replacedUntil,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Session interrupted) {
 
   private static final double WATT_MINUTES_PER_KWH = 60_000;
   private static final int MAX_KWH = 100_000;
 
   Session(Instant start, Instant end, long wattMinutes, DeviceEvent.@Nullable Type event) {
-    this(start, end, wattMinutes, event, event == null, event == null);
+    this(start, end, wattMinutes, event, event == null, event == null, null, null);
+  }
+
+  /**
+   * Lasts one minute, so that later sessions stay.
+   *
+   * @param resumableUntil null unless {@code interrupted} has replaced a window that applies again
+   */
+  static Session createUnplugging(
+      Instant now, @Nullable Session interrupted, @Nullable Instant resumableUntil) {
+    return new Session(
+        now,
+        now.plusSeconds(60),
+        0,
+        DeviceEvent.Type.UNPLUGGED,
+        false,
+        false,
+        resumableUntil,
+        interrupted);
   }
 
   static long toWattMinutes(double energyKwh) {
@@ -65,7 +90,14 @@ public record Session(
 
   Session withEnd(Instant other) {
     return new Session(
-        start, other, wattMinutes, event, followsDescribedEnergy, followsDescribedEnd);
+        start,
+        other,
+        wattMinutes,
+        event,
+        followsDescribedEnergy,
+        followsDescribedEnd,
+        replacedUntil,
+        interrupted);
   }
 
   Session withEarliestStart(Instant earliest) {
@@ -75,27 +107,83 @@ public record Session(
         wattMinutes,
         event,
         followsDescribedEnergy,
-        followsDescribedEnd);
+        followsDescribedEnd,
+        replacedUntil,
+        interrupted);
   }
 
-  /** Returns this plug-in with the values of {@code regular} that its event has not stated. */
-  Session withRegularSession(Session regular, Instant now) {
+  /**
+   * Returns this session with the values of {@code regular} that its event has not stated.
+   *
+   * @param earlierWattMinutes the described energy before the edit, of which it may be a part
+   */
+  Session withRegularSession(Session regular, long earlierWattMinutes, Instant now) {
     return new Session(
         followsDescribedEnd && start.isAfter(now)
             ? Collections.max(List.of(now, regular.start))
             : start,
         followsDescribedEnd ? regular.end : end,
-        followsDescribedEnergy ? regular.wattMinutes : wattMinutes,
+        followsDescribedEnergy
+            ? wattMinutes + regular.wattMinutes - earlierWattMinutes
+            : wattMinutes,
         event,
         followsDescribedEnergy,
-        followsDescribedEnd);
+        followsDescribedEnd,
+        followsDescribedEnd ? regular.end : replacedUntil,
+        interrupted);
+  }
+
+  /**
+   * Returns the part of this session that a later event leaves, with its link to the description.
+   */
+  Session createPart(Instant from, Instant to, long partWattMinutes, DeviceEvent.Type type) {
+    return new Session(
+        from,
+        to,
+        partWattMinutes,
+        type,
+        followsDescribedEnergy,
+        followsDescribedEnd,
+        findReplacedUntil(),
+        null);
+  }
+
+  /** Returns a session whose values no edit changes. */
+  static Session createStated(
+      Instant start,
+      Instant end,
+      long wattMinutes,
+      DeviceEvent.@Nullable Type event,
+      Instant replacedUntil) {
+    return new Session(start, end, wattMinutes, event, false, false, replacedUntil, null);
+  }
+
+  Instant findReplacedUntil() {
+    return replacedUntil == null ? end : replacedUntil;
+  }
+
+  /** A car that has left its window stays away if an edit postpones that window's start. */
+  boolean replaces(Session regular) {
+    return (overlaps(regular) && regular.start.isBefore(findReplacedUntil()))
+        || (interrupted != null && replacedUntil == null && interrupted.replaces(regular));
   }
 
   /**
    * Returns this session, extended until {@code watts} from the start have delivered its energy.
    */
   Session withTimeFor(int watts) {
-    Instant earliestEnd = start.plus(Duration.ofMinutes((wattMinutes + watts - 1) / watts));
-    return end.isBefore(earliestEnd) ? withEnd(earliestEnd) : this;
+    return withEarliestEnd(start.plus(computeDuration(wattMinutes, watts)));
+  }
+
+  Session withEarliestEnd(Instant earliest) {
+    return end.isBefore(earliest) ? withEnd(earliest) : this;
+  }
+
+  static Duration computeDuration(long wattMinutes, int watts) {
+    return Duration.ofMinutes((wattMinutes + watts - 1) / watts);
+  }
+
+  long computeLackingWattMinutes(List<Dispatch> dispatches, Instant now) {
+    return wattMinutes - Dispatch.sumWattMinutes(dispatches, start, now);
   }
 }

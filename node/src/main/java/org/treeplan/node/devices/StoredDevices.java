@@ -95,7 +95,7 @@ record StoredDevices(
     var parts = new HashMap<String, Object>();
     for (Device device : home.devices()) {
       parts.put(DESCRIPTION + device.name(), List.of(device.number(), device.description()));
-      parts.put(EVENTS + device.name(), device.eventSessions());
+      parts.put(EVENTS + device.name(), List.of(device.eventSessions(), device.isPlugged()));
     }
     home.forecasts().forEach((date, watts) -> parts.put(FORECAST + date, watts));
     return parts;

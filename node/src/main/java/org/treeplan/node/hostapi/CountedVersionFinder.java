@@ -22,7 +22,9 @@ record CountedVersionFinder(HomeSchedule schedule, AgentConfig agent, DeliveryDa
    * Returns {@code draft} with the carry-over under which it has the lost plan, if there is one.
    */
   Optional<PlanVersion> findCountedVersion(PlanVersion draft, DayPlan previous) {
-    if (!hasLostPlan(schedule.store())) {
+    // Read once: a backup that arrives during the search would resolve the token for any night.
+    KnownRounds known = schedule.rounds().getRounds(day.date().toString());
+    if (!hasLostPlan(known, schedule.store())) {
       return Optional.empty();
     }
     return Stream.concat(
@@ -30,7 +32,7 @@ record CountedVersionFinder(HomeSchedule schedule, AgentConfig agent, DeliveryDa
         .map(night -> CarryOver.create(night, agent.powerLimitWatts()))
         .map(carryOver -> draft.withTerms(terms -> terms.withCarryOver(carryOver)))
         .map(version -> HomeSchedule.addCarryOver(version, previous))
-        .filter(version -> !hasLostPlan((number, date) -> List.of(version.getPlans())))
+        .filter(version -> !hasLostPlan(known, (number, date) -> List.of(version.getPlans())))
         .findFirst();
   }
 
@@ -43,8 +45,7 @@ record CountedVersionFinder(HomeSchedule schedule, AgentConfig agent, DeliveryDa
         .map(curve -> new Night(curve, version.getTerms().source()));
   }
 
-  private boolean hasLostPlan(PlanSource source) {
-    KnownRounds known = schedule.rounds().getRounds(day.date().toString());
+  private boolean hasLostPlan(KnownRounds known, PlanSource source) {
     return known.rounds().stream()
         .limit(1)
         .anyMatch(round -> new RoundReader(round, known, source).hasLostPlan(agent.toIdentity()));

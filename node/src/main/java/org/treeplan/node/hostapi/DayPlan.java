@@ -52,6 +52,13 @@ record DayPlan(
     return getSlotSeconds() == getDay().slotSeconds();
   }
 
+  /** Returns whether only the power of a lost plan is known, as until its backup has been read. */
+  boolean isPowerOnly() {
+    return getVersion().isRestored()
+        && getVersion().getTerms().source().digest() == 0
+        && curve.setpoints().isEmpty();
+  }
+
   OffsetDateTime getStart() {
     return OffsetDateTime.ofInstant(getDay().getStart(), getDay().timeZone());
   }

@@ -185,7 +185,7 @@ record DevicePlanner(
         date.isBefore(schedule.getToday())
             ? tasks.tasks().stream().anyMatch(task -> task.endMinute() > nowMinute)
             : !home.devices().isEmpty() || home.forecasts().containsKey(date);
-    if (version.isEmpty() && !needsFirstPlans) {
+    if (version.isEmpty() && (!needsFirstPlans || mayHaveUnreadBackup(agent, date))) {
       return Optional.empty();
     }
     Collection<Slot> slots = schedule.listSlots(agent, date, date.plusDays(1));
@@ -205,6 +205,21 @@ record DevicePlanner(
                 .isPresent()
             && generator.areTasksCompleted();
     return isCurrent ? Optional.empty() : Optional.of(new Draft(tasks, generator));
+  }
+
+  /**
+   * Backups arrive newest first, and each brings the devices. Until an earlier date's is read too,
+   * its first plans could repeat what has run.
+   */
+  private boolean mayHaveUnreadBackup(AgentConfig agent, LocalDate date) {
+    LocalDate today = schedule.getToday();
+    return !date.isAfter(today)
+        && !schedule.host().hasReadBackups()
+        && date.plusDays(1)
+            .datesUntil(today.plusDays(2))
+            .anyMatch(
+                later ->
+                    schedule.getServedPlan(agent, schedule.createDay(later)).backupMillis() > 0);
   }
 
   /**
@@ -233,9 +248,10 @@ record DevicePlanner(
     DeliveryDay day = draft.tasks().day();
     int nowMinute = draft.generator().nowMinute();
     Optional<DayPlan> current = schedule.findPlan(agent, day);
+    Optional<DayPlan> previousPlan =
+        schedule.findPreviousPlan(agent, day).filter(plan -> !plan.isPowerOnly());
     StepSeries nightWatts =
-        schedule
-            .findPreviousPlan(agent, day)
+        previousPlan
             .map(previous -> previous.getNight(Optional.empty()).curve().sumLoads())
             .orElse(StepSeries.EMPTY);
     // The plans switch off a device that has been removed.
@@ -265,7 +281,12 @@ record DevicePlanner(
         Submission.ofCurves(
             curves, current.isPresent() ? 60 * nowMinute : 0, 60, day.slotSeconds()),
         new PlanEditor.Options(
-            true, Overlap.ADD, PlanEditor.IncludedNight.SERVED, 0, draft.tasks().computeDigest()));
+            true,
+            Overlap.ADD,
+            PlanEditor.IncludedNight.SERVED,
+            0,
+            draft.tasks().computeDigest(),
+            previousPlan));
   }
 
   /** Plans without a device end at midnight, since they have nothing to say about the night. */

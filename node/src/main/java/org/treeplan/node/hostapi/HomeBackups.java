@@ -68,82 +68,96 @@ final class HomeBackups {
     }
   }
 
+  /** The devices come last, since after a crash they would be planned without their record. */
+  void restoreBackup(AgentConfig agent, DeliveryDay day, HomeBackup backup) throws IOException {
+    synchronized (store.getLock(agent.number())) {
+      restoreInstruction(agent, day, backup);
+      devices.restoreDevices(agent.number(), backup.devices(), schedule.getNow(), day.timeZone());
+    }
+  }
+
   /**
    * Makes the backup's instruction the record of the time for which this disk was not in use. The
    * disk's own plans stay if they are the backup's or later, and are checked against that record.
    */
-  void restoreBackup(AgentConfig agent, DeliveryDay day, HomeBackup backup) throws IOException {
+  private void restoreInstruction(AgentConfig agent, DeliveryDay day, HomeBackup backup)
+      throws IOException {
     String date = day.date().toString();
-    synchronized (store.getLock(agent.number())) {
-      devices.restoreDevices(agent.number(), backup.devices(), schedule.getNow(), day.timeZone());
-      ServedPlan record = schedule.getServedPlan(agent, day);
-      if (backup.numberMillis() <= record.backupMillis()) {
-        return;
-      }
-      PlanVersion restored = backup.toVersion();
-      PlanCurve instruction = restored.getCurve(0, day.slotSeconds());
-      Optional<PlanVersion> own =
-          schedule.findVersion(agent, day).filter(current -> !current.isRestored());
-      // A request to this process follows whatever the disk has lost, by any clock.
-      Optional<Long> laterMillis =
-          own.flatMap(
-              kept ->
-                  store
-                      .findFirstRequestMillis(agent.number(), date)
-                      .or(
-                          () ->
-                              Optional.of(kept.getTerms().requestMillis())
-                                  .filter(millis -> millis > backup.terms().requestMillis())));
-      boolean isOwnLater = laterMillis.isPresent();
-      Optional<PlanVersion> revision =
-          own.filter(
-              kept ->
-                  kept.getTerms().planRequestMillis() >= findFirstLaterMillis(agent, date, backup));
-      int second = findFirstOwnSecond(day, laterMillis);
-      PlanVersion version =
-          own.filter(kept -> revision.isPresent() || hasSameSubmission(kept, restored))
-              .map(kept -> continueBackup(agent, day, kept, restored, isOwnLater, second))
-              .or(
-                  () ->
-                      own.filter(unused -> isOwnLater)
-                          .map(kept -> applyOptOut(restored, kept.getTerms())))
-              .orElse(restored);
-      includeNight(agent, day, backup, revision);
-      restoredTerms.put(Map.entry(agent.number(), day.date()), backup.terms());
-      store.updateVersions(
-          agent.number(),
-          date,
-          latest ->
-              Stream.concat(
-                      latest.stream()
-                          .filter(PlanVersion::isReserved)
-                          .filter(
-                              reserved ->
-                                  reserved.getTerms().requestMillis()
-                                      >= backup.terms().requestMillis()),
-                      Stream.of(version))
-                  .toList());
-      // A disk that has served less than the rest of a slot keeps nothing of its own record.
-      int ownSecond = -Math.floorDiv(-second, day.slotSeconds()) * day.slotSeconds();
-      PlanCurve curve =
-          own.filter(unused -> ownSecond < HomeSchedule.toSecond(day, schedule.getNow()))
-              .flatMap(unused -> record.curve())
-              .map(local -> PlanVersion.continueCurve(instruction, ownSecond, local))
-              .orElse(instruction);
-      synchronized (served.getLock(agent.number())) {
-        served.putPlan(
-            date,
-            record
-                .withCurve(
-                    curve,
-                    version,
-                    isOwnLater && !version.isRestored() && record.follows(own.orElseThrow())
-                        ? record.planIndex()
-                        : -1)
-                .withBackupMillis(backup.numberMillis()));
-      }
-      editor.changeVersions(agent, day, latest -> latest);
+    ServedPlan record = schedule.getServedPlan(agent, day);
+    if (backup.numberMillis() <= record.backupMillis()) {
+      return;
     }
+    PlanVersion restored = backup.toVersion();
+    PlanCurve instruction = restored.getCurve(0, day.slotSeconds());
+    Optional<PlanVersion> own =
+        schedule.findVersion(agent, day).filter(current -> !current.isRestored());
+    // A request to this process follows whatever the disk has lost, by any clock.
+    Optional<Long> laterMillis =
+        own.flatMap(
+            kept ->
+                store
+                    .findFirstRequestMillis(agent.number(), date)
+                    .or(
+                        () ->
+                            Optional.of(kept.getTerms().requestMillis())
+                                .filter(millis -> millis > backup.terms().requestMillis())));
+    boolean isOwnLater = laterMillis.isPresent();
+    // The member's own plans take precedence over generated ones, however late those are.
+    boolean isSuperseded =
+        own.filter(PlanVersion::isGenerated).isPresent() && !restored.isGenerated();
+    Optional<PlanVersion> revision =
+        own.filter(unused -> !isSuperseded)
+            .filter(
+                kept ->
+                    kept.getTerms().planRequestMillis()
+                        >= findFirstLaterMillis(agent, date, backup));
+    // Another disk was in use until the backup, even if this one has a request that it lacked.
+    int second =
+        findFirstOwnSecond(day, laterMillis.map(millis -> Math.max(millis, backup.numberMillis())));
+    PlanVersion version =
+        own.filter(kept -> revision.isPresent() || hasSameSubmission(kept, restored))
+            .map(kept -> continueBackup(agent, day, kept, restored, isOwnLater, second))
+            .or(
+                () ->
+                    own.filter(unused -> isOwnLater)
+                        .filter(kept -> !isSuperseded || !kept.getTerms().endsWithPlanRequest())
+                        .map(kept -> applyOptOut(restored, kept.getTerms())))
+            .orElse(restored);
+    includeNight(agent, day, backup, revision);
+    restoredTerms.put(Map.entry(agent.number(), day.date()), backup.terms());
+    store.updateVersions(
+        agent.number(),
+        date,
+        latest ->
+            Stream.concat(
+                    latest.stream()
+                        .filter(PlanVersion::isReserved)
+                        .filter(
+                            reserved ->
+                                reserved.getTerms().requestMillis()
+                                    >= backup.terms().requestMillis()),
+                    Stream.of(version))
+                .toList());
+    // A disk that has served less than the rest of a slot keeps nothing of its own record.
+    int ownSecond = -Math.floorDiv(-second, day.slotSeconds()) * day.slotSeconds();
+    PlanCurve curve =
+        own.filter(unused -> ownSecond < HomeSchedule.toSecond(day, schedule.getNow()))
+            .flatMap(unused -> record.curve())
+            .map(local -> PlanVersion.continueCurve(instruction, ownSecond, local))
+            .orElse(instruction);
+    synchronized (served.getLock(agent.number())) {
+      served.putPlan(
+          date,
+          record
+              .withCurve(
+                  curve,
+                  version,
+                  isOwnLater && !version.isRestored() && record.follows(own.orElseThrow())
+                      ? record.planIndex()
+                      : -1)
+              .withBackupMillis(backup.numberMillis()));
+    }
+    editor.changeVersions(agent, day, latest -> latest);
     editor.updateCarryOver(agent, day);
   }
 
@@ -221,6 +235,7 @@ final class HomeBackups {
                         PlanCurve.EMPTY,
                         second,
                         comparedSecond,
+                        /* comparesCurrentStep= */ false,
                         nowMillis)
                     .checkSubmission(own.getSubmitted(), merged))
         .filter(result -> result.findRefusal().isEmpty())

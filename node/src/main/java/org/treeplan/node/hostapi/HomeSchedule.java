@@ -306,11 +306,15 @@ record HomeSchedule(
         && round.findRoundNumber(served.agent()).orElse(0) == served.round();
   }
 
-  /** Returns {@code version} with the night of the {@code previous} day's instruction. */
+  /**
+   * Returns {@code version} with the night of the {@code previous} day's instruction. A night whose
+   * setpoints are lost is skipped: the step back from it would take its loads for a forecast.
+   */
   static PlanVersion addCarryOver(PlanVersion version, DayPlan previous) {
     return version
         .getTerms()
         .carryOver()
+        .filter(unused -> !previous.isPowerOnly())
         .map(
             carryOver ->
                 carryOver.withNight(

@@ -62,15 +62,18 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
    *
    * @param reservedAfterMillis ignored if the agent would have no plans for the current run
    * @param taskDigest see {@link VersionTerms.Source}
+   * @param includedPlan for generated plans, the previous date's instruction that their power
+   *     includes. A round can replace it while they are generated.
    */
   record Options(
       boolean ignoresElapsed,
       Overlap overlap,
       IncludedNight night,
       long reservedAfterMillis,
-      long taskDigest) {
+      long taskDigest,
+      Optional<DayPlan> includedPlan) {
     Options withReservation(long afterMillis) {
-      return new Options(ignoresElapsed, overlap, night, afterMillis, taskDigest);
+      return new Options(ignoresElapsed, overlap, night, afterMillis, taskDigest, includedPlan);
     }
   }
 
@@ -165,7 +168,8 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
                       agent,
                       day,
                       frozenCount == 0 ? -1 : frozenCount * request.slotSeconds(),
-                      reserved.getTerms().continuation().fixedSecond())
+                      reserved.getTerms().continuation().fixedSecond(),
+                      /* comparesCurrentStep= */ false)
                   .checkSubmission(reserved.getSubmitted(), reserved.getTerms().withReservation(0));
           Optional<String> refusal = result.findRefusal();
           refusal.ifPresent(
@@ -297,23 +301,36 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
         store.hasPersistentOptOut(agent.number(), day.date().toString())
             ? OptOut.PERSISTENT
             : OptOut.NONE;
+    List<PlanVersion> sources =
+        latest.stream()
+            .filter(version -> !version.isImported())
+            .filter(
+                version ->
+                    version.getTerms().source().digest() == digest
+                        || (!version.isRestored()
+                            && filled.isSubsetOf(version.getSubmitted(), day.slotSeconds())))
+            .toList();
     // Plans that are sent again have not been planned around the latest night.
     Optional<PlanVersion> same =
-        latest.stream()
+        sources.stream()
             .filter(version -> version.isRestored() || !isReplacedByPreviousDate(version))
-            .filter(version -> !version.isImported())
-            .filter(version -> version.getTerms().source().digest() == digest)
             .reduce((reserved, current) -> isReserved ? reserved : current);
     Optional<PlanVersion> known =
         same.filter(version -> version.isRestored() || keepsMeaning(version, options.overlap()));
     Optional<DayPlan> previous = schedule.findPreviousPlan(agent, day);
+    boolean isGenerated = options.taskDigest() != 0;
     CarryOver carryOver =
         known
             .flatMap(version -> version.getTerms().carryOver())
             .orElseGet(
                 () -> {
                   CarryOver created =
-                      createCarryOver(agent, day, previous, filled, options.overlap());
+                      createCarryOver(
+                          agent,
+                          day,
+                          isGenerated ? options.includedPlan() : previous,
+                          filled,
+                          options.overlap());
                   return same.filter(unused -> options.overlap() != Overlap.ADD)
                       .filter(version -> version.getTerms().source().overlap() == Overlap.REPLACE)
                       .flatMap(version -> version.getTerms().carryOver())
@@ -346,11 +363,16 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
                 optOut,
                 Optional.of(carryOver)));
     Optional<PlanVersion> counted =
-        previous.flatMap(
-            plan -> new CountedVersionFinder(schedule, agent, day).findCountedVersion(draft, plan));
+        previous
+            .filter(unused -> !isGenerated)
+            .flatMap(
+                plan ->
+                    new CountedVersionFinder(schedule, agent, day).findCountedVersion(draft, plan));
     if (counted.isEmpty()
         && known.filter(version -> isReplacedByNextDate(agent, day, version)).isEmpty()
-        && known.filter(version -> isRepetition(version, options, isReserved)).isPresent()) {
+        && known
+            .filter(version -> isRepetition(version, digest, options, isReserved))
+            .isPresent()) {
       return known
           .orElseThrow()
           .withTerms(
@@ -366,7 +388,12 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
             .or(() -> previous.map(plan -> HomeSchedule.addCarryOver(draft, plan)))
             .orElse(draft);
     Acceptance.Result result =
-        createAcceptance(agent, day, -1, options.ignoresElapsed() ? Acceptance.IGNORES_ELAPSED : 0)
+        createAcceptance(
+                agent,
+                day,
+                -1,
+                options.ignoresElapsed() ? Acceptance.IGNORES_ELAPSED : 0,
+                !sources.isEmpty())
             .checkSubmission(filled, carried.getTerms());
     // The adjacent dates can change before reserved plans become current.
     Optional<String> refusal = isReserved ? result.elapsedRefusal() : result.findRefusal();
@@ -448,8 +475,10 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
     return schedule.findAdjacentDates(agent, day).hasReplacedNight(version);
   }
 
-  private boolean isRepetition(PlanVersion known, Options options, boolean isReserved) {
+  private boolean isRepetition(
+      PlanVersion known, long digest, Options options, boolean isReserved) {
     return !known.isRestored()
+        && known.getTerms().source().digest() == digest
         && !known.isReserved()
         && !isReserved
         && known.getTerms().source().overlap() == options.overlap()
@@ -460,7 +489,7 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
   private PlanVersion repeatAcceptance(AgentConfig agent, DeliveryDay day, PlanVersion version) {
     VersionTerms terms = version.getTerms();
     Acceptance.Result result =
-        createAcceptance(agent, day, -1, 0)
+        createAcceptance(agent, day, -1, 0, /* comparesCurrentStep= */ false)
             .checkSubmission(
                 version.getSubmitted(),
                 terms.withReservation(
@@ -477,7 +506,11 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
 
   /** {@code frozenSecond} is -1 without a freeze. */
   private Acceptance createAcceptance(
-      AgentConfig agent, DeliveryDay day, int frozenSecond, int comparedSecond) {
+      AgentConfig agent,
+      DeliveryDay day,
+      int frozenSecond,
+      int comparedSecond,
+      boolean comparesCurrentStep) {
     FollowedPlan followed = schedule.findFollowedPlan(agent, day);
     Optional<DayPlan> instruction =
         schedule
@@ -492,6 +525,7 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
         instruction.map(DayPlan::getDefaultCurve).orElse(PlanCurve.EMPTY),
         Math.max(followed.nowSecond(), frozenSecond),
         comparedSecond,
+        comparesCurrentStep,
         schedule.getNow().toEpochMilli());
   }
 

@@ -3,6 +3,7 @@ package org.treeplan.node.hostapi;
 import io.javalin.http.Context;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -57,7 +58,8 @@ final class PlanRoutes {
                 .map(name -> PlanEditor.IncludedNight.valueOf(name.toUpperCase(Locale.ROOT)))
                 .orElse(PlanEditor.IncludedNight.UNSTATED),
             0,
-            0);
+            0,
+            Optional.empty());
     FollowedPlan followed = schedule.findFollowedPlan(agent, day);
     boolean isRolling = options.ignoresElapsed() && options.overlap() == Overlap.REPLACE;
     Submission submission =
@@ -90,7 +92,19 @@ final class PlanRoutes {
             .findLatest(agent.number(), day.date().toString())
             .filter(version -> !version.isRestored())
             .orElseThrow(() -> refuseMissingPlans(agent, day));
-    context.json(PlanView.listPlans(latest.getSubmitted(), day));
+    context.json(
+        latest.isOptedOut()
+            ? PlanView.listPlan(latest.getSubmitted(), findKeptIndex(agent, day, latest), day)
+            : PlanView.listPlans(latest.getSubmitted(), day));
+  }
+
+  /** An opt-out keeps the default plan, or the instruction if it has come too late for that. */
+  private int findKeptIndex(AgentConfig agent, DeliveryDay day, PlanVersion optedOut) {
+    return schedule
+        .findPlan(agent, day)
+        .filter(plan -> plan.getVersion().getSubmitted().equals(optedOut.getSubmitted()))
+        .map(DayPlan::planIndex)
+        .orElse(optedOut.getPlans().getDefaultIndex());
   }
 
   static RefusedException refuseMissingPlans(AgentConfig agent, DeliveryDay day) {

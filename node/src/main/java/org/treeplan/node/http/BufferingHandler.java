@@ -11,10 +11,11 @@ import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
 import org.eclipse.jetty.util.Callback;
 import org.treeplan.node.runtime.ConnectionBudget;
+import org.treeplan.node.runtime.HeapBudget;
 
 /** Admits TLS connections to a memory budget, and serves requests as {@link BufferedExchange}s. */
 final class BufferingHandler extends Handler.Wrapper {
-  private final long capacityBytes = Runtime.getRuntime().maxMemory() / 4;
+  private final long capacityBytes = HeapBudget.getBytes() / 4;
   private final Map<Connection, ConnectionBudget.Lease> leases = new ConcurrentHashMap<>();
   private final ConnectionBudget budget;
 

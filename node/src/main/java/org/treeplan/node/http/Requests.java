@@ -13,6 +13,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.treeplan.node.runtime.HeapBudget;
 import org.treeplan.protocol.runtime.RefusedException;
 import org.treeplan.protocol.runtime.RefusedException.Reason;
 
@@ -29,7 +30,7 @@ public final class Requests {
    * command.
    */
   public static final int MAX_BUFFERED_BODY_BYTES =
-      (int) Math.min(48 << 20, Math.max(MAX_BODY_BYTES, Runtime.getRuntime().maxMemory() / 32));
+      (int) Math.min(48 << 20, Math.max(MAX_BODY_BYTES, HeapBudget.getBytes() / 32));
 
   /** Identifies the attempts of one request that changes the ledger. */
   public static final String IDEMPOTENCY_KEY_HEADER = "Idempotency-Key";

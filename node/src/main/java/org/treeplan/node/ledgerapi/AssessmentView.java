@@ -26,6 +26,7 @@ public record AssessmentView(
     long reboundWatts,
     int movedCount,
     int waitingCount,
+    int omittedCount,
     List<UnmetLimit> unmetLimits) {
   /**
    * A limit that the best selection misses.
@@ -53,6 +54,7 @@ public record AssessmentView(
             figures.reboundWatts(),
             figures.movedCount(),
             figures.waitingCount(),
+            figures.omittedCount(),
             figures.shortfalls().stream()
                 .filter(unmet -> canRead.test(unmet.nodeIndex()))
                 .map(unmet -> describeLimit(grid, unmet, figures))

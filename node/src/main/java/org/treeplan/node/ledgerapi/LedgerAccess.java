@@ -68,20 +68,23 @@ public final class LedgerAccess {
   }
 
   /**
-   * Like {@link #readState} for any role. If no quorum responds, a replica that has caught up since
-   * its start uses its local state instead, provided that it knows the token and {@code
-   * isSufficient}.
+   * Like {@link #readState} with {@code role}. If no quorum responds, a replica that has caught up
+   * since its start uses its local state instead, provided that the token has that role there and
+   * {@code isSufficient}.
    */
   <T> CompletableFuture<T> readWithLocalFallback(
-      Context context, Predicate<LedgerState> isSufficient, Function<LedgerState, T> reader) {
+      Context context,
+      Role role,
+      Predicate<LedgerState> isSufficient,
+      Function<LedgerState, T> reader) {
     String token = Requests.getBearerToken(context);
-    return readState(context, Role.GRID, reader)
+    return readState(context, role, reader)
         .exceptionallyCompose(
             failure -> {
               LedgerState local = ledger.getLocalState();
               return RefusedException.Reason.UNAVAILABLE.isCauseOf(failure)
                       && ledger.hasCaughtUp()
-                      && findCredential(local, token).isPresent()
+                      && hasRole(local, token, role)
                       && isSufficient.test(local)
                   ? CompletableFuture.completedFuture(reader.apply(local))
                   : CompletableFuture.failedFuture(failure);
@@ -92,9 +95,11 @@ public final class LedgerAccess {
   public boolean isOperatorLocally(String token) {
     RefusedException.Reason.UNAVAILABLE.require(
         ledger.hasCaughtUp(), "this replica cannot check tokens until it has recovered its log");
-    return findCredential(ledger.getLocalState(), token)
-        .filter(credential -> credential.role() == Role.OPERATOR)
-        .isPresent();
+    return hasRole(ledger.getLocalState(), token, Role.OPERATOR);
+  }
+
+  private static boolean hasRole(LedgerState state, String token, Role role) {
+    return findCredential(state, token).filter(known -> known.role().includes(role)).isPresent();
   }
 
   static String getCallerName(Context context, LedgerState state) {

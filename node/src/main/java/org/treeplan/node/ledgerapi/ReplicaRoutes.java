@@ -11,6 +11,7 @@ import org.treeplan.node.config.ClusterConfig;
 import org.treeplan.node.http.Requests;
 import org.treeplan.node.raft.ReplicaHealth;
 import org.treeplan.protocol.ledger.Ledger;
+import org.treeplan.protocol.registry.ApiCredential.Role;
 import org.treeplan.protocol.registry.Registry;
 import org.treeplan.protocol.registry.RegistryCommand;
 import org.treeplan.protocol.registry.ReplicaRecord;
@@ -57,7 +58,10 @@ final class ReplicaRoutes {
         context,
         new LedgerAccess(ledger)
             .readWithLocalFallback(
-                context, state -> true, state -> state.readRegistry(this::getReplicaSet))
+                context,
+                Role.READ_ONLY,
+                state -> true,
+                state -> state.readRegistry(this::getReplicaSet))
             .thenCompose(
                 set ->
                     pollHealth.get().thenApply(healths -> createListing(healths, set.replicas()))));

@@ -9,13 +9,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.treeplan.core.grid.Grid;
 import org.treeplan.node.config.ClusterConfig;
 import org.treeplan.protocol.ledger.Ledger;
 import org.treeplan.protocol.ledger.LedgerState;
-import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.run.Amendment;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunStatus;
@@ -62,18 +60,7 @@ final class RollingAmendments {
     examinedCutoffs.keySet().removeIf(today::isAfter);
     for (LocalDate date : List.of(today, today.plusDays(1))) {
       if (!cutoff.get().equals(examinedCutoffs.get(date)) && !hasUnfinishedRun(local, date)) {
-        StoredSettings.commitUpdate(
-                ledger,
-                state ->
-                    new Command.Reconfigure(
-                        state.getRevision(),
-                        List.of(),
-                        findRequest(state, date, cutoff.get(), now).stream().toList()),
-                command ->
-                    command.requests().isEmpty()
-                        ? CompletableFuture.allOf()
-                        : ledger.execute(command))
-            .join();
+        RunScheduler.openRun(ledger, state -> findRequest(state, date, cutoff.get(), now));
         examinedCutoffs.put(date, cutoff.get());
       }
     }

@@ -167,6 +167,7 @@ final class RunRoutes {
         context,
         access.readWithLocalFallback(
             context,
+            Role.GRID,
             state ->
                 state.findUnconfirmedRun().isEmpty()
                     && state.listRuns().stream()

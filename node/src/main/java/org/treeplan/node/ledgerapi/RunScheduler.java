@@ -8,6 +8,7 @@ import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.node.config.ClusterConfig;
 import org.treeplan.node.series.InputErrors;
@@ -70,19 +71,25 @@ final class RunScheduler {
   void openDueRun() {
     // The local check keeps an idle ledger's log empty.
     if (isOverdue(ledger.getLocalState())) {
-      StoredSettings.commitUpdate(
-              ledger,
-              state ->
-                  new Command.Reconfigure(
-                      state.getRevision(),
-                      List.of(),
-                      findDueSchedule(state)
-                          .map(schedule -> createNextRequest(state, schedule))
-                          .stream()
-                          .toList()),
-              ledger::execute)
-          .join();
+      openRun(
+          ledger,
+          state -> findDueSchedule(state).map(schedule -> createNextRequest(state, schedule)));
     }
+  }
+
+  /**
+   * Opens the run that {@code findRequest} derives from the latest state, if any, and blocks until
+   * the ledger has responded. A change of that state before the commit repeats the derivation.
+   */
+  static void openRun(Ledger ledger, Function<LedgerState, Optional<RunRequest>> findRequest) {
+    StoredSettings.commitUpdate(
+            ledger,
+            state ->
+                new Command.Reconfigure(
+                    state.getRevision(), List.of(), findRequest.apply(state).stream().toList()),
+            command ->
+                command.requests().isEmpty() ? CompletableFuture.allOf() : ledger.execute(command))
+        .join();
   }
 
   /** Returns whether a run should be open by now but is not. */

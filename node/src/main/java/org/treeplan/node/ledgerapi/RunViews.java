@@ -141,7 +141,11 @@ final class RunViews {
             .filter(asked -> asked.nodeId().stream().allMatch(access::canList))
             .map(asked -> describeReduction(request, asked))
             .orElse(null),
-        assessment.flatMap(figures -> AssessmentView.create(run, figures, access)).orElse(null),
+        // It is about the first round at most, and later rounds move more homes.
+        assessment
+            .filter(unused -> latest.isEmpty())
+            .flatMap(figures -> AssessmentView.create(run, figures, access))
+            .orElse(null),
         LocalDate.parse(request.date()),
         zone,
         toDateTime(request.dayStartMillis(), zone),

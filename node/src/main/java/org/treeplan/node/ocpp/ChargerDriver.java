@@ -23,6 +23,7 @@ import org.slf4j.LoggerFactory;
 import org.treeplan.node.config.AgentConfig;
 import org.treeplan.node.config.OcppConfig;
 import org.treeplan.node.devices.Car;
+import org.treeplan.node.devices.Device;
 import org.treeplan.node.devices.DeviceEvent;
 import org.treeplan.node.devices.DeviceState;
 import org.treeplan.node.devices.Dispatch;
@@ -40,20 +41,36 @@ final class ChargerDriver {
   private static final Logger LOG = LoggerFactory.getLogger(ChargerDriver.class);
   private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(30);
 
+  /** A host that stays offline must still charge a car that arrives. */
+  private static final long BACKUP_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(2);
+
   /** Sends a request to the charger, and waits for its response. */
   interface Connection {
     Confirmation sendRequest(Request request) throws IOException;
   }
 
+  private interface DeviceChange {
+    void storeChange() throws IOException;
+  }
+
   private final OcppConfig.Charger charger;
   private final AgentConfig agent;
   private final DeviceControl devices;
+  private final long startNanos = System.nanoTime();
 
   /** Exists while a car is plugged in, so that a restart does not take it for a new arrival. */
   private final Path pluggedFile;
 
   private @Nullable Connection connection;
-  private @Nullable ChargePointStatus status;
+
+  /** The connector's state by the latest status of this connection that tells it. */
+  private @Nullable Boolean isPlugged;
+
+  /** Whether the car has left at an unknown time, and that event is not yet stored. */
+  private boolean hasMissedDeparture;
+
+  private boolean hasLostPower;
+  private boolean hasSeenCar;
   private @Nullable ChargePlan storedPlan;
   private boolean isProfileKnown;
   private boolean needsStatus;
@@ -71,6 +88,7 @@ final class ChargerDriver {
   /** The charger has connected or booted, so it may have lost its profile. */
   void startSession(Connection newConnection) {
     connection = newConnection;
+    isPlugged = null;
     isProfileKnown = false;
     needsStatus = true;
     retryAtNanos = System.nanoTime();
@@ -82,10 +100,29 @@ final class ChargerDriver {
     }
   }
 
-  void receiveStatus(ChargePointStatus newStatus) {
-    status = newStatus;
+  /** {@code isDelayed} says that the charger has queued the status while it had no connection. */
+  void receiveStatus(ChargePointStatus status, boolean isDelayed) {
+    hasMissedDeparture |= status == ChargePointStatus.Available && (isDelayed || isPlugged == null);
+    isPlugged =
+        switch (status) {
+          case Available -> Boolean.FALSE;
+          case Preparing, Charging, SuspendedEV, SuspendedEVSE -> Boolean.TRUE;
+          case Finishing, Reserved, Unavailable, Faulted -> isPlugged;
+        };
     needsStatus = false;
-    needsStart = newStatus == ChargePointStatus.Preparing && charger.idTags() == null;
+    needsStart = status == ChargePointStatus.Preparing && charger.idTags() == null;
+    applyStatus();
+  }
+
+  /** A car whose transaction has ended without a connection may have left and returned. */
+  void receiveDelayedStop() {
+    hasMissedDeparture = true;
+    applyStatus();
+  }
+
+  /** A transaction has ended by a power cut, in which the charger followed no profile. */
+  void receivePowerLoss() {
+    hasLostPower = true;
     applyStatus();
   }
 
@@ -128,39 +165,54 @@ final class ChargerDriver {
     }
   }
 
-  /** Turns a change of the status into an event. One that is not stored is tried again. */
+  /** Turns a change of the status into events. One that is not stored is tried again. */
   private void applyStatus() {
-    if (status == null) {
+    // A new or old disk learns the car from its backup, and whether it was plugged in.
+    boolean awaitsBackups =
+        !devices.hasReadBackups() && System.nanoTime() - startNanos < BACKUP_TIMEOUT_NANOS;
+    Optional<Device> car = devices.findDevice(agent, charger.device());
+    if (car.isEmpty() || awaitsBackups) {
       return;
     }
-    boolean wasPlugged = Files.exists(pluggedFile);
-    boolean isPlugged =
-        switch (status) {
-          case Available -> false;
-          case Preparing, Charging, SuspendedEV, SuspendedEVSE -> true;
-          case Finishing, Reserved, Unavailable, Faulted -> wasPlugged;
-        };
     try {
-      if (isPlugged && !wasPlugged) {
-        applyEvent(DeviceEvent.Type.PLUGGED_IN);
+      if (!hasSeenCar && car.get().isPlugged() && !Files.exists(pluggedFile)) {
         DurableFiles.writeAtomically(pluggedFile, new byte[0]);
-      } else if (!isPlugged && wasPlugged) {
-        applyEvent(DeviceEvent.Type.UNPLUGGED);
+      } else if (!hasSeenCar && !car.get().isPlugged()) {
+        Files.deleteIfExists(pluggedFile);
+      }
+      hasSeenCar = true;
+      if ((hasMissedDeparture || Boolean.FALSE.equals(isPlugged)) && Files.exists(pluggedFile)) {
+        applyChange("departure", this::applyDeparture);
         Files.delete(pluggedFile);
       }
-      status = null;
+      hasMissedDeparture = false;
+      if (Boolean.TRUE.equals(isPlugged) && !Files.exists(pluggedFile)) {
+        applyChange("arrival", () -> devices.applyChargerArrival(agent, charger.device()));
+        DurableFiles.writeAtomically(pluggedFile, new byte[0]);
+      }
+      if (hasLostPower && Boolean.TRUE.equals(isPlugged)) {
+        applyChange("power loss", () -> devices.applyPowerLoss(agent, charger.device()));
+      }
+      hasLostPower &= isPlugged == null;
     } catch (IOException e) {
       LOG.warn("Cannot store the status of charger {}: {}", charger.id(), e.toString());
       retryAtNanos = System.nanoTime() + RETRY_NANOS;
     }
   }
 
-  private void applyEvent(DeviceEvent.Type type) throws IOException {
+  private void applyDeparture() throws IOException {
+    if (hasMissedDeparture) {
+      devices.applyMissedDeparture(agent, charger.device());
+    } else {
+      devices.applyEvent(agent, charger.device(), DeviceEvent.of(DeviceEvent.Type.UNPLUGGED));
+    }
+  }
+
+  private void applyChange(String name, DeviceChange change) throws IOException {
     try {
-      devices.applyEvent(agent, charger.device(), DeviceEvent.of(type));
+      change.storeChange();
     } catch (RefusedException e) {
-      LOG.info(
-          "The event {} of charger {} changes no plan: {}", type, charger.id(), e.getMessage());
+      LOG.info("The {} at charger {} changes no plan: {}", name, charger.id(), e.getMessage());
     }
   }
 

@@ -14,6 +14,7 @@ import eu.chargetime.ocpp.model.core.HeartbeatRequest;
 import eu.chargetime.ocpp.model.core.IdTagInfo;
 import eu.chargetime.ocpp.model.core.MeterValuesConfirmation;
 import eu.chargetime.ocpp.model.core.MeterValuesRequest;
+import eu.chargetime.ocpp.model.core.Reason;
 import eu.chargetime.ocpp.model.core.RegistrationStatus;
 import eu.chargetime.ocpp.model.core.StartTransactionConfirmation;
 import eu.chargetime.ocpp.model.core.StartTransactionRequest;
@@ -21,19 +22,30 @@ import eu.chargetime.ocpp.model.core.StatusNotificationConfirmation;
 import eu.chargetime.ocpp.model.core.StatusNotificationRequest;
 import eu.chargetime.ocpp.model.core.StopTransactionConfirmation;
 import eu.chargetime.ocpp.model.core.StopTransactionRequest;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.time.temporal.ChronoUnit;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Answers the requests of OCPP's core profile at once, and passes their news to the driver. */
 record ChargerRequests(Function<UUID, ChargerSession> getSession, Supplier<Instant> getNow)
     implements ServerCoreEventHandler {
   private static final int HEARTBEAT_SECONDS = 300;
+
+  /** Covers the drift of a charger's clock between two heartbeats. */
+  private static final Duration MAX_LIVE_DELAY = Duration.ofMinutes(2);
+
+  /** These end a transaction while the car stays. */
+  private static final Set<Reason> RESTART_REASONS =
+      EnumSet.of(Reason.Reboot, Reason.HardReset, Reason.SoftReset);
 
   @Override
   public BootNotificationConfirmation handleBootNotificationRequest(
@@ -48,7 +60,10 @@ record ChargerRequests(Function<UUID, ChargerSession> getSession, Supplier<Insta
       UUID sessionId, StatusNotificationRequest request) {
     ChargerSession session = getSession.apply(sessionId);
     if (session.charger().connector().equals(request.getConnectorId())) {
-      session.thread().execute(() -> session.driver().receiveStatus(request.getStatus()));
+      boolean isDelayed = isDelayed(request.getTimestamp());
+      session
+          .thread()
+          .execute(() -> session.driver().receiveStatus(request.getStatus(), isDelayed));
     }
     return new StatusNotificationConfirmation();
   }
@@ -66,7 +81,11 @@ record ChargerRequests(Function<UUID, ChargerSession> getSession, Supplier<Insta
   @Override
   public StartTransactionConfirmation handleStartTransactionRequest(
       UUID sessionId, StartTransactionRequest request) {
-    int transactionId = (int) (getNow.get().getEpochSecond() % Integer.MAX_VALUE);
+    // A stop names no connector, so the ids of the driven one are odd.
+    boolean isDriven =
+        getSession.apply(sessionId).charger().connector().equals(request.getConnectorId());
+    int transactionId =
+        2 * (int) (getNow.get().getEpochSecond() % (Integer.MAX_VALUE / 2)) + (isDriven ? 1 : 0);
     return new StartTransactionConfirmation(
         authorizeTag(sessionId, request.getIdTag()), transactionId);
   }
@@ -74,6 +93,15 @@ record ChargerRequests(Function<UUID, ChargerSession> getSession, Supplier<Insta
   @Override
   public StopTransactionConfirmation handleStopTransactionRequest(
       UUID sessionId, StopTransactionRequest request) {
+    ChargerSession session = getSession.apply(sessionId);
+    boolean isDriven = request.getTransactionId() % 2 == 1;
+    if (isDriven && request.getReason() == Reason.PowerLoss) {
+      session.thread().execute(() -> session.driver().receivePowerLoss());
+    } else if (isDriven
+        && isDelayed(request.getTimestamp())
+        && !RESTART_REASONS.contains(request.getReason())) {
+      session.thread().execute(() -> session.driver().receiveDelayedStop());
+    }
     return new StopTransactionConfirmation();
   }
 
@@ -93,6 +121,10 @@ record ChargerRequests(Function<UUID, ChargerSession> getSession, Supplier<Insta
     List<String> idTags = getSession.apply(sessionId).charger().idTags();
     boolean isAccepted = idTags == null || idTags.stream().anyMatch(idTag::equalsIgnoreCase);
     return new IdTagInfo(isAccepted ? AuthorizationStatus.Accepted : AuthorizationStatus.Invalid);
+  }
+
+  private boolean isDelayed(@Nullable ZonedDateTime timestamp) {
+    return timestamp != null && timestamp.toInstant().isBefore(getNow.get().minus(MAX_LIVE_DELAY));
   }
 
   private ZonedDateTime getTime() {

@@ -23,6 +23,8 @@ import org.treeplan.node.plans.VersionTerms.Source;
  * @param defaultPlan of the instruction's submission; empty if it is lost
  * @param fixedSecond the instruction stays until the step that contains it
  * @param comparedSecond the candidates need not repeat the instruction before it
+ * @param comparesCurrentStep for plans that the host has had before: they do not ask for a start
+ *     now, so they must have matched the instruction in the elapsed part of the current step too
  */
 public record Acceptance(
     AdjacentDates dates,
@@ -31,6 +33,7 @@ public record Acceptance(
     PlanCurve defaultPlan,
     int fixedSecond,
     int comparedSecond,
+    boolean comparesCurrentStep,
     long nowMillis) {
   /** A {@code comparedSecond} with which the planner answers for the elapsed time. */
   public static final int IGNORES_ELAPSED = Integer.MAX_VALUE;
@@ -124,7 +127,10 @@ public record Acceptance(
 
   private Optional<String> findElapsedDifference(PlanVersion draft, int index, PlanCurve curve) {
     int from = Math.max(comparedSecond, draft.getSubmitted().getAnnotation(index).startSecond());
-    int to = draft.findStepStart(index, fixedSecond, getDay().slotSeconds());
+    int to =
+        comparesCurrentStep
+            ? fixedSecond
+            : draft.findStepStart(index, fixedSecond, getDay().slotSeconds());
     // A date that replaces the other's runs answers for those that have elapsed too.
     boolean isReplacing =
         draft.getTerms().source().overlap() == Overlap.REPLACE || dates.hasReplacedNextDate();

@@ -3,6 +3,7 @@ package org.treeplan.node.plans;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.DoubleConsumer;
 import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.core.calendar.Horizon;
 import org.treeplan.node.series.Column;
@@ -93,7 +94,7 @@ public final class CsvPlans {
     SeriesUnit unit = resolveUnit(table, column, day, options);
     var values = new ArrayList<Double>();
     PlanSeries series =
-        readRows(table, column, timeline, decimal, unit, maxWatts, values).toPlan(followed);
+        readRows(table, column, timeline, decimal, unit, maxWatts, values::add).toPlan(followed);
     if (unit.isEnergy() && !isDeclared(table)) {
       PlanColumns.refuseCumulativeEnergy(values);
     }
@@ -147,7 +148,7 @@ public final class CsvPlans {
                         + " header, or set the parameter unit"));
   }
 
-  /** Each number that the result reads is appended to {@code values}. */
+  /** Each number that the result reads is passed to {@code valueListener}. */
   static PowerRows readRows(
       SeriesTable table,
       Column column,
@@ -155,7 +156,7 @@ public final class CsvPlans {
       DecimalSeparator decimal,
       SeriesUnit unit,
       long maxWatts,
-      List<Double> values) {
+      DoubleConsumer valueListener) {
     return new PowerRows(
         timeline,
         rowIndex -> PlanValues.hasDigit(table.rows().get(rowIndex).getCell(column.index())),
@@ -166,7 +167,7 @@ public final class CsvPlans {
               () -> {
                 double value = decimal.parseNumber(row.getCell(column.index()));
                 double watts = unit.convertToWatts(value, stepSeconds);
-                values.add(value);
+                valueListener.accept(value);
                 return PlanValues.checkWatts(watts, maxWatts);
               });
         });

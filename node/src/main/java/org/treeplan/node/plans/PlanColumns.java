@@ -13,6 +13,9 @@ final class PlanColumns {
   private static final String DECLARATION_STEP =
       "if each column is a plan, add a cost row or set the parameter columns=plans";
 
+  /** A load returns to its level within a day, so it falls about as often as it rises. */
+  private static final int MIN_RISES_PER_NOISY_FALL = 4;
+
   private PlanColumns() {}
 
   /** {@code isDeclared} says that each column of power or energy is one plan. */
@@ -41,16 +44,23 @@ final class PlanColumns {
             + alternative);
   }
 
-  /** Such a register falls only to 0 during a dropout, and once a day at its reset. */
-  static boolean mayBeOneWayRegister(List<Double> energies) {
+  /** Such a register falls to 0 during a dropout, once a day at its reset, and seldom by noise. */
+  private static boolean mayBeOneWayRegister(List<Double> energies) {
     int riseCount = 0;
     int fallCount = 0;
+    int resetCount = 0;
     for (int step = 1; step < energies.size(); step++) {
       double energy = energies.get(step);
-      riseCount += energy > energies.get(step - 1) ? 1 : 0;
-      fallCount += energy < energies.get(step - 1) && energy != 0 ? 1 : 0;
+      double previous = energies.get(step - 1);
+      riseCount += energy > previous ? 1 : 0;
+      if (energy < previous && energy != 0) {
+        fallCount++;
+        resetCount += energy < previous / 2 ? 1 : 0;
+      }
     }
-    return riseCount > 0 && fallCount <= 1;
+    return riseCount > 0
+        && resetCount <= 1
+        && fallCount <= 1 + riseCount / MIN_RISES_PER_NOISY_FALL;
   }
 
   private static boolean isPlan(Column column, List<CsvRow> rows, boolean tableHasUnits) {

@@ -3,12 +3,10 @@ package org.treeplan.node.plans;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.BooleanNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.treeplan.core.calendar.DeliveryDay;
@@ -20,6 +18,7 @@ import org.treeplan.node.series.SeriesTable;
 import org.treeplan.node.series.SeriesUnit;
 import org.treeplan.node.series.Timeline;
 import org.treeplan.protocol.member.MeterReadings;
+import org.treeplan.protocol.runtime.RefusedException;
 
 /**
  * Parses meter readings in the forms of one plan: a JSON schedule or a CSV column. Unlike a plan,
@@ -34,12 +33,6 @@ public record ReadingsParser(DeliveryDay day, long maxWatts) {
               CsvOptions.PARAMETER_NAMES.stream().filter(name -> !name.equals("columns")),
               Stream.of("column", "cumulative", "sign-convention"))
           .toList();
-
-  private static final Pattern REGISTER_HEADER =
-      Pattern.compile("(?iu)today|cumul|kumul|counter|register|(meter|teller|zähler)stand");
-
-  /** Noise reverses the energy per step after about 1.5 changes. */
-  private static final int MIN_REGISTER_RUN_LENGTH = 6;
 
   /**
    * Returns the watts of {@code {"value": 0.4, "unit": "kW"}}, or NaN for a placeholder such as
@@ -79,15 +72,7 @@ public record ReadingsParser(DeliveryDay day, long maxWatts) {
         alignRows(
             new JsonSchedule(day, maxWatts, /* acceptsRollingDay= */ false).parseRows(schedule));
     if (cumulative == null && SeriesUnit.parse(JsonPlans.getText(schedule, "unit")).isEnergy()) {
-      refuseRegister(
-          schedule
-              .path("values")
-              .valueStream()
-              .map(value -> value.asDouble(Double.NaN))
-              .filter(Double::isFinite)
-              .toList(),
-          /* header= */ "",
-          "the field \"cumulative\": false");
+      throw createEnergyError("the field \"cumulative\": false");
     }
     return update;
   }
@@ -116,7 +101,6 @@ public record ReadingsParser(DeliveryDay day, long maxWatts) {
       requireNetLoad(new LoadLabels(table, column));
     }
     int sign = signConvention.map(JsonSchedule::parseSign).orElse(1);
-    var values = new ArrayList<Double>();
     PowerRows rows =
         CsvPlans.readRows(
             table,
@@ -125,7 +109,7 @@ public record ReadingsParser(DeliveryDay day, long maxWatts) {
             table.resolveDecimalSeparator(List.of(column)),
             unit,
             maxWatts,
-            values);
+            /* valueListener= */ value -> {});
     ReadingsUpdate update =
         alignRows(
             new PowerRows(
@@ -133,7 +117,7 @@ public record ReadingsParser(DeliveryDay day, long maxWatts) {
                 rows.hasValue(),
                 (row, stepSeconds) -> sign * rows.wattsReader().readValue(row, stepSeconds)));
     if (unit.isEnergy() && !hasStepValues) {
-      refuseRegister(values, column.header(), "the parameter cumulative=false");
+      throw createEnergyError("the parameter cumulative=false");
     }
     return update;
   }
@@ -147,24 +131,9 @@ public record ReadingsParser(DeliveryDay day, long maxWatts) {
     }
   }
 
-  private static void refuseRegister(List<Double> energies, String header, String declaration) {
-    if (REGISTER_HEADER.matcher(header).find()
-        || PlanColumns.mayBeOneWayRegister(energies)
-        || mayBeNetRegister(energies)) {
-      throw PlanColumns.createRegisterError("if they are the energy per step, set " + declaration);
-    }
-  }
-
-  /** A net register falls during export, but changes its direction only a few times a day. */
-  private static boolean mayBeNetRegister(List<Double> energies) {
-    int[] signs =
-        IntStream.range(1, energies.size())
-            .map(step -> (int) Math.signum(energies.get(step) - energies.get(step - 1)))
-            .filter(sign -> sign != 0)
-            .toArray();
-    long runCount =
-        1 + IntStream.range(1, signs.length).filter(step -> signs[step] != signs[step - 1]).count();
-    return signs.length >= MIN_REGISTER_RUN_LENGTH * runCount;
+  /** A net register rises and falls as the energy per step does, so no values tell them apart. */
+  private static RefusedException createEnergyError(String declaration) {
+    return PlanColumns.createRegisterError("if they are the energy per step, set " + declaration);
   }
 
   private static Column selectColumn(SeriesTable table, Optional<String> name) {

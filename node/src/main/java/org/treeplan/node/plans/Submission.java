@@ -5,7 +5,10 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.schema.Codec;
 
@@ -148,6 +151,16 @@ public record Submission(PlanSet plans, List<Annotation> annotations) {
         IntStream.range(0, curves.size())
             .mapToObj(index -> getAnnotation(index).withCurve(curves.get(index), slotSeconds))
             .toList());
+  }
+
+  /** Returns whether each plan has the power and the setpoints of a plan of {@code other}. */
+  public boolean isSubsetOf(Submission other, int slotSeconds) {
+    Set<PlanCurve> otherCurves = other.streamCurves(slotSeconds).collect(Collectors.toSet());
+    return streamCurves(slotSeconds).allMatch(otherCurves::contains);
+  }
+
+  private Stream<PlanCurve> streamCurves(int slotSeconds) {
+    return IntStream.range(0, plans.getPlanCount()).mapToObj(index -> getCurve(index, slotSeconds));
   }
 
   /** Identifies the values, whichever part of the day the request has omitted. */

@@ -15,6 +15,7 @@ import org.treeplan.node.fault.FaultRoutes;
 import org.treeplan.node.hostapi.HostApi;
 import org.treeplan.node.mqtt.MqttPublisher;
 import org.treeplan.node.ocpp.CentralSystem;
+import org.treeplan.node.runtime.HeapBudget;
 import org.treeplan.node.transport.EventLoopScheduler;
 
 /**
@@ -95,6 +96,8 @@ public final class HostProcess {
             TimeUnit.MINUTES);
 
     var unusedCheck = maintenance.scheduleWithFixedDelay(api::checkTime, 0, 1, TimeUnit.SECONDS);
+    var unusedHeapCheck =
+        maintenance.scheduleWithFixedDelay(HeapBudget.createEnforcer(), 0, 1, TimeUnit.SECONDS);
     Endpoint address = settings.apiAddress().orElse(config.apiAddress());
     process.startHttpServer(
         address.toSocketAddress(),

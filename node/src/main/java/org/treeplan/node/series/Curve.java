@@ -27,6 +27,7 @@ public final class Curve {
   private static final Set<Long> STEP_SECONDS = Set.of(300L, 600L, 900L, 1800L, 3600L);
 
   private final SeriesTable table;
+  private final CurveSelection selection;
   private final CurveColumn column;
   private final UnreadColumns unreadColumns;
   private final Resampling resampling;
@@ -43,6 +44,7 @@ public final class Curve {
   private Curve(
       SeriesTable table, CurveSelection selection, CurveColumn column, Resampling resampling) {
     this.table = table;
+    this.selection = selection;
     this.column = column;
     this.resampling = resampling;
     gapPolicy = Optional.empty();
@@ -54,6 +56,7 @@ public final class Curve {
 
   private Curve(Curve load, GapPolicy gapPolicy) {
     table = load.table;
+    selection = load.selection;
     column = load.column;
     unreadColumns = load.unreadColumns;
     resampling = load.resampling;
@@ -99,9 +102,9 @@ public final class Curve {
     return new Curve(this, policy);
   }
 
-  /** Returns this, unless a column assigns one of its rows to a node other than {@code nodeId}. */
-  public Curve requireNode(String nodeId) {
-    unreadColumns.refuseOtherNodes(nodeId);
+  /** Returns this, unless its header, title or labels assign it to a node outside {@code scope}. */
+  public Curve requireNode(NodeScope scope) {
+    scope.checkCurve(table, column.column(), unreadColumns.columns(), selection);
     return this;
   }
 

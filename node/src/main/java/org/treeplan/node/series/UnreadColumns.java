@@ -15,8 +15,6 @@ record UnreadColumns(SeriesTable table, List<Column> columns) {
   private static final Pattern FALSE =
       Pattern.compile("(?i)0([.,]0+)?|f(alse)?|no?|falsch|nein|onwaar|nee");
   private static final Pattern NULL = Pattern.compile("(?i)|-|null|none|nan|n/?a|\\\\N");
-  private static final Pattern NODE_HEADER =
-      Pattern.compile("(?i)(node|transformer|trafo|congestion.?point)(.?(id|name))?");
 
   static UnreadColumns find(SeriesTable table, Column valueColumn, CurveSelection selection) {
     return new UnreadColumns(
@@ -60,22 +58,6 @@ record UnreadColumns(SeriesTable table, List<Column> columns) {
               "%s: the column %s marks the row as %s; leave its limit blank"
                   .formatted(row.describeLine(), InputErrors.quoteText(column.header()), cell));
         }
-      }
-    }
-  }
-
-  void refuseOtherNodes(String nodeId) {
-    for (Column column : columns) {
-      List<String> values = column.listValues(table.rows());
-      if (NODE_HEADER.matcher(column.header()).matches()
-          && !values.stream().allMatch(nodeId::equalsIgnoreCase)) {
-        throw InputErrors.createError(
-            "the column %s names %s, but --node is %s; select rows with the file's --*-rows option, such as %s"
-                .formatted(
-                    InputErrors.quoteText(column.header()),
-                    InputErrors.quoteItems(values),
-                    InputErrors.quoteText(nodeId),
-                    InputErrors.quoteText(column.header() + "={node}")));
       }
     }
   }

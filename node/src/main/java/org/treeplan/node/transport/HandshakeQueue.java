@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import org.treeplan.node.runtime.ConnectionBudget;
+import org.treeplan.node.runtime.HeapBudget;
 
 /**
  * Bounds the concurrent inbound TLS handshakes. Further connections wait unread, at the cost of a
@@ -34,7 +35,7 @@ final class HandshakeQueue {
   private static final Duration GRACE_PERIOD = Duration.ofSeconds(5);
 
   /** A waiting channel takes about 2 KB, so they take at most a sixteenth of the heap. */
-  private static final long MAX_WAITING_COUNT = Runtime.getRuntime().maxMemory() / (32 << 10);
+  private static final long MAX_WAITING_COUNT = HeapBudget.getBytes() / (32 << 10);
 
   private final TransportMetrics metrics;
   private final int maxHostCount;
@@ -60,10 +61,7 @@ final class HandshakeQueue {
     maxHandshakeCount = Math.min(MAX_HANDSHAKE_COUNT, MAX_HANDSHAKES_PER_THREAD * threadCount);
     budget =
         new ConnectionBudget(
-            Runtime.getRuntime().maxMemory() / 4,
-            maxHandshakeCount,
-            GRACE_PERIOD,
-            DISPLACEMENT_FACTOR);
+            HeapBudget.getBytes() / 4, maxHandshakeCount, GRACE_PERIOD, DISPLACEMENT_FACTOR);
     this.metrics = metrics;
     this.maxHostCount = maxHostCount;
     this.startHandshake = startHandshake;

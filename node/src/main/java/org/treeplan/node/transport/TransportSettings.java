@@ -3,6 +3,7 @@ package org.treeplan.node.transport;
 import com.sun.management.UnixOperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import org.treeplan.node.runtime.HeapBudget;
 
 /**
  * The limits of a {@link Transport}.
@@ -36,7 +37,7 @@ public record TransportSettings(
   public record InputLimits(int maxMessageBytes, int framesPerSecond) {}
 
   public static TransportSettings createDefault() {
-    long bufferBytes = Math.min(Runtime.getRuntime().maxMemory() / 4, 512L << 20);
+    long bufferBytes = Math.min(HeapBudget.getBytes() / 4, 512L << 20);
     return new TransportSettings(
         Duration.ofSeconds(5),
         bufferBytes,

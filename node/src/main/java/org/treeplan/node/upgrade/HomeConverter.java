@@ -77,11 +77,16 @@ final class HomeConverter {
     return versions;
   }
 
-  /** Empty for imported plans whose day has not begun, of which a host may have thousands. */
+  /**
+   * Empty for imported plans that were neither served in their day nor revised, of which a host may
+   * have thousands. After a revision, this release may choose another candidate.
+   */
   Optional<ServedPlan> findServedPlan(int agent) {
     StoredHome.Served served = home.served();
     int planIndex = current.isRestored() ? 0 : served.planIndex();
-    return current.isImported() && served.elapsedSlotCount() == 0
+    boolean isRevised =
+        !home.versions().stream().map(StoredHome.Version::plans).allMatch(current::hasPlans);
+    return current.isImported() && served.elapsedSlotCount() == 0 && !isRevised
         ? Optional.empty()
         : Optional.of(
             new ServedPlan(

@@ -4,6 +4,7 @@ const DEVICE_EVENTS = {
   ev: { charge_now: "Charge now", plugged_in: "Plugged in…", unplugged: "Unplugged", finished: "Finished" },
   shiftable: { charge_now: "Start now", finished: "Finished" },
 };
+const EARLY_CHARGE_CHOICES = [["charge_instead", "Charge now, not later"], ["charge_extra", "Charge now and later"]];
 const SESSION_NOTES = {
   plugged_in: "It is plugged in.",
   charge_now: "You asked for an immediate start.",
@@ -37,6 +38,7 @@ function describeDevice(device, status) {
     describePowerNow(device, status),
     SESSION_NOTES[need?.event],
     need?.remaining_kwh > 0 && `Needs ${formatEnergy(need.remaining_kwh)}, and must be done ${formatMoment(need.end, status)}.`,
+    need?.unverified_kwh > 0 && `Your host was off while up to ${formatEnergy(need.unverified_kwh)} were planned, and assumes that they were delivered.`,
     dispatches.length === 0 && "Nothing is planned.",
   ].filter(Boolean);
 }
@@ -56,11 +58,15 @@ function listDevicePeriods({ description, planned_dispatches: dispatches, power_
   return pauses.length === 0 && dispatches.length > 0 ? ["No pause is planned"] : pauses;
 }
 
-/** A run that has yet to start can be skipped, but cannot have finished. */
+/** A run that has yet to start can be skipped, but cannot have finished. A car that is not known to stay may need it after an early charge. */
 function listDeviceEvents({ description, session: need }, status) {
   const isUpcoming = Date.parse(need?.start) - Date.parse(status.time) > MAX_REVISION_DELAY_MILLIS;
+  const replacements = {
+    finished: [["skip", "Skip next run"]],
+    ...(description.type === "ev" && !need?.event && { charge_now: EARLY_CHARGE_CHOICES }),
+  };
   return Object.entries(DEVICE_EVENTS[description.type] ?? {})
-    .map((event) => (isUpcoming && event[0] === "finished" ? ["skip", "Skip next run"] : event));
+    .flatMap((event) => (isUpcoming && replacements[event[0]]) || [event]);
 }
 
 function createDeviceButton(action, value, label, name) {
@@ -99,6 +105,12 @@ function describeDeviceFailure(error) {
   return `${error.status === 400 ? "Not saved" : "Not confirmed"}: ${error.message}.`;
 }
 
+function listEventBodies(name, type) {
+  const need = session.overview.devices.find((device) => device.name === name).session;
+  if (type === "charge_instead") return [{ type: "plugged_in" }, { type: "charge_now" }];
+  return [type === "charge_extra" ? { type: "charge_now", energy_kwh: need.energy_kwh } : { type }];
+}
+
 async function reportEvent(name, type) {
   if (type === "plugged_in") {
     openPlugForm(name);
@@ -108,7 +120,7 @@ async function reportEvent(name, type) {
   showFormNote("", false);
   renderDevices(session.overview);
   try {
-    await sendDeviceRequest("POST", `${name}/events`, { type });
+    for (const event of listEventBodies(name, type)) await sendDeviceRequest("POST", `${name}/events`, event);
     note.text = "Saved. It applies from the next minute.";
     setTimeout(() => { note.text = ""; }, MAX_REVISION_DELAY_MILLIS);
   } catch (error) {

@@ -124,6 +124,7 @@ function listAssessmentTiles({ assessment: figures, reduce, dry_run: isDryRun },
   return [
     outcome,
     figures.meets_limits ? ["Limits", "Can be met", `in all unfrozen slots${waiting}`]
+      : figures.omitted_count > 0 ? ["Limits", "Unknown", `${formatNumber(figures.omitted_count)} waiting homes are not counted`, "problem"]
       : ["Limits", "Not met", `${unmet.join(", ") || "by less than 5 kW"}${others}${waiting}`, "problem"],
     ...(reduce ? [["Reduction", formatPower(figures.min_reduction_watts),
       `at least, in every slot; ${formatPower(figures.mean_reduction_watts)} on average`]] : []),

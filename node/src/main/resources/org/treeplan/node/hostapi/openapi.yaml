@@ -295,7 +295,7 @@ paths:
         - $ref: "#/components/parameters/Agent"
         - $ref: "#/components/parameters/Date"
         - {name: column, in: query, description: The header of the CSV column to read., schema: {type: string}}
-        - {name: cumulative, in: query, description: States that rising energy values are no meter register., schema: {type: string, enum: ["false"]}}
+        - {name: cumulative, in: query, description: Required with a unit of energy. States that the values are no meter register., schema: {type: string, enum: ["false"]}}
         - {name: sign-convention, in: query, description: "States that the CSV column is the whole net load, whatever its labels.", schema: {type: string, enum: [consumption-positive, production-positive]}}
       requestBody:
         required: true
@@ -309,7 +309,7 @@ paths:
                 duration: {type: string, example: PT24H}
                 unit: {$ref: "#/components/schemas/Unit"}
                 values: {type: array, items: {type: number, nullable: true}}
-                cumulative: {type: boolean, enum: [false], description: States that rising energy values are no meter register.}
+                cumulative: {type: boolean, enum: [false], description: Required with a unit of energy. States that the values are no meter register.}
                 sign-convention: {type: string, enum: [consumption-positive, production-positive]}
           text/csv:
             schema: {type: string}
@@ -676,7 +676,7 @@ components:
       required: [type]
       properties:
         type: {$ref: "#/components/schemas/DeviceEventType"}
-        energy_kwh: {type: number, description: "What the car still needs, for plugged_in and charge_now. By default that of its session."}
+        energy_kwh: {type: number, description: "What the car still needs, for plugged_in and charge_now. By default that of its session. Required for charge_now before a session, unless the car is plugged in."}
         departure: {type: string, format: date-time, description: "For plugged_in, within 7 days. By default the end of the session."}
     Devices:
       type: object
@@ -708,6 +708,7 @@ components:
             energy_kwh: {type: number}
             remaining_kwh: {type: number, description: What the instruction has yet to deliver.}
             shortfall_kwh: {type: number, description: The part of that which is not planned.}
+            unverified_kwh: {type: number, description: "What counts as delivered, but was planned while the host was last down."}
             event: {type: string, nullable: true, description: The type of the event that has created the session.}
     Schedule:
       type: object

@@ -857,7 +857,7 @@ components:
         node_id: {type: [string, "null"], description: "An enforced grid node; by default all homes."}
     Assessment:
       type: object
-      description: What the best selection achieves against the amended result or the default plans, at the node of `reduce` if it has one. Powers are multiples of 5,000 W.
+      description: What the best selection achieves against the amended result or the default plans, at the node of `reduce` if it has one. Powers are multiples of 5,000 W. Null once the run has a round.
       properties:
         meets_limits: {type: boolean}
         peak_before_watts: {type: integer, format: int64, description: "Of the unfrozen slots, rounded up like `peak_watts`."}
@@ -866,6 +866,7 @@ components:
         mean_reduction_watts: {type: [integer, "null"], format: int64}
         rebound_watts: {type: integer, format: int64, description: "The largest rise in another slot, rounded up."}
         moved_count: {type: integer, description: No more homes than this move.}
+        omitted_count: {type: integer, description: "If positive, the limits cannot be judged without these waiting homes, and `meets_limits` is false."}
         waiting_count: {type: integer}
         unmet_limits:
           type: array

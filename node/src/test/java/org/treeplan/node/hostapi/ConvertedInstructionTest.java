@@ -9,12 +9,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.treeplan.node.config.AgentConfig;
 import org.treeplan.node.config.ClusterConfig;
@@ -33,6 +35,12 @@ import org.treeplan.protocol.host.HostQueries;
 class ConvertedInstructionTest {
   private static final String FIXTURE = "src/test/fixtures-hosts-5.zip";
 
+  /**
+   * Rounds as commit 25b67d8 stored them. It chose among revised plans by other rules and recorded
+   * no choice, so today's rule would repeat a charge that has run.
+   */
+  private static final String UNSERVED_FIXTURE = "src/test/fixtures-hosts-unserved.zip";
+
   private record Expected(
       AgentConfig agent,
       ClusterConfig cluster,
@@ -42,16 +50,23 @@ class ConvertedInstructionTest {
 
   @TempDir private Path directory;
 
-  static List<String> listCases() throws IOException {
-    try (var archive = new ZipFile(FIXTURE)) {
-      return archive.stream().map(entry -> entry.getName().split("/", -1)[0]).distinct().toList();
+  static List<Arguments> listCases() throws IOException {
+    List<Arguments> cases = new ArrayList<>();
+    for (String fixture : List.of(FIXTURE, UNSERVED_FIXTURE)) {
+      try (var archive = new ZipFile(fixture)) {
+        archive.stream()
+            .map(entry -> entry.getName().split("/", -1)[0])
+            .distinct()
+            .forEach(name -> cases.add(Arguments.of(fixture, name)));
+      }
     }
+    return cases;
   }
 
   @ParameterizedTest
   @MethodSource("listCases")
-  void instructionStaysInForce(String name) throws IOException {
-    extractCase(name);
+  void instructionStaysInForce(String fixture, String name) throws IOException {
+    extractCase(fixture, name);
     Path data = directory.resolve(name);
     Expected expected =
         Json.MAPPER.readValue(data.resolve("expected.json").toFile(), Expected.class);
@@ -117,8 +132,8 @@ class ConvertedInstructionTest {
                 });
   }
 
-  private void extractCase(String name) throws IOException {
-    try (var archive = new ZipFile(FIXTURE)) {
+  private void extractCase(String fixture, String name) throws IOException {
+    try (var archive = new ZipFile(fixture)) {
       for (ZipEntry entry :
           archive.stream().filter(each -> each.getName().startsWith(name + "/")).toList()) {
         Path file = directory.resolve(entry.getName());

@@ -9,11 +9,13 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -37,16 +39,33 @@ class DeviceHistoryTest extends HomeRoutesFixture {
 
   /**
    * The car needs the energy in this period, and must be off from its end until the next starts.
+   *
+   * @param replacedEnd windows that open from then on are only postponed by this need
+   * @param isImmediate whether all of the energy is due at once
    */
-  private record Need(int start, int end, long wattMinutes) {}
+  private record Need(int start, int end, long wattMinutes, int replacedEnd, boolean isImmediate) {
+    Need(int start, int end, long wattMinutes) {
+      this(start, end, wattMinutes, end, false);
+    }
+  }
 
   private final List<String> history = new ArrayList<>();
   private final List<DeliveryDay> days = new ArrayList<>();
   private final List<Need> needs = new ArrayList<>();
+
+  /** What a need could still get when an event created it. */
+  private final Map<Need, Long> minWattMinutes = new HashMap<>();
+
   private final int[] runCounts = new int[DAY_COUNT + 2];
   private SplittableRandom random;
   private int[][] setpoints = new int[3][0];
   private Optional<Path> oldDisk = Optional.empty();
+
+  /** The need that the car has left, if its latest event is {@code unplugged}. */
+  private Optional<Need> interrupted = Optional.empty();
+
+  private int resumableEnd;
+  private boolean isAway;
   private int carFromHour;
   private int minute;
 
@@ -67,7 +86,7 @@ class DeviceHistoryTest extends HomeRoutesFixture {
     if (carFromHour > 7) {
       needs.add(new Need(0, getMinute(0, 7), 20 * 60_000));
     }
-    addRegularNeeds(0);
+    streamRegularNeeds().forEach(needs::add);
     setMinute(-1);
     describeDevices();
     // The night of the day before has a backup too.
@@ -86,6 +105,11 @@ class DeviceHistoryTest extends HomeRoutesFixture {
   @Test
   void aCopyFromBeforeAFastClockIsNotTakenForTheLaterDisk() throws IOException {
     everyDeviceGetsWhatItNeeds(30_018);
+  }
+
+  @Test
+  void anOldDiskKeepsTheElapsedSetpointsAfterARestore() throws IOException {
+    everyDeviceGetsWhatItNeeds(41_009);
   }
 
   private void describeDevices() throws IOException {
@@ -237,22 +261,56 @@ class DeviceHistoryTest extends HomeRoutesFixture {
     int kwh = random.nextInt(1, 40);
     int immediateEnd = start + (kwh * 60_000 + MAX_CAR_WATTS - 1) / MAX_CAR_WATTS;
     int departure = immediateEnd + random.nextInt(random.nextInt(4) == 0 ? 30 * 60 : 600);
+    int eventKind = random.nextInt(7);
+    boolean isStillAway =
+        isAway && interrupted.filter(need -> need.end > start && resumableEnd > start).isEmpty();
+    if (eventKind == 1 || eventKind == 5) {
+      Optional<Need> resumed = interrupted.filter(need -> need.end > start && resumableEnd > start);
+      if (eventKind == 5 && resumed.isEmpty()) {
+        return;
+      }
+      resumed.ifPresent(this::resumeNeed);
+    }
     Optional<Need> current =
         needs.stream().filter(need -> need.start <= start && start < need.end).findFirst();
     long lacking =
         current
-            .map(need -> need.wattMinutes - sumWatts(setpoints[0], need.start, start))
+            .map(need -> isStillAway ? need.wattMinutes : computeLackingWattMinutes(need))
             .orElse(0L);
     int end = current.map(Need::end).orElse(start);
-    switch (random.nextInt(5)) {
-      case 0 -> {
+    int replacedEnd = current.map(Need::replacedEnd).orElse(start + 1);
+    switch (eventKind) {
+      case 0, 6 -> {
+        Optional<Need> left = isAway ? interrupted : current.filter(need -> need.wattMinutes > 0);
+        if (!isAway && left.isPresent()) {
+          int lastStart = Math.min(end, replacedEnd);
+          resumableEnd =
+              streamRegularNeeds()
+                  .filter(regular -> regular.start > start && regular.start < lastStart)
+                  .mapToInt(regular -> Math.min(regular.start, start + 30))
+                  .min()
+                  .orElse(Integer.MAX_VALUE);
+        }
+        boolean wasAway = isAway;
         postEvent(Map.of("type", "unplugged"));
-        replaceNeeds(new Need(start, start + 1, 0));
+        // A repetition changes nothing while the car can resume its session.
+        if (isStillAway || !wasAway) {
+          replaceNeeds(new Need(start, start + 1, 0));
+        }
+        interrupted = left;
+        isAway = true;
       }
       case 1 -> {
         postEvent(Map.of("type", "charge_now", "energy_kwh", kwh));
-        long energy = Math.min(lacking, (long) MAX_CAR_WATTS * (end - start));
-        replaceNeeds(new Need(start, Math.max(end, immediateEnd), Math.max(energy, kwh * 60_000L)));
+        boolean hasRest =
+            end > immediateEnd && lacking > (long) MAX_CAR_WATTS * (immediateEnd - start);
+        replaceNeeds(
+            new Need(
+                start,
+                Math.max(end, immediateEnd),
+                hasRest ? lacking : kwh * 60_000L,
+                replacedEnd,
+                !hasRest));
         checkInvariants();
         assertThat(Arrays.copyOfRange(setpoints[0], start, immediateEnd))
             .as("%s", history)
@@ -261,9 +319,10 @@ class DeviceHistoryTest extends HomeRoutesFixture {
       case 2 -> {
         if (current.isPresent()) {
           postEvent(Map.of("type", "finished"));
-          replaceNeeds(new Need(start, end, 0));
+          replaceNeeds(new Need(start, end, 0, replacedEnd, false));
         }
       }
+      case 5 -> postEvent(Map.of("type", "plugged_in"));
       default -> {
         postEvent(
             Map.of("type", "plugged_in", "energy_kwh", kwh, "departure", toInstant(departure)));
@@ -284,27 +343,51 @@ class DeviceHistoryTest extends HomeRoutesFixture {
 
   private void postEvent(Map<String, Object> event) throws IOException {
     recordEvent(event.toString());
-    sendRequest("POST", "devices/car/events", Json.format(event));
+    assertThat(fetchStatus("POST", "devices/car/events", Json.format(event)))
+        .as("the status after %s", history)
+        .isEqualTo(200);
+    interrupted = Optional.empty();
+    isAway = false;
+  }
+
+  private long computeLackingWattMinutes(Need need) {
+    return need.wattMinutes - sumWatts(setpoints[0], need.start, minute + 1);
+  }
+
+  private void resumeNeed(Need need) {
+    long lackingMinutes = (computeLackingWattMinutes(need) + MAX_CAR_WATTS - 1) / MAX_CAR_WATTS;
+    int end = need.isImmediate ? Math.max(need.end, minute + 1 + (int) lackingMinutes) : need.end;
+    replaceNeeds(new Need(need.start, end, need.wattMinutes, need.replacedEnd, need.isImmediate));
   }
 
   /** An event restores the regular sessions that only its predecessor has replaced. */
   private void replaceNeeds(Need added) {
     needs.removeIf(need -> need.end > added.start);
     needs.add(added);
-    addRegularNeeds(added.end);
+    streamRegularNeeds()
+        .filter(regular -> regular.start >= Math.min(added.end, added.replacedEnd))
+        .filter(regular -> regular.end > added.end)
+        .map(
+            regular ->
+                new Need(Math.max(regular.start, added.end), regular.end, regular.wattMinutes))
+        .forEach(needs::add);
+    for (Need need : needs.subList(needs.indexOf(added), needs.size())) {
+      int first = Math.max(need.start, minute + 1);
+      long capacity =
+          sumWatts(setpoints[0], Math.min(need.start, minute + 1), minute + 1)
+              + (long) MAX_CAR_WATTS * (need.end - first);
+      minWattMinutes.put(need, Math.min(need.wattMinutes, capacity));
+    }
   }
 
-  private void addRegularNeeds(int firstMinute) {
-    for (int day = 0; day < DAY_COUNT + 3; day++) {
-      var regular =
-          new Need(
-              getMinute(day, carFromHour),
-              getMinute(day + (carFromHour > 7 ? 1 : 0), 7),
-              20 * 60_000);
-      if (regular.start >= firstMinute && !needs.contains(regular)) {
-        needs.add(regular);
-      }
-    }
+  private Stream<Need> streamRegularNeeds() {
+    return IntStream.range(0, DAY_COUNT + 3)
+        .mapToObj(
+            day ->
+                new Need(
+                    getMinute(day, carFromHour),
+                    getMinute(day + (carFromHour > 7 ? 1 : 0), 7),
+                    20 * 60_000));
   }
 
   private void checkInvariants() {
@@ -349,7 +432,9 @@ class DeviceHistoryTest extends HomeRoutesFixture {
         needs.stream().filter(each -> each.start < end && each.end <= end + 11 * 60).toList()) {
       assertThat(sumWatts(car, need.start, need.end))
           .as("the energy of %s after %s", need, history)
-          .isBetween(need.wattMinutes, need.wattMinutes + MAX_CAR_WATTS);
+          .isBetween(
+              minWattMinutes.getOrDefault(need, need.wattMinutes),
+              need.wattMinutes + MAX_CAR_WATTS);
     }
     assertThat(
             IntStream.range(minute + 1, end)

@@ -10,10 +10,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.node.devices.Dispatch;
 import org.treeplan.node.http.Json;
 import org.treeplan.protocol.run.RunTerms;
@@ -189,6 +192,199 @@ class DevicesTest extends HomeRoutesFixture {
     setHour(12);
     postEvent("{'type':'unplugged'}");
     assertThat(sumKwh(18, 31)).isCloseTo(22.2, within(0.13));
+  }
+
+  @Test
+  void chargeNowBeforeTheWindowNeedsItsEnergyOrAPlugIn() throws IOException {
+    setHour(13);
+    putDevice("car", CAR);
+
+    assertThat(sendRefused(400, "POST", "devices/car/events", "{'type':'charge_now'}"))
+        .contains("energy_kwh", "plugged_in");
+
+    assertThat(sumKwh(13, 31)).isEqualTo(22.2);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          {'type':'plugged_in'}                 | 19 | {'type':'plugged_in'}                | 22.2
+          ``                                    | 19 | {'type':'plugged_in'}                | 22.2
+          {'type':'plugged_in'}                 | 19 | {'type':'charge_now'}                | 22.2
+          {'type':'plugged_in'}                 | 30 | {'type':'plugged_in'}                | 22.2
+          {'type':'charge_now','energy_kwh':9}  | 19 | {'type':'plugged_in'}                | 22.2
+          {'type':'plugged_in','energy_kwh':30} | 19 | {'type':'plugged_in'}                | 30
+          {'type':'plugged_in'}                 | 19 | {'type':'plugged_in','energy_kwh':5} | 12.4
+          {'type':'unplugged'}                  | 19 | {'type':'plugged_in'}                | 22.2
+          {'type':'skip'}                       | 19 | {'type':'plugged_in'}                | 0
+          """)
+  void aCarThatReturnsResumesItsSession(
+      String firstEvent, int unplugHour, String returnEvent, double expectedKwh)
+      throws IOException {
+    setTime(toInstant(18).minusSeconds(30));
+    putDevice("car", CAR);
+    if (!firstEvent.isEmpty()) {
+      postEvent(firstEvent);
+    }
+    setTime(toInstant(unplugHour).minusSeconds(30));
+    api.checkTime();
+    postEvent("{'type':'unplugged'}");
+    setHour(unplugHour + 0.05);
+    postEvent("{'type':'unplugged'}");
+    setHour(unplugHour + 0.1);
+    restartHost();
+
+    postEvent(returnEvent);
+
+    assertThat(sumKwh(18, 42)).isBetween(expectedKwh, expectedKwh + 0.13);
+    assertThat(sumKwh(42, 55)).isBetween(22.2, 22.33);
+  }
+
+  @Test
+  void anInterruptedImmediateChargeGetsTheTimeThatTheCarWasAway() throws IOException {
+    setTime(toInstant(13).minusSeconds(30));
+    putDevice("car", CAR);
+    postEvent("{'type':'charge_now','energy_kwh':7.4}");
+    setTime(toInstant(13.5).minusSeconds(30));
+    postEvent("{'type':'unplugged'}");
+    setTime(toInstant(13.75).minusSeconds(30));
+
+    postEvent("{'type':'plugged_in'}");
+
+    assertThat(listDispatches(0, 13, 18))
+        .containsExactly(createDispatch(13, 13.5, 7400), createDispatch(13.75, 14.25, 7400));
+  }
+
+  @Test
+  void anEditWhileTheCarIsAwayAppliesWhenItReturns() throws IOException {
+    setHour(17);
+    putDevice("car", CAR);
+    setHour(19);
+    postEvent("{'type':'unplugged'}");
+    setHour(20);
+    putDevice("car", CAR.replace("22.2", "30"));
+
+    postEvent("{'type':'plugged_in'}");
+
+    assertThat(sumKwh(18, 31)).isBetween(30.0, 30.13);
+  }
+
+  @Test
+  void unpluggingKeepsTheNextSessionSkipped() throws IOException {
+    setHour(12);
+    putDevice("car", CAR);
+    postEvent("{'type':'skip'}");
+    setHour(13);
+
+    postEvent("{'type':'unplugged'}");
+
+    assertThat(sumKwh(12, 42)).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'', 27.2", "finished, 24.79", "charge_now, 27.2"})
+  void anExtraChargeThatRunsIntoTheWindowOnlyPostponesIt(String laterEvent, double expectedKwh)
+      throws IOException {
+    setHour(17.5);
+    putDevice("car", CAR);
+
+    postEvent("{'type':'charge_now','energy_kwh':5}");
+    if (!laterEvent.isEmpty()) {
+      setHour(17.85);
+      postEvent("{'type':'%s'}".formatted(laterEvent));
+    }
+
+    assertThat(sumKwh(17, 31)).isCloseTo(expectedKwh, within(0.25));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"18.25, ''", "22, ''", "22, ',''energy_kwh'':5'"})
+  void aCarThatArrivesAfterChargeNowGetsItsWholeEnergy(double arrivalHour, String energyField)
+      throws IOException {
+    setHour(8);
+    putDevice("car", CAR);
+    postEvent("{'type':'unplugged'}");
+    setHour(18.2);
+    postEvent("{'type':'charge_now'%s}".formatted(energyField));
+    setTime(toInstant(arrivalHour).minusSeconds(30));
+
+    postEvent("{'type':'plugged_in'}");
+
+    assertThat(sumKwh(arrivalHour, 31)).isBetween(22.2, 22.33);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", ",'energy_kwh':5"})
+  void anEditOfTheEnergyAppliesAfterChargeNow(String energyField) throws IOException {
+    setHour(18);
+    putDevice("car", CAR);
+    postEvent("{'type':'plugged_in'}");
+    setHour(19);
+    postEvent("{'type':'charge_now'%s}".formatted(energyField));
+    setHour(22);
+
+    putDevice("car", CAR.replace("22.2", "40"));
+
+    assertThat(sumKwh(18, 31)).isBetween(40.0, 40.13);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "11, 10:00, 14:00, 12",
+    "11, 2000, 1000, 12",
+    "11, 2000, 3000, 12",
+    "11, PT2H, PT3H, 13",
+    "11.5, PT2H, PT1H, 11.5",
+    "13, 2000, 3000, 12",
+    "13, PT2H, PT3H, 12"
+  })
+  void anEditNeitherSplitsNorRepeatsARunThatHasBegun(
+      double hour, String text, String replacement, double expectedEndHour) throws IOException {
+    setHour(9);
+    putDevice("boiler", BOILER);
+    setTime(toInstant(hour).minusSeconds(30));
+
+    JsonNode boiler = putDevice("boiler", BOILER.replace(text, replacement));
+
+    List<Dispatch> runs = listDispatches(0, 0, 24);
+    assertThat(runs.get(runs.size() - 1).end()).isEqualTo(toInstant(expectedEndHour));
+    assertThat(
+            runs.stream()
+                .mapToLong(run -> Duration.between(run.start(), run.end()).toMinutes())
+                .sum())
+        .isEqualTo(Math.round(60 * (expectedEndHour - 10)));
+    assertThat(boiler.at("/session/shortfall_kwh").asDouble()).isZero();
+    assertThat(listDispatches(0, 24, 48)).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "-5, plugged_in, 22.2",
+    "12, plugged_in, 22.2",
+    "-5, charge_now, 5",
+    "30, charge_now, 5"
+  })
+  void anEventUnderAWrongClockAppliesAtItsTrueTime(int errorHours, String type, double expectedKwh)
+      throws IOException {
+    setHour(12);
+    putDevice("car", CAR);
+    setHour(22);
+    localClockError = Duration.ofHours(errorHours);
+    host.hasQuorum = false;
+    host.hasLedgerTime = false;
+    restartHost();
+    api.checkTime();
+    postEvent("{'type':'%s','energy_kwh':%s}".formatted(type, expectedKwh));
+
+    host.hasLedgerTime = true;
+    localClockError = Duration.ZERO;
+    api.checkTime();
+
+    assertThat(sumKwh(22, 31)).isBetween(expectedKwh, expectedKwh + 0.13);
+    assertThat(sumKwh(31, 55)).isBetween(22.2, 22.33);
   }
 
   @Test
@@ -537,6 +733,198 @@ class DevicesTest extends HomeRoutesFixture {
     assertThat(nextLedger.openRun().getCandidates().eligibleIndexes()).hasSize(16);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {22, 26})
+  void aNewDiskPlansNoDateBeforeItHasReadItsBackup(int hour) throws IOException {
+    setHour(-2);
+    putDevice("car", CAR);
+    commitPlan(0);
+    setHour(11);
+    api.checkTime();
+    commitNextPlan(0);
+    storeBackups();
+    setHour(hour);
+    loseDisk();
+
+    nextLedger.restoreBackup();
+    restartHost();
+    api.checkTime();
+
+    assertThat(sumKwh(hour, 31)).isZero();
+  }
+
+  @Test
+  void aNewDepartureOnTheSecondNightNeedsItsEnergyOnceTheCarHasBeenToldToCharge()
+      throws IOException {
+    String event = "{'type':'plugged_in','departure':'%s'}".formatted(toInstant(54));
+    setHour(18);
+    putDevice("car", CAR);
+    postEvent("{'type':'plugged_in'}");
+    setTime(toInstant(43).minusSeconds(30));
+    api.checkTime();
+
+    assertThat(sendRefused(400, "POST", "devices/car/events", event))
+        .contains("energy_kwh", "14.8 kWh", "22.2 kWh");
+  }
+
+  @Test
+  void aRoundThatArrivesWhileTomorrowIsPlannedMovesTheNightOnce() throws Exception {
+    setHour(-2);
+    putDevice("car", CAR.replace("18:00", "23:00"));
+    setHour(11);
+    api.checkTime();
+    ledger.openRun(Duration.ofMinutes(5)).countPlan(1);
+    var delivery = new Thread(ledger::finishRun);
+    host.onTimeQuery =
+        () -> {
+          if (delivery.getState() == Thread.State.NEW && isSubmittingPlans()) {
+            delivery.start();
+            waitUntilEndedOrBlocked(delivery);
+          }
+        };
+
+    sendRequest("PUT", "forecast/" + TOMORROW.date(), Json.format(planTomorrow().toSchedule()));
+
+    delivery.join();
+    assertThat(getSource(TODAY)).isEqualTo("selection");
+    assertTomorrowHasBaseLoadAndCar();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"16, 50, 28, 16.25, 50", "18, 10, 66, 22, 10"})
+  void aCarThatIsPluggedInAgainAtOnceKeepsWhatWasStated(
+      int hour, int kwh, int departureHour, double unplugHour, double expectedKwh)
+      throws IOException {
+    setTime(toInstant(hour).minusSeconds(30));
+    putDevice("car", CAR);
+    postEvent(
+        "{'type':'plugged_in','energy_kwh':%s,'departure':'%s'}"
+            .formatted(kwh, toInstant(departureHour)));
+    setHour(unplugHour);
+    postEvent("{'type':'unplugged'}");
+    setHour(unplugHour + 0.1);
+
+    postEvent("{'type':'plugged_in'}");
+
+    assertThat(sumKwh(0, departureHour)).isBetween(expectedKwh, expectedKwh + 0.13);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"22:00, 24.5, 01:00, 49", "01:00, 28, 22:00, 46"})
+  void aRunStandsForTheEditedWindowOfItsNight(
+      String from, double editHour, String editedFrom, int nextRunHour) throws IOException {
+    String boiler = BOILER.replace("22:00", "07:00");
+    setHour(12);
+    putDevice("boiler", boiler.replace("10:00", from));
+    setHour(editHour);
+    api.checkTime();
+
+    putDevice("boiler", boiler.replace("10:00", editedFrom));
+
+    assertThat(listDispatches(0, editHour, 55))
+        .containsExactly(createDispatch(nextRunHour, nextRunHour + 2, 2000));
+  }
+
+  @Test
+  void aFinishedRunStandsForTheEditedWindow() throws IOException {
+    setHour(9);
+    putDevice("boiler", BOILER.replace("22:00", "14:00"));
+    setHour(11.9);
+    sendRequest("POST", "devices/boiler/events", "{\"type\":\"finished\"}");
+    setHour(13);
+
+    putDevice("boiler", BOILER.replace("10:00", "15:00"));
+
+    assertThat(listDispatches(0, 13, 48)).containsExactly(createDispatch(39, 41, 2000));
+  }
+
+  @Test
+  void anEditOnAnOldDiskKeepsTheSubmittedPlansOfTheBackup() throws IOException {
+    setHour(-2);
+    putDevice("car", CAR);
+    commitPlan(0);
+    setHour(12);
+    Path oldDisk = copyDisk();
+    submitPlans(200, TODAY, "?overlap=replace", planCharge(TODAY, 12, PlanBuilder.DEVICE, 13));
+    storeBackups();
+    setHour(17);
+    replaceDisk(oldDisk);
+    putDevice("car", CAR.replace("22.2", "21"));
+
+    readBackups();
+    api.checkTime();
+
+    assertThat(listDispatches(0, 12, 36)).containsExactly(createDispatch(13, 14, CAR_WATTS));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCountedPlanThatArrivesBeforeItsSetpointsChangesNoPowerOfTheNextDate(boolean isPlannedFirst)
+      throws IOException {
+    selectNight();
+    storeBackups();
+    loseDisk();
+    nextLedger.restoreBackup();
+    String forecast = Json.format(planTomorrow().toSchedule());
+
+    if (isPlannedFirst) {
+      sendRequest("PUT", "forecast/" + TOMORROW.date(), forecast);
+    }
+    ledger.restoreCountedPlan();
+    sendRequest("PUT", "forecast/" + TOMORROW.date(), forecast);
+    readBackups();
+    api.checkTime();
+
+    assertThat(sumKwh(24, 31)).isGreaterThanOrEqualTo(22);
+    assertTomorrowHasBaseLoadAndCar();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only a date with a result has a backup",
+      withExceptions = AssertionError.class)
+  void aNewDiskRepeatsNoChargeOfADateWithoutAResult() throws IOException {
+    setHour(12);
+    putDevice("car", CAR);
+    commitNextPlan(0);
+    setHour(22);
+    storeBackups();
+
+    loseDisk();
+    readBackups();
+    api.checkTime();
+
+    assertThat(sumKwh(22, 31)).isZero();
+  }
+
+  @Test
+  void skipCancelsTheSessionThatTheCarHasLeft() throws IOException {
+    setHour(17);
+    putDevice("car", CAR);
+    setHour(19);
+    postEvent("{'type':'unplugged'}");
+    setHour(19.5);
+
+    postEvent("{'type':'skip'}");
+
+    assertThat(sumKwh(42, 55)).isBetween(22.2, 22.33);
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {12.25, 14})
+  void anExtraChargeKeepsASessionSkipped(double unplugHour) throws IOException {
+    setHour(12);
+    putDevice("car", CAR);
+    postEvent("{'type':'skip'}");
+    postEvent("{'type':'charge_now','energy_kwh':5}");
+    setHour(unplugHour);
+
+    postEvent("{'type':'unplugged'}");
+
+    assertThat(sumKwh(12, 12.25)).isPositive();
+    assertThat(sumKwh(unplugHour + 0.05, 42)).isZero();
+  }
+
   @Test
   void aHostWithoutDescriptionsStoresNothing() throws IOException {
     api.checkTime();
@@ -544,6 +932,33 @@ class DevicesTest extends HomeRoutesFixture {
     assertThat(sendRequest("GET", "devices", "").get("devices")).isEmpty();
     assertThat(store.listDates()).isEmpty();
     assertThat(directory.resolve("devices")).doesNotExist();
+  }
+
+  private void assertTomorrowHasBaseLoadAndCar() {
+    assertThat(api.getInstructions().listSlots(AGENT, TOMORROW.date()))
+        .filteredOn(slot -> Duration.between(slot.start(), slot.end()).toMinutes() == 15)
+        .map(slot -> slot.watts() - slot.setpoints().getOrDefault("P_deferrable0", 0).intValue())
+        .containsOnly(PlanBuilder.BASE_WATTS);
+  }
+
+  private static boolean isSubmittingPlans() {
+    return StackWalker.getInstance()
+        .walk(frames -> frames.anyMatch(frame -> frame.getMethodName().equals("submitPlans")));
+  }
+
+  /** The writer of rounds blocks on a lock that the calling request holds. */
+  private static void waitUntilEndedOrBlocked(Thread delivery) {
+    List<Thread> writers =
+        Thread.getAllStackTraces().keySet().stream()
+            .filter(thread -> thread.getName().equals("round-writer"))
+            .toList();
+    long deadlineNanos = System.nanoTime() + Duration.ofSeconds(10).toNanos();
+    while (delivery.isAlive()
+        && System.nanoTime() - deadlineNanos < 0
+        && Stream.concat(writers.stream(), Stream.of(delivery))
+            .noneMatch(thread -> thread.getState() == Thread.State.BLOCKED)) {
+      LockSupport.parkNanos(100_000);
+    }
   }
 
   /** Runs both dates, and selects a candidate of today that charges after 02:30. */

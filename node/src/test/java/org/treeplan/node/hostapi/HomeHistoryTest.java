@@ -15,8 +15,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -35,6 +40,8 @@ import org.treeplan.node.config.Endpoint;
  */
 class HomeHistoryTest extends HomeRoutesFixture {
   private static final int DAY_COUNT = 3;
+  private static final int DEFAULT_SEED_COUNT = 15;
+  private static final int[] STEP_MINUTES = {5, 10, 15, 20, 30, 60};
   private static final int MINUTE_COUNT = 60 * 24 * (DAY_COUNT + 2);
   private static final int MAX_FORECAST_RISE_WATTS = 40;
   private static final List<String> FIRST_DATES =
@@ -43,6 +50,9 @@ class HomeHistoryTest extends HomeRoutesFixture {
       List.of(
           new Load("P_deferrable0", 7400, 180, 17 * 60, 32 * 60),
           new Load("P_deferrable1", 2000, 60, 9 * 60, 17 * 60));
+
+  private static final Set<Integer> COMPLETED_SEEDS = ConcurrentHashMap.newKeySet();
+  private static final Set<String> COMPLETED_EVENTS = ConcurrentHashMap.newKeySet();
 
   /** Each date runs it once, within a window of minutes since its own start. */
   private record Load(String name, int watts, int minutes, int firstMinute, int endMinute) {}
@@ -67,7 +77,8 @@ class HomeHistoryTest extends HomeRoutesFixture {
 
   static IntStream listSeeds() {
     int firstSeed = Integer.getInteger("treeplan.firstHistory", 0);
-    return IntStream.range(firstSeed, firstSeed + Integer.getInteger("treeplan.historyCount", 15));
+    return IntStream.range(
+        firstSeed, firstSeed + Integer.getInteger("treeplan.historyCount", DEFAULT_SEED_COUNT));
   }
 
   @ParameterizedTest
@@ -83,6 +94,7 @@ class HomeHistoryTest extends HomeRoutesFixture {
 
     while (minute < getStart(DAY_COUNT) + 8 * 60) {
       if (plannedDayCount < DAY_COUNT && minute >= getStart(plannedDayCount) - 12 * 60) {
+        recordEvent("a day of %s hours".formatted(days.get(plannedDayCount).getSlotCount() / 4));
         submitPlans(plannedDayCount++, "");
       } else {
         applyEvent();
@@ -92,6 +104,33 @@ class HomeHistoryTest extends HomeRoutesFixture {
     }
 
     assertThat(selectionCount).isPositive();
+    COMPLETED_SEEDS.add(seed);
+    COMPLETED_EVENTS.add(history.toString());
+  }
+
+  @AfterAll
+  static void checkCoverageOfDefaultSeeds() {
+    if (IntStream.range(0, DEFAULT_SEED_COUNT).allMatch(COMPLETED_SEEDS::contains)) {
+      String events = COMPLETED_EVENTS.toString();
+      Stream<String> revisions =
+          IntStream.of(STEP_MINUTES)
+              .mapToObj(
+                  "from [1-9]\\d* to \\d+ in steps of %s, [^\\n]*\\n\\d+: status 200"::formatted);
+      Stream<String> others =
+          Stream.of(
+              "opt-out of day .: true",
+              "opt-out of day .: false",
+              "next_run=true",
+              "amendment of day",
+              "restore before",
+              "lost disk",
+              "old disk",
+              "read and submitted: 200",
+              "a day of 23 hours",
+              "a day of 25 hours");
+      assertThat(Stream.concat(revisions, others))
+          .allMatch(pattern -> Pattern.compile(pattern).matcher(events).find());
+    }
   }
 
   @Test
@@ -102,6 +141,11 @@ class HomeHistoryTest extends HomeRoutesFixture {
   @Test
   void aNumberFromAFastClockDoesNotMakePlansIncludeALaterNight() throws IOException {
     eachLoadRunsOnceAndNoElapsedSlotChanges(22_218);
+  }
+
+  @Test
+  void plansThatAreSubmittedAgainStartNoLoadInThePast() throws IOException {
+    eachLoadRunsOnceAndNoElapsedSlotChanges(23_279);
   }
 
   private void applyEvent() throws IOException {
@@ -155,8 +199,6 @@ class HomeHistoryTest extends HomeRoutesFixture {
       int status = server.sendRequest("PUT", route, "a-token", read.body()).statusCode();
       recordEvent("the plans of day %s are read and submitted: %s".formatted(day, status));
       assertThat(status).as("%s", history).isIn(200, 409);
-      // Plans apply from the current slot, so an older default plan may start a load at its start.
-      checkInvariants(Math.floorDiv(minute, 15) * 15);
     }
   }
 
@@ -239,7 +281,8 @@ class HomeHistoryTest extends HomeRoutesFixture {
           runs.openRun(Duration.ofMinutes(leadMinutes)).getCandidates().eligibleIndexes();
       int index = eligible[random.nextInt(eligible.length)];
       recordEvent(
-          "run of day %s with a lead of %s counts plan %s".formatted(day, leadMinutes, index));
+          "%s of day %s with a lead of %s counts plan %s"
+              .formatted(runCounts[day] == 0 ? "run" : "amendment", day, leadMinutes, index));
       runCounts[day]++;
       runs.setTotalWatts(random.longs(runs.getRequest().getSlotCount(), 0, 1_000_000).toArray());
       runs.countPlan(index);
@@ -305,7 +348,7 @@ class HomeHistoryTest extends HomeRoutesFixture {
   /** Returns a step in which the plan can repeat the loads that it must keep. */
   private int drawStepMinutes(int start) {
     int[] fitting =
-        IntStream.of(5, 10, 15, 20, 30, 60)
+        IntStream.of(STEP_MINUTES)
             .filter(
                 step ->
                     IntStream.range(start + 1, Math.max(start + 9 * 60, minute + 3 * 60 + 1))
@@ -335,18 +378,13 @@ class HomeHistoryTest extends HomeRoutesFixture {
   }
 
   private void checkInvariants() {
-    checkInvariants(minute);
-  }
-
-  /** No setpoint may have changed before {@code fixedMinute}. */
-  private void checkInvariants(int fixedMinute) {
     Schedule next = readSchedule();
     if (!Arrays.deepEquals(next.setpoints, schedule.setpoints)) {
       recordEvent(
           "the setpoints change at "
               + Arrays.stream(next.setpoints).map(HomeHistoryTest::listChangeMinutes).toList());
     }
-    int elapsedCount = Math.max(0, fixedMinute);
+    int elapsedCount = Math.max(0, minute);
     for (int index = 0; index < LOADS.size(); index++) {
       assertThat(
               Arrays.mismatch(

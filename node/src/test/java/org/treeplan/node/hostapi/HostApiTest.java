@@ -91,6 +91,9 @@ class HostApiTest {
           SearchSettings.create(Objective.of("peak")));
 
   static final class ScriptedHost implements HostQueries {
+    /** Lets a test change the state in the middle of a request. */
+    volatile Runnable onTimeQuery = () -> {};
+
     volatile int wrongSecretAgent = -1;
     volatile int removedAgent = -1;
     volatile List<Selection> selections = List.of();
@@ -165,6 +168,7 @@ class HostApiTest {
 
     @Override
     public OptionalLong getLedgerTimeMillis() {
+      onTimeQuery.run();
       return hasLedgerTime
           ? OptionalLong.of(Instant.now().plus(ledgerClockOffset).toEpochMilli())
           : OptionalLong.empty();
@@ -320,6 +324,7 @@ class HostApiTest {
     parseResponse(server.sendRequest("DELETE", PLANS_PATH, "a-token", ""), 404);
     putPlans(PLANS_PATH, 1, "first", 200);
     JsonNode body = getJson(PLANS_PATH, "a-token", 200);
+    JsonNode original = body.deepCopy();
     ObjectNode alternative = body.get("plans").get(0).deepCopy();
     body.withArrayProperty("plans")
         .insert(0, alternative.put("id", "other").put("default", false).put("cost", 0.25));
@@ -330,7 +335,7 @@ class HostApiTest {
     parseResponse(server.sendRequest("DELETE", PLANS_PATH, "b-token", ""), 403);
     JsonNode receipt = parseResponse(server.sendRequest("DELETE", PLANS_PATH, "a-token", ""), 200);
     assertThat(receipt.toString()).contains("\"opted_out\":true", "\"plan_count\":1");
-    assertThat(getJson(PLANS_PATH, "a-token", 200)).isEqualTo(body);
+    assertThat(getJson(PLANS_PATH, "a-token", 200)).isEqualTo(original);
   }
 
   @Test
@@ -340,7 +345,7 @@ class HostApiTest {
     assertThat(putTwoPlans(2).toString()).contains("\"opted_out\":true", "\"plan_count\":1");
     stopServer();
     startServer();
-    assertThat(getJson(PLANS_PATH, "a-token", 200).get("plans")).hasSize(2);
+    assertThat(getJson(PLANS_PATH, "a-token", 200).findValuesAsText("id")).containsExactly("usual");
     JsonNode day = getJson("/v1/agents/a/days/" + DATE, "a-token", 200);
     assertThat(day.get("plans").get(day.get("chosen_index").asInt()).get("id").asText())
         .isEqualTo("usual");

@@ -99,6 +99,7 @@ class MeterRoutesTest extends HomeRoutesFixture {
           Grid export/time,kW/00:00,1/01:00,2                        | sign-convention
           time,direction,kW/00:00,import,1/01:00,export,2            | sign-convention
           time;Register;kW/00:00;Injection;1/01:00;Injection;2       | sign-convention
+          time,value (kWh)/00:00,1.1/01:00,1.0/02:00,1.5/03:00,1.4   | cumulative=false
           time,Net today (kWh)/00:00,3/01:00,2/02:00,4/03:00,1       | cumulative=false
           """)
   void aRefusalNamesItsCauseAndKeepsTheReadings(String csv, String cause) throws IOException {
@@ -130,15 +131,15 @@ class MeterRoutesTest extends HomeRoutesFixture {
   }
 
   @Test
-  void refusesAJsonRegisterUnlessCumulativeIsFalse() throws IOException {
+  void refusesJsonEnergyUnlessCumulativeIsFalse() throws IOException {
     String body =
-        "{\"start\":\"2027-02-02T00:00+01:00\",\"duration\":\"PT3H\",\"unit\":\"kWh\",\"values\":[0.1,0.2,0.3]%s}";
+        "{\"start\":\"2027-02-02T00:00+01:00\",\"duration\":\"PT3H\",\"unit\":\"kWh\",\"values\":[0.3,0.2,0.1]%s}";
 
     assertThat(fetchStatus("PUT", TODAY_ROUTE, body.formatted(""))).isEqualTo(400);
     assertThat(fetchStatus("PUT", TODAY_ROUTE, body.formatted(",\"cumulative\":true")))
         .isEqualTo(400);
     sendRequest("PUT", TODAY_ROUTE, body.formatted(",\"cumulative\":false"));
-    assertThat(listHourlyValues(TODAY, 3)).containsExactly(100, 200, 300);
+    assertThat(listHourlyValues(TODAY, 3)).containsExactly(300, 200, 100);
   }
 
   @Test
@@ -155,7 +156,8 @@ class MeterRoutesTest extends HomeRoutesFixture {
 
     assertThat(putCsv(400, register.toString(), "").get("detail").asText())
         .contains("cumulative=false");
-    putCsv(200, steps.toString(), "");
+    putCsv(400, steps.toString(), "");
+    putCsv(200, steps.toString(), "?cumulative=false");
   }
 
   @Test
@@ -293,6 +295,8 @@ class MeterRoutesTest extends HomeRoutesFixture {
                 "PT" + hourlyValues.length + "H",
                 "unit",
                 unit,
+                "cumulative",
+                false,
                 "values",
                 hourlyValues)));
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.treeplan.node.hostapi.PlanBuilder.BASE_WATTS;
 import static org.treeplan.node.hostapi.PlanBuilder.DEVICE;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.LocalDate;
@@ -592,8 +593,10 @@ class NightLoadsTest extends HomeRoutesFixture {
     setOptOut(TOMORROW, true);
 
     String route = "plans/" + TOMORROW.date();
-    sendRequest("PUT", route, sendRequest("GET", route, "").toString());
+    JsonNode listing = sendRequest("GET", route, "");
+    sendRequest("PUT", route, listing.toString());
 
+    assertThat(listing.get("plans")).hasSize(1);
     assertChargingHours(21, 43);
   }
 

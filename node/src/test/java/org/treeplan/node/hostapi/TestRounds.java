@@ -179,6 +179,16 @@ final class TestRounds {
 
   /** Gives the result and its backup to a process that has just connected. */
   void restoreBackup() {
+    restoreCountedPlan();
+    if (hasResult() && runs.element().homeState.length > 0) {
+      home.rounds.restoreHomeState(agent.number(), getDate(), runs.element().homeState).join();
+    }
+  }
+
+  /**
+   * The first step of {@link #restoreBackup}, after which the host has a plan without setpoints.
+   */
+  void restoreCountedPlan() {
     reportLostRuns();
     if (!hasResult()) {
       return;
@@ -190,9 +200,6 @@ final class TestRounds {
           new BackupCipher(agent.toIdentity(), run.request)
               .encryptContent(new BackupContent(run.backedUpPlan, run.homeState));
       storeHistory(new AgentHistory(agent.number(), List.of(), List.of(ciphertext)));
-    }
-    if (run.homeState.length > 0) {
-      home.rounds.restoreHomeState(agent.number(), getDate(), run.homeState).join();
     }
   }
 

@@ -166,6 +166,17 @@ class AmendmentRoutesTest {
   }
 
   @Test
+  void aRunWithARoundShowsNoAssessment() {
+    readSuccess(openRun("17:02", "'only_if_met': true"));
+    replica.reportUnmetCondition();
+    assertThat(replica.getJson("/v1/runs/" + DATE + "-2").get("assessment").isNull()).isFalse();
+
+    replica.commitLatestTotal(Optional.empty(), Optional.empty());
+
+    assertThat(replica.getJson("/v1/runs/" + DATE + "-2").get("assessment").isNull()).isTrue();
+  }
+
+  @Test
   void aRestoreDuringADryRunKeepsTheResult() {
     readSuccess(openRun("17:02", "'dry_run': true"));
 

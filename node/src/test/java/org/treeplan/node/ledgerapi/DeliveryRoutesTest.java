@@ -13,6 +13,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.treeplan.protocol.ledger.LedgerFormat;
 import org.treeplan.protocol.message.Command;
 
@@ -87,6 +89,19 @@ class DeliveryRoutesTest {
                 .at("/days/0/delivery_run")
                 .isNull())
         .isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"dry_run", "only_if_met"})
+  void aRunThatMayBeDiscardedEndsNoDeliveryRun(String field) {
+    advanceClock("13T01:00");
+    readSuccess(replica.sendRequest("POST", RUNS_PATH, ""));
+    String request = "{'date':'2027-01-12','cutoff':'2027-01-13T02:00+01:00','%s':true}";
+
+    assertProblem(
+        replica.sendRequest("POST", "/v1/runs", request.formatted(field)), 409, "a delivery run");
+
+    assertThat(listStates()).containsExactly("collecting");
   }
 
   @Test

@@ -281,7 +281,8 @@ class GridRoutesTest {
       assertThat(get.apply(path).body()).doesNotContain("south", "host-");
     }
     assertThat(replica.getJson(RUN_PATH).at("/tree/root_agent_id").asText()).isEqualTo("host-0-0");
-    for (String path : List.of(RUN_PATH + "/agents", "/v1/agents", "/v1/credentials")) {
+    for (String path :
+        List.of(RUN_PATH + "/agents", "/v1/agents", "/v1/credentials", "/v1/replicas")) {
       assertProblem(get.apply(path), 403, "reads only runs and the totals of its nodes");
     }
   }

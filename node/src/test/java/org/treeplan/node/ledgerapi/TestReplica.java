@@ -239,7 +239,7 @@ final class TestReplica implements ReplicatedLog, AutoCloseable {
 
   /** Reports that the oldest unfinished run misses a limit by less than the rounding. */
   void reportUnmetCondition() {
-    var figures = new Assessment(0, 0, 0, 0, 0, 0, 0, false, List.of(), new int[0]);
+    var figures = new Assessment(0, 0, 0, 0, 0, 0, 0, false, List.of(), new int[0], 0);
     ledger
         .execute(new Command.RecordAssessment(createNode().checkRuns().get(0).key(), 0, figures))
         .join();

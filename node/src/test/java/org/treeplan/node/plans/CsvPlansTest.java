@@ -20,6 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.core.calendar.Horizon;
 import org.treeplan.core.plan.PlanSet;
@@ -201,6 +202,32 @@ class CsvPlansTest {
   void refusesMeterColumnsThatAreNoPlans(String header, String cause) {
     String sheet = "time;" + header + "\n" + formatRows(WINTER, "HH:mm", slot -> ";1;" + slot);
     assertThatThrownBy(() -> parseSheet(WINTER, sheet, NO_OPTIONS)).hasMessageContaining(cause);
+  }
+
+  @Test
+  void refusesARegisterThatSometimesFalls() {
+    String sheet =
+        "time;value (Wh)\n"
+            + formatRows(WINTER, "HH:mm", slot -> ";" + (10 * slot - (slot % 8 == 7 ? 15 : 0)));
+
+    assertThatThrownBy(() -> parseSheet(WINTER, sheet, NO_OPTIONS))
+        .hasMessageContaining("cumulative");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a net register rises and falls as a load does",
+      withExceptions = AssertionError.class)
+  void refusesANetRegisterThatFallsForHours() {
+    String sheet =
+        "time;value (Wh)\n"
+            + formatRows(
+                WINTER,
+                "HH:mm",
+                slot -> ";" + (10 * slot - 15 * Math.max(0, Math.min(slot - 40, 28))));
+
+    assertThatThrownBy(() -> parseSheet(WINTER, sheet, NO_OPTIONS))
+        .hasMessageContaining("cumulative");
   }
 
   @Test

@@ -76,6 +76,11 @@ public final class AgentContext {
     run.background().execute(() -> runUnlessStopped(task));
   }
 
+  /** Like {@link #runInBackground}, but later tasks of that kind overtake {@code task}. */
+  public void runWhenIdle(Runnable task) {
+    run.background().executeWhenIdle(() -> runUnlessStopped(task));
+  }
+
   private void runUnlessStopped(Runnable task) {
     if (!isStopped) {
       task.run();

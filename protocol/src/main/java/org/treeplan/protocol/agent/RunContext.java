@@ -1,7 +1,6 @@
 package org.treeplan.protocol.agent;
 
 import java.util.Set;
-import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
 import org.treeplan.protocol.authority.DropCounter;
 import org.treeplan.protocol.authority.RunAuthority;
@@ -9,6 +8,7 @@ import org.treeplan.protocol.crypto.Cryptography;
 import org.treeplan.protocol.privacy.RosterPolicy;
 import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.runtime.AgentFaults;
+import org.treeplan.protocol.runtime.PriorityExecutor;
 import org.treeplan.protocol.runtime.Scheduler;
 
 /** What a host's agents share in one run. It contains no plan data and no keys. */
@@ -16,7 +16,7 @@ public record RunContext(
     RosterPolicy rosterPolicy,
     RunAuthority authority,
     Scheduler scheduler,
-    Executor background,
+    PriorityExecutor background,
     Cryptography cryptography,
     RandomGenerator random,
     AgentFaults faults,

@@ -81,6 +81,8 @@ final class Attendance {
   /** By {@link #revision}, the changes that the latest committed round does not allow for. */
   private final NavigableMap<Integer, Integer> uncommittedChangeCounts = new TreeMap<>();
 
+  private MemberCounts lastCounts = MemberCounts.EMPTY;
+
   Attendance(CoordinatedRun run, int agentCount) {
     this.run = run;
 
@@ -348,17 +350,24 @@ final class Attendance {
     if (changedCount > 0) {
       uncommittedChangeCounts.put(++revision, changedCount);
     }
-    return new MemberCounts(
-        intersect(reachable, announcedAgents).cardinality(),
-        joined.cardinality(),
-        active.cardinality(),
-        intersect(selectAgents(MemberStatus.OPTED_OUT::equals), active).cardinality(),
-        waiting.cardinality(),
-        updateCount,
-        returned.cardinality(),
-        changedCount,
-        lateReplyCount,
-        subtract(active, promptAgents).cardinality());
+    lastCounts =
+        new MemberCounts(
+            intersect(reachable, announcedAgents).cardinality(),
+            joined.cardinality(),
+            active.cardinality(),
+            intersect(selectAgents(MemberStatus.OPTED_OUT::equals), active).cardinality(),
+            waiting.cardinality(),
+            updateCount,
+            returned.cardinality(),
+            changedCount,
+            lateReplyCount,
+            subtract(active, promptAgents).cardinality());
+    return lastCounts;
+  }
+
+  /** Returns {@link MemberCounts#hasSlowHomes} as of the last iteration. */
+  boolean hasSlowHomes() {
+    return lastCounts.hasSlowHomes();
   }
 
   int getRevision() {

@@ -71,6 +71,10 @@ final class AttendanceRecorder {
     return 1 + (run.rosterPolicy.roster().getSize() - 1) / SLICE_SIZE;
   }
 
+  boolean hasUpdateInFlight() {
+    return !lastCommit.isDone();
+  }
+
   /** Returns the command that brings the ledger up to date, unless it is. */
   Optional<Command> createCommand() {
     return createCommand(0, run.rosterPolicy.roster().getSize());

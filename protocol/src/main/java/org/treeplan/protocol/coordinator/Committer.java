@@ -29,7 +29,7 @@ import org.treeplan.protocol.token.TokenTable;
 final class Committer {
   /** Asks the root for the round of a notice. */
   interface RoundSource {
-    void requestRound(RoundNotice notice, Consumer<RoundProposal> onRound);
+    void requestRound(RoundNotice notice, long[] checksums, Consumer<RoundProposal> onRound);
   }
 
   private final CoordinatedRun run;
@@ -46,11 +46,17 @@ final class Committer {
   /** The tokens and the id of the last committed round, which is the base of the next. */
   private TokenTable baseTokens = TokenTable.create(0);
 
+  /** The tokens of the only total that the root may reveal. */
+  private TokenTable recordedTokens = baseTokens;
+
   private long baseId;
   private long baseLimitWatts;
 
   /** Whether the next round is the sum of the default plans, to which the ledger adds profiles. */
   private boolean commitsJoins;
+
+  /** Whether this is a conditional run whose root has announced no round for the ledger. */
+  private boolean isWithholding;
 
   /** The members whose updates are only in withheld rounds. */
   private final BitSet withheldAgents = new BitSet();
@@ -74,25 +80,37 @@ final class Committer {
 
   void setBase(RunHead head) {
     baseTokens = head.tokens();
+    recordedTokens = baseTokens;
     baseId = head.roundId();
     baseLimitWatts = head.limitWatts();
-    commitsJoins =
-        head.baseline().state() == RunState.JOINING && !run.spec.request().terms().isConditional();
+    RunState state = head.baseline().state();
+    isWithholding = run.spec.request().terms().isConditional() && state != RunState.OPTIMIZING;
+    commitsJoins = state == RunState.JOINING && !isWithholding;
+  }
+
+  boolean isWithholding() {
+    return isWithholding;
+  }
+
+  /**
+   * Records the {@code tokens} after a withheld update as seen, because prices and verdicts follow
+   * their total. No poll may precede {@code onRecorded}.
+   */
+  void recordWithheldUpdate(long id, TokenTable tokens, Runnable onRecorded) {
+    addStep(() -> recordTokens(id, tokens, Optional.empty(), onRecorded));
   }
 
   /** Queues a round. No poll may precede {@code onRecorded}, as it would lack this seen total. */
   void commitRound(
       long id, RoundNotice notice, WorkingTokens.Version version, Runnable onRecorded) {
     withheldAgents.or(version.updatedAgents());
-    if (notice.disclosure() == RoundNotice.Disclosure.RECORDED) {
-      addStep(() -> recordTokens(id, version.tokens(), Optional.empty(), onRecorded));
-      return;
-    } else if (notice.isWithheld()) {
+    if (notice.isWithheld()) {
       onRecorded.run();
       return;
     }
     var round = new WorkingTokens.Version(version.tokens(), (BitSet) withheldAgents.clone());
     withheldAgents.clear();
+    isWithholding = false;
     int attendanceRevision = run.attendance.getRevision();
     if (notice.source() == RoundNotice.Source.LAST_ROUND) {
       onRecorded.run();
@@ -108,7 +126,9 @@ final class Committer {
     addStep(
         () ->
             root.requestRound(
-                notice, proposal -> sendRound(id, round, proposal, attendanceRevision)));
+                notice,
+                run.getState().computeChecksums(run.spec.key(), recordedTokens),
+                proposal -> sendRound(id, round, proposal, attendanceRevision)));
   }
 
   /**
@@ -159,9 +179,16 @@ final class Committer {
     executeInOrder(new Command.RecordAssessment(run.spec.key(), epoch, assessment), () -> {});
   }
 
+  /** A periodic attendance update in flight voids the closing one, which is then repeated. */
   void closeRun() {
     Runnable close = () -> executeInOrder(new Command.CloseRun(run.spec.key(), epoch), () -> {});
-    recorder.createCommand().ifPresentOrElse(command -> executeInOrder(command, close), close);
+    recordAttendance(recorder.hasUpdateInFlight() ? () -> recordAttendance(close) : close);
+  }
+
+  private void recordAttendance(Runnable onRecorded) {
+    recorder
+        .createCommand()
+        .ifPresentOrElse(command -> executeInOrder(command, onRecorded), onRecorded);
   }
 
   private void runWhenIdle(Runnable action) {
@@ -208,6 +235,7 @@ final class Committer {
                 .execute(command)
                 .thenCompose(reply -> ledger.read(state -> state.getSeenHistory(key))),
         history -> {
+          recordedTokens = tokens;
           run.seenTotals.setHistory(history);
           run.replyValidity.voidReplies();
           onRecorded.run();

@@ -73,7 +73,8 @@ final class DecisionChecker {
           case DRY_RUN -> !hasRounds;
           case UPDATE ->
               hasRounds
-                  || spec.canStart(task.millisUntilStart(), task.memberCounts().waitingCount());
+                  ? !spec.request().isDryAmendment()
+                  : spec.canStart(task.millisUntilStart(), task.memberCounts().waitingCount());
           case MOVE, UPDATE_ROLL_CALL -> hasRounds;
         };
     RunRequest request = spec.request();

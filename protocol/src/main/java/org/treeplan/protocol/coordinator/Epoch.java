@@ -1,7 +1,6 @@
 package org.treeplan.protocol.coordinator;
 
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -159,9 +158,7 @@ final class Epoch {
    * first move, which may poll only a sample; those of the members come with their replies.
    */
   private void pollRoleCandidates(Runnable onFinished) {
-    Order order =
-        new Order(
-            IterationKind.ROLL_CALL, Optional.empty(), 0, 0, false, List.of(), new BitSet(), false);
+    Order order = Order.createRollCall(Optional.empty(), 0);
     startIteration(order, layout.selectRoleCandidates()::get, durationNanos -> onFinished.run());
   }
 
@@ -255,7 +252,34 @@ final class Epoch {
       run.waitingMembers.recordReset(tokens.getTable());
     }
     health.recordDecision(task.memberCounts(), decision.status());
-    decision.assessment().ifPresent(committer::recordAssessment);
+    if (committer.isWithholding() && isUpdate() && !approved.isEmpty()) {
+      committer.recordWithheldUpdate(
+          ++lastId,
+          tokens.getTable().copy(),
+          () -> scheduler.execute(() -> publishDecision(decision, round)));
+    } else {
+      publishDecision(decision, round);
+    }
+  }
+
+  private boolean isUpdate() {
+    return iteration != null && iteration.getKind() == IterationKind.UPDATE;
+  }
+
+  /** {@code round} has the tokens of the decision's notice. */
+  private void publishDecision(
+      RoleResult.Decision decision, WorkingTokens.@Nullable Version round) {
+    RoundNotice notice = decision.round().orElse(null);
+    boolean isFirstRound = committer.isWithholding() && notice != null && !notice.isWithheld();
+    int omittedCount = decision.assessment().isPresent() ? countOmittedMembers(isFirstRound) : 0;
+    decision
+        .assessment()
+        .map(figures -> omittedCount > 0 ? figures.withOmittedHomes(omittedCount) : figures)
+        .ifPresent(committer::recordAssessment);
+    if (isFirstRound && omittedCount > 0) {
+      committer.closeRun();
+      return;
+    }
     if (notice == null || round == null) {
       takeAction(decision);
       return;
@@ -269,6 +293,18 @@ final class Epoch {
         ++lastId, notice, round, () -> scheduler.execute(() -> takeAction(decision)));
   }
 
+  /**
+   * Returns the waiting members that void the verdict of a conditional run, or 0 if they are few.
+   * An earlier run may have failed the same limits because of the members that it has counted.
+   */
+  private int countOmittedMembers(boolean isFirstRound) {
+    if (run.spec.request().isDryAmendment()) {
+      return updates.countSignificantMembers(lastId + 1);
+    }
+    int count = isFirstRound ? run.waitingMembers.countRepeated() : 0;
+    return count >= run.spec.request().tree().minMovers() ? count : 0;
+  }
+
   private void applyApproval(List<Pool> approved) {
     if (iteration == null) {
       return;
@@ -276,9 +312,10 @@ final class Epoch {
     iteration.recordApproval(approved);
     for (Pool pool : approved) {
       for (CheckedSum checked : pool.cohorts()) {
-        if (iteration.getKind() == IterationKind.UPDATE) {
+        if (isUpdate()) {
           tokens.addUpdate(checked.sum(), this::computeFrozenProfileChecksum);
           Arrays.stream(checked.sum().agents()).forEach(run.waitingMembers::recordUpdate);
+          run.seenTotals.recordUpdate(checked.sum().agents());
         } else {
           tokens.addMoves(checked.sum());
         }
@@ -319,27 +356,19 @@ final class Epoch {
   private void closeRun() {
     long waitNanos = TimeUnit.MILLISECONDS.toNanos(Math.max(1, run.getMillisUntilClose())) / 4;
     startIteration(
-        new Order(
-            IterationKind.ROLL_CALL,
-            lastSignal,
-            Math.min(Timeouts.MAX_LATENCY_NANOS, waitNanos),
-            0,
-            false,
-            List.of(),
-            new BitSet(),
-            false),
+        Order.createRollCall(lastSignal, Math.min(Timeouts.MAX_LATENCY_NANOS, waitNanos)),
         durationNanos -> committer.closeRun());
   }
 
-  private void requestRound(RoundNotice notice, Consumer<RoundProposal> onRound) {
+  private void requestRound(RoundNotice notice, long[] checksums, Consumer<RoundProposal> onRound) {
     new DecisionCall(run, scheduler, calls, root, this::end)
         .startRelaxed(
-            new RoleTask.Reveal(notice.number()),
+            new RoleTask.Reveal(notice.number(), checksums),
             result -> {
               if (!(result instanceof RoleResult.RevealedRound revealed)) {
                 end("it has restarted, or reports damaged input");
               } else if (DecisionChecker.isValid(run.spec, revealed.round())
-                  && revealed.round().certificate().equals(notice.certificate())) {
+                  && notice.matchesClaims(revealed.round())) {
                 onRound.accept(revealed.round());
               } else {
                 excludeRoot();
@@ -408,8 +437,9 @@ final class Epoch {
             order.zoneSignals(),
             run.lookaheadPolicy.listModes(order.kind()),
             order.skippedCohorts(),
-            run.replyValidity.createRules(
-                run.spec.request(), poll, order.waitNanos(), order.skippedCohorts()),
+            run.replyValidity
+                .createRules(run.spec.request(), poll, order.waitNanos(), order.skippedCohorts())
+                .withOnlySlowHomes(order.awaitsOnlySlowHomes()),
             scheduler.getNanoTime(),
             isPolled);
     iteration =
@@ -422,8 +452,9 @@ final class Epoch {
   }
 
   private MemberCounts countMembers(IterationKind kind, int lateReplyCount) {
+    boolean canUpdate = hasRounds && !run.spec.request().isDryAmendment();
     return run.attendance.countMembers(
-        kind, tokens.getTable(), lateReplyCount, hasRounds ? updates.countMembers(lastId + 1) : 0);
+        kind, tokens.getTable(), lateReplyCount, canUpdate ? updates.countMembers(lastId + 1) : 0);
   }
 
   private void finishIteration(long durationNanos) {
@@ -437,7 +468,7 @@ final class Epoch {
     MemberCounts memberCounts = countMembers(finished.getKind(), finished.getLateReplyCount());
     health.recordIteration(finished, durationNanos);
     uncommittedNanos += lastIterationNanos;
-    lastIterationNanos = durationNanos;
+    lastIterationNanos = estimateRepetitionNanos(finished.getKind(), durationNanos, memberCounts);
     LOG.debug(
         "{} ms after the start, {} {}/{} took {} us and released {} cohorts: {}",
         run.environment.wallClockMillis().getAsLong() - run.spec.getStartAtMillis(),
@@ -448,6 +479,17 @@ final class Epoch {
         finished.countReleasedCohorts(),
         memberCounts);
     askRoot(Optional.empty(), memberCounts, finished.findRootTask());
+  }
+
+  /** A new root repeats no idle roll call, but awaits the slow homes of an update again. */
+  private static long estimateRepetitionNanos(
+      IterationKind kind, long durationNanos, MemberCounts counts) {
+    if (kind.isRollCall()) {
+      return 0;
+    }
+    return kind == IterationKind.UPDATE && counts.hasSlowHomes()
+        ? Timeouts.MAX_LATENCY_NANOS
+        : durationNanos;
   }
 
   private void handleRefusal(RefusedException refusal) {

@@ -73,6 +73,10 @@ record IterationContext(
           ? StepWait.Completeness.MOST
           : StepWait.Completeness.ANY;
     }
+    if (rules.awaitsOnlySlowHomes() && !run.attendance.hasSlowHomes()) {
+      // The members of a lost cohort can answer the next poll.
+      return StepWait.Completeness.MOST;
+    }
     return run.spec.request().search().isClassic()
         ? StepWait.Completeness.ALL
         : StepWait.Completeness.ALL_AVAILABLE;

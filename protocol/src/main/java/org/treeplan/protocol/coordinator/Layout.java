@@ -31,7 +31,11 @@ final class Layout {
   static final class Seat {
     private int agent = VACANT;
     private int keyId;
+    private boolean isNew;
     private boolean isDisputed;
+
+    /** Whether the holder has had no prompt answer since it was chosen, as in an outage. */
+    private boolean isProvisional;
 
     /** By member index, the key that the holder is known to have. */
     private int[] deliveredKeyIds = {};
@@ -39,6 +43,13 @@ final class Layout {
     /** Gives the seat to any other candidate before the next poll. */
     void markDisputed() {
       isDisputed = true;
+    }
+
+    /** Returns true once for each holder and key of this seat. */
+    boolean claimKeyDelivery() {
+      boolean wasNew = isNew;
+      isNew = false;
+      return wasNew;
     }
 
     int[] getDeliveredKeyIds() {
@@ -182,10 +193,11 @@ final class Layout {
   List<Party> prepareHolders(int cohort, boolean needsThem) {
     List<Party> holderSet = new ArrayList<>();
     for (Seat seat : seats.get(cohort)) {
+      seat.isProvisional = seat.isProvisional && !run.attendance.isPrompt(seat.agent);
       if (seat.agent == VACANT
           || seat.isDisputed
           || needsReplacement(cohort, seat.agent)
-          || (needsThem && isHostSilent(seat.agent))) {
+          || (needsThem && (seat.isProvisional || isHostSilent(seat.agent)))) {
         fillSeat(cohort, seat);
       }
       if (seat.agent == VACANT) {
@@ -194,6 +206,7 @@ final class Layout {
       int keyId = run.attendance.getKeyId(seat.agent);
       if (keyId != seat.keyId) {
         seat.keyId = keyId;
+        seat.isNew = true;
         seat.deliveredKeyIds = new int[members[cohort].length];
         Arrays.stream(members[cohort]).forEach(verifiedAgents::clear);
       }
@@ -269,6 +282,7 @@ final class Layout {
     if (agent != VACANT) {
       replacementCounts[cohort] += seat.agent == VACANT ? 0 : 1;
       assignSeat(seat, agent);
+      seat.isProvisional = !run.attendance.isPrompt(agent);
     }
   }
 

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -88,6 +89,9 @@ final class PollStep {
     context.calls().setPolling(true);
     times = run.timeline.startStep("poll", gateways.length);
     context.scheduler().schedule(TICK_NANOS, this::checkGateways);
+    if (!context.poll().kind().isRollCall()) {
+      holdersByCohort.forEach((cohort, holders) -> KeyDelivery.sendKeys(context, cohort, holders));
+    }
   }
 
   void receiveReply(int gateway, Message.RelayReply reply) {
@@ -193,7 +197,14 @@ final class PollStep {
         polls,
         hosts,
         announcementIds,
-        context.rules().withWaitNanos(context.getWaitNanos()));
+        context.rules().withWait(context.getWaitNanos(), computeTimeoutNanos()));
+  }
+
+  /** The last move gives the run's bound, so its later steps must fit before the close. */
+  private long computeTimeoutNanos() {
+    return context.poll().kind() == IterationKind.MOVE
+        ? TimeUnit.MILLISECONDS.toNanos(Math.max(1, run.getMillisUntilClose())) / 2
+        : 0;
   }
 
   private CohortPoll createCohortPoll(int cohort, int[] agents, long[] feedback) {

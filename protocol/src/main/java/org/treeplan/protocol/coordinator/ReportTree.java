@@ -26,6 +26,9 @@ import org.treeplan.protocol.topology.CohortTree;
 
 /** Carries one iteration's pools and sealed reports up the tree of collectors. */
 final class ReportTree {
+  /** Half of what fits, because a counted plan may be from before a limit was lowered. */
+  private static final long MAX_NARROW_LIMIT_WATTS = Integer.MAX_VALUE / 4;
+
   /** The input that has reached one collector. */
   private record Node(
       List<RoleTask.MaskedPool> pools,
@@ -85,7 +88,20 @@ final class ReportTree {
     }
     int memberCount =
         pool.cohorts().stream().mapToInt(checked -> checked.sum().agents().length).sum();
-    node.pools().add(new RoleTask.MaskedPool(pool.getNumber(), words, memberCount, pool.masks()));
+    node.pools()
+        .add(
+            RoleTask.MaskedPool.create(
+                pool.getNumber(), words, countNarrowWords(pool), memberCount, pool.masks()));
+  }
+
+  /** A move changes a slot by at most twice the member's power limit. */
+  private int countNarrowWords(Pool pool) {
+    Attendance attendance = context.run().attendance;
+    return context.poll().kind() == IterationKind.MOVE
+            && pool.streamAgents().mapToLong(attendance::getPowerLimitWatts).sum()
+                <= MAX_NARROW_LIMIT_WATTS
+        ? context.rules().slotCount()
+        : 0;
   }
 
   /** Asks the collectors at {@code height} for the approved change of their subtrees. */

@@ -114,7 +114,7 @@ final class RoleCalls {
         Arrays.stream(response.faultyAgents()).boxed().collect(Collectors.toSet());
     if (accused.contains(pending.agent())) {
       run.attendance.excludeFaulty(
-          pending.agent(), "its private key does not match its public key");
+          pending.agent(), "it reports a damaged private key, or a round of unrecorded tokens");
     } else if (!accused.isEmpty()) {
       run.attendance.recordAccusations(
           pending.agent(),

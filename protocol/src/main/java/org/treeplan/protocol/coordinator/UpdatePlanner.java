@@ -15,6 +15,7 @@ import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.message.Order;
 import org.treeplan.protocol.privacy.Reserve;
 import org.treeplan.protocol.privacy.UpdateSelection;
+import org.treeplan.protocol.privacy.ZoneUpdate;
 import org.treeplan.protocol.timing.Timeouts;
 
 /**
@@ -31,8 +32,11 @@ final class UpdatePlanner {
   /** A larger share of the members is worth a retry, although it could have its own update. */
   private static final double MAX_OMITTED_SHARE = 0.1;
 
+  /** Twice the share that revises between two rolling amendments of a busy evening. */
+  private static final double SIGNIFICANT_SHARE = 0.05;
+
   private final CoordinatedRun run;
-  private List<UpdateSelection> selections = List.of();
+  private List<ZoneUpdate> selections = List.of();
   private BitSet polledAgents = new BitSet();
 
   /** The {@link Reserve} of every zone, in an attempt at round 0. */
@@ -70,6 +74,18 @@ final class UpdatePlanner {
         .sum();
   }
 
+  /** Like {@link #countMembers}, but only in the zones of which that is a significant share. */
+  int countSignificantMembers(long iteration) {
+    List<ZoneUpdate> zones = selectMembers(iteration, run.waitingMembers.selectCandidates());
+    return IntStream.range(0, zones.size())
+        .map(
+            zone -> {
+              int count = zones.get(zone).getMembers().length;
+              return count > SIGNIFICANT_SHARE * run.zones.getSize(zone) ? count : 0;
+            })
+        .sum();
+  }
+
   /** Returns who is polled. Round 0 also polls the members that have no current statement. */
   IntPredicate planUpdate(long iteration, boolean hasRounds) {
     BitSet candidates = run.waitingMembers.selectCandidates();
@@ -102,7 +118,9 @@ final class UpdatePlanner {
     boolean hasStaleHorizon =
         !context.poll().hasRounds()
             && !run.lookaheadPolicy.selectZones().equals(run.lookaheadPolicy.getZones());
-    if ((hasStaleHorizon || strandsMembers(permitted)) && claimRetry(context.startNanos())) {
+    boolean awaitsRepetition = selections.stream().anyMatch(ZoneUpdate::awaitsRepetition);
+    if ((hasStaleHorizon || awaitsRepetition || strandsMembers(permitted))
+        && claimRetry(context.startNanos())) {
       return List.of();
     }
     attemptCount = permitted.isEmpty() ? attemptCount : 0;
@@ -145,11 +163,19 @@ final class UpdatePlanner {
   }
 
   /** The splits need not be secret, only independent of every earlier total. */
-  private List<UpdateSelection> selectMembers(long iteration, BitSet candidates) {
+  private List<ZoneUpdate> selectMembers(long iteration, BitSet candidates) {
     RandomGenerator random = createRandom(iteration);
     List<int[]> agentsByZone = groupByZone(candidates);
+    List<int[]> withheldByZone = groupByZone(run.seenTotals.selectRepeatableAgents());
     return IntStream.range(0, agentsByZone.size())
-        .mapToObj(zone -> selectZone(zone, agentsByZone.get(zone), random))
+        .mapToObj(
+            zone ->
+                ZoneUpdate.selectMembers(
+                    run.spec.getMinMovers(zone),
+                    agentsByZone.get(zone),
+                    withheldByZone.get(zone),
+                    run.waitingMembers::getChange,
+                    agents -> selectZone(zone, agents, random)))
         .toList();
   }
 

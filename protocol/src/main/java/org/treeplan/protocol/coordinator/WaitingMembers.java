@@ -81,6 +81,11 @@ final class WaitingMembers {
     return run.attendance.selectReachable(candidates);
   }
 
+  /** Returns how many candidates wait with a plan that a withheld or lost total has counted. */
+  int countRepeated() {
+    return (int) selectCandidates().stream().filter(agent -> changes[agent].isRepeated()).count();
+  }
+
   /** Returns how many members wait because their update has not fitted. */
   int countReverted() {
     return (int)

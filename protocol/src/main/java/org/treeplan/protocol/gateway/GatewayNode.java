@@ -238,6 +238,7 @@ public final class GatewayNode implements Gateway {
             + TimeUnit.NANOSECONDS.toMillis(scheduler.getNanoTime() - runListNanos),
         list.revocationHash(),
         list.gatewayListHash(),
-        list.hostCount());
+        list.hostCount(),
+        list.restoredAtMillis());
   }
 }

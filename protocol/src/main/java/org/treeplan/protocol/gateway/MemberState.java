@@ -76,7 +76,13 @@ final class MemberState {
   /** The time for which the latest poll has waited at the gateway is no latency of the member. */
   void recordDeparture(long nowNanos) {
     firstPolledNanos = firstPolledNanos == polledNanos ? nowNanos : firstPolledNanos;
+    silentSinceNanos = silentSinceNanos == polledNanos ? nowNanos : silentSinceNanos;
     polledNanos = nowNanos;
+  }
+
+  /** Returns the time since the latest poll, or an earlier unanswered one, left the gateway. */
+  long getWaitedNanos(long nowNanos) {
+    return Math.max(nowNanos - firstPolledNanos, isSilent ? nowNanos - silentSinceNanos : 0);
   }
 
   void holdAnswer(Message.MemberAnswer answer, long nowNanos) {

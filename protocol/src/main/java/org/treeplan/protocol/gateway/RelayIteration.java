@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.protocol.authority.DropReason;
 import org.treeplan.protocol.crypto.Keys;
@@ -27,6 +28,9 @@ final class RelayIteration {
 
   /** The answers of so few missing members are those of slow homes, and show no overload. */
   private static final double MAX_STRAGGLER_SHARE = 0.05;
+
+  /** Among many slow members, some are always stalled as well. */
+  private static final double MAX_SKIPPED_SLOW_SHARE = 0.001;
 
   /** One polled member. */
   static final class Row {
@@ -274,14 +278,14 @@ final class RelayIteration {
     long nowNanos = relay.scheduler.getNanoTime();
     List<Row> awaited =
         rules.waitNanos() == 0
+                || (rules.timeoutNanos() > 0 && nowNanos - startNanos >= rules.timeoutNanos())
             ? List.of()
             : rows.stream()
                 .filter(row -> row.isAwaited && relay.isConnected.test(row.member.host))
                 .toList();
     // While answers keep arriving, the missing members are queued at an overloaded host.
     boolean isBusy = window.getSilenceNanos() < 2 * WAIT_TICK_NANOS;
-    if (awaited.stream()
-        .anyMatch(row -> isBusy || getWaitedNanos(row.member, nowNanos) < rules.waitNanos())) {
+    if (!awaited.isEmpty() && (isBusy || isWorthWaiting(awaited, nowNanos))) {
       if (!isBusy || awaited.size() <= MAX_STRAGGLER_SHARE * rows.size()) {
         long dueNanos = computeRepollTimeNanos(awaited, nowNanos);
         sendPolls(
@@ -296,6 +300,22 @@ final class RelayIteration {
     }
   }
 
+  /** A member that is usually prompt is offline or stalled, and can answer a later poll. */
+  private boolean isWorthWaiting(List<Row> awaited, long nowNanos) {
+    Stream<MemberState> expected =
+        awaited.stream()
+            .map(row -> row.member)
+            .filter(member -> member.getWaitedNanos(nowNanos) < rules.waitNanos());
+    if (!rules.awaitsOnlySlowHomes()) {
+      return expected.findAny().isPresent();
+    }
+    return expected
+            .filter(
+                member -> member.latencyNanos < 0 || relay.latencies.isSlow(member.latencyNanos))
+            .count()
+        > MAX_SKIPPED_SLOW_SHARE * rows.size();
+  }
+
   /**
    * Returns the time at which to judge whether a poll is lost. Thousands of silent hosts are
    * overloaded or behind a full queue, and have lost nothing.
@@ -308,11 +328,6 @@ final class RelayIteration {
                 .mapToInt(row -> row.member.host)
                 .distinct()
                 .count();
-  }
-
-  private long getWaitedNanos(MemberState member, long nowNanos) {
-    return Math.max(
-        nowNanos - startNanos, member.isSilent ? nowNanos - member.silentSinceNanos : 0);
   }
 
   /** Sends each host one message. {@code polled} is in cohort order. */

@@ -17,6 +17,7 @@ import org.treeplan.protocol.message.Call;
 import org.treeplan.protocol.message.Party;
 import org.treeplan.protocol.message.RoleResult;
 import org.treeplan.protocol.message.RoleTask;
+import org.treeplan.protocol.message.RoundProposal;
 import org.treeplan.protocol.message.Scope;
 import org.treeplan.protocol.root.Root;
 import org.treeplan.protocol.run.RunSpec;
@@ -74,8 +75,7 @@ final class AgentRoles {
     } else if (!isAuthorized(request)) {
       respond.accept(createResponse.apply(new RoleResult.Declined()));
     } else if (request.task() instanceof RoleTask.Reveal task) {
-      respond.accept(
-          createResponse.apply(root == null ? new RoleResult.Declined() : root.revealRound(task)));
+      respond.accept(createResponse.apply(revealRound(task, faultyAgents::add)));
     } else if (request.task() instanceof RoleTask.SealRound task) {
       respond.accept(createResponse.apply(sealRound(task)));
     } else if (request.task() instanceof RoleTask.VerifyDeposit task) {
@@ -97,9 +97,21 @@ final class AgentRoles {
     }
   }
 
+  private RoleResult revealRound(RoleTask.Reveal task, IntConsumer onFaulty) {
+    RoundProposal round = root == null ? null : root.findRound(task.number()).orElse(null);
+    if (round == null) {
+      return new RoleResult.Declined();
+    } else if (!round.matchesChecksums(task.checksums())) {
+      onFaulty.accept(context.getIndex());
+      return new RoleResult.Declined();
+    }
+    return new RoleResult.RevealedRound(round);
+  }
+
   /** Checking the key costs as much as summing a cohort's masks, and most tasks do not need it. */
   private static boolean usesPrivateKey(RoleTask task) {
     return task instanceof RoleTask.Invite
+        || task instanceof RoleTask.AgreeKeys
         || (task instanceof RoleTask.CheckList list && !list.newKeys().isEmpty())
         || task.streamSealed().findAny().isPresent();
   }
@@ -117,6 +129,8 @@ final class AgentRoles {
     }
     if (task instanceof RoleTask.CheckList list) {
       return enterScope(list.scope(), Role.HOLDER);
+    } else if (task instanceof RoleTask.AgreeKeys keys) {
+      return enterScope(keys.scope(), Role.HOLDER);
     } else if (task instanceof RoleTask.ReleaseMasks release) {
       return enterScope(release.scope(), Role.HOLDER);
     } else if (task instanceof RoleTask.Collect collect) {
@@ -158,6 +172,8 @@ final class AgentRoles {
   private void runTreeTask(RoleTask task, IntConsumer onFaulty, Consumer<RoleResult> onResult) {
     if (task instanceof RoleTask.CheckList list) {
       getHolder(list.scope()).checkList(list, onResult);
+    } else if (task instanceof RoleTask.AgreeKeys keys) {
+      onResult.accept(getHolder(keys.scope()).agreeKeys(keys));
     } else if (task instanceof RoleTask.ReleaseMasks release) {
       onResult.accept(getHolder(release.scope()).releaseMasks(release, onFaulty));
     } else {

@@ -13,7 +13,6 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -42,6 +41,7 @@ import org.treeplan.protocol.runtime.AgentFaults;
 import org.treeplan.protocol.runtime.BackgroundExecutor;
 import org.treeplan.protocol.runtime.HostRefusal;
 import org.treeplan.protocol.runtime.LruCache;
+import org.treeplan.protocol.runtime.PriorityExecutor;
 import org.treeplan.protocol.runtime.RefusedException;
 import org.treeplan.protocol.runtime.Scheduler;
 import org.treeplan.protocol.timing.Timeouts;
@@ -78,7 +78,7 @@ public final class HostNode implements HostQueries {
   private final Uplink uplink;
   private final SecretCheck secretCheck;
   private final FloorReporter floors;
-  private final Executor background;
+  private final PriorityExecutor background;
   private final SelectionService selections;
   private final RoundSynchronizer synchronizer;
   private final RunVerifier verifier;
@@ -357,7 +357,7 @@ public final class HostNode implements HostQueries {
             });
       }
     }
-    synchronizer.receiveRunList(list.runs());
+    synchronizer.receiveRunList(list.runs(), list.restoredAtMillis());
     // A replica that knows a run and does not list it as unfinished has seen it close.
     for (HostedRun run : List.copyOf(runs.values())) {
       RunSpec spec = run.getSpec();

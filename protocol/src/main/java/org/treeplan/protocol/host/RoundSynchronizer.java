@@ -62,6 +62,14 @@ final class RoundSynchronizer {
     OptionalLong closedNanos = OptionalLong.empty();
 
     boolean isComplete;
+
+    /** Whether a restore has made all homes' backups due again, and they have yet to be stored. */
+    boolean isReopened;
+
+    void reopen() {
+      isReopened = resultDate != null;
+      closedNanos = OptionalLong.empty();
+    }
   }
 
   private final Scheduler scheduler;
@@ -76,6 +84,7 @@ final class RoundSynchronizer {
   private boolean isFetching;
   private boolean isScheduled;
   private boolean hasRunList;
+  private long knownRestoreMillis;
   private volatile boolean hasReadBackups;
 
   RoundSynchronizer(
@@ -96,7 +105,12 @@ final class RoundSynchronizer {
     getState(polled.getSpec().key()).polled = polled;
   }
 
-  void receiveRunList(List<Message.RunSummary> runs) {
+  /** A restore has the backups of an earlier time, so each result is synchronized again. */
+  void receiveRunList(List<Message.RunSummary> runs, long restoredAtMillis) {
+    if (hasRunList && restoredAtMillis != knownRestoreMillis) {
+      states.values().forEach(RunState::reopen);
+    }
+    knownRestoreMillis = restoredAtMillis;
     listedRuns = runs;
     hasRunList = true;
     states.keySet().retainAll(listKeys());
@@ -237,7 +251,7 @@ final class RoundSynchronizer {
 
   private static boolean isDue(Message.RunSummary run, RunState state) {
     return state.isComplete
-        ? !state.revisedAgents.isEmpty()
+        ? state.isReopened || !state.revisedAgents.isEmpty()
         : run.isClosed() || run.settledRound().orElse(-1) > state.fetchedRound;
   }
 
@@ -281,6 +295,7 @@ final class RoundSynchronizer {
         && refused.getReason() == RefusedException.Reason.UNAVAILABLE)) {
       LOG.warn("Cannot synchronize the selections of run {}", run.id(), failure);
       state.isComplete = true;
+      state.isReopened = false;
       state.revisedAgents.clear();
     }
   }
@@ -309,7 +324,9 @@ final class RoundSynchronizer {
   /** All homes learn of a run's close at once. A host of several agents paces its own backups. */
   private CompletableFuture<?> awaitBackupTurn(Reply.Tokens reply, RunState state, int agentCount) {
     int[] agents = reply.agents();
-    boolean isFirst = agents.length == 1 && !state.isComplete && reply.backedUpRows().isEmpty();
+    boolean isFirst =
+        agents.length == 1
+            && (state.isReopened || (!state.isComplete && reply.backedUpRows().isEmpty()));
     int turn = isFirst ? agents[0] % Math.max(1, agentCount) / HOMES_PER_BACKUP_TURN : 0;
     var isDue = new CompletableFuture<Boolean>();
     long nowNanos = scheduler.getNanoTime();
@@ -330,7 +347,9 @@ final class RoundSynchronizer {
     boolean isNewestResult = findResultState(date).filter(state::equals).isPresent();
     Set<Integer> agents = new HashSet<>(state.revisedAgents);
     state.revisedAgents.clear();
-    for (int row = 0; !state.isComplete && row < reply.agents().length; row++) {
+    boolean isEveryAgentDue = !state.isComplete || state.isReopened;
+    state.isReopened = false;
+    for (int row = 0; isEveryAgentDue && row < reply.agents().length; row++) {
       int agent = reply.agents()[row];
       if (!reply.backedUpRows().get(row) || (isNewestResult && store.hasHomeState(agent, date))) {
         agents.add(agent);

@@ -37,6 +37,13 @@ final class Uplink {
   /** The longest backoff has one tick per standalone gateway, up to this many. */
   private static final int MAX_BACKOFF_TICK_COUNT = 64;
 
+  /**
+   * How long a host waits in a gateway's queue, which costs the gateway nothing. Hosts that leave
+   * sooner fill the fastest gateways, which then refuse the last ones
+   * (journal/2101-reconnect-tail.md).
+   */
+  private static final long QUEUE_NANOS_PER_GATEWAY = 750_000_000;
+
   /** A handshake costs a gateway about as much as this many requests. */
   private static final int REQUESTS_PER_HANDSHAKE = 50;
 
@@ -238,8 +245,8 @@ final class Uplink {
     if (isAttached) {
       return timeoutNanos + (isSearching ? 1 : IDLE_QUEUEING_FACTOR) * queueingNanos;
     }
-    // Waiting in a gateway's queue costs it nothing, unlike another attempt.
-    return timeoutNanos + Math.max(queueingNanos, getMaxBackoffTickCount() * TICK_NANOS / 2);
+    return timeoutNanos
+        + Math.max(queueingNanos, getMaxBackoffTickCount() * QUEUE_NANOS_PER_GATEWAY);
   }
 
   private void checkGateway() {

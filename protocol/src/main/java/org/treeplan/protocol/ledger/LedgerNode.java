@@ -173,7 +173,8 @@ public final class LedgerNode {
         nowMillis,
         state.getRevocationHash(),
         state.readRegistry(Reply.Gateways::read).computeHash(),
-        hostCount);
+        hostCount,
+        runs.getRestoredAtMillis());
   }
 
   private Message.RunSummary summarizeRun(RunRecord run, long nowMillis) {

@@ -642,6 +642,7 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
       RosterIndex roster = run.getSpec().createRosterIndex();
       SeenHistory history =
           runs.getHistory(run).addTotal(command.updates(), roster::getAgentNumber);
+      history = run.isWithheld() ? history.markWithheld(run.getSpec()) : history;
       runs.putHistory(run.getHistoryKey(), command.hasLostRun() ? history.toIncomplete() : history);
     }
   }

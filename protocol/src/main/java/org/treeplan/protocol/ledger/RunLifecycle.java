@@ -190,8 +190,8 @@ final class RunLifecycle {
 
   /**
    * Returns the key of the seen history that a new run continues, or begins one. Enrolled homes
-   * have one history per date. Stand-ins begin another with a fresh run, or beside an unfinished
-   * one.
+   * have one history per date. Stand-ins begin another with a fresh run, beside an unfinished one,
+   * or if all earlier ones are cancelled.
    */
   private long selectHistory(RunSpec spec, Optional<RunRecord> predecessor) {
     String date = spec.request().date();
@@ -200,7 +200,11 @@ final class RunLifecycle {
         !isEnrolled
             && (spec.request().amendment().isEmpty()
                 || runs.findResult(date).filter(RunRecord::isConverted).isPresent()
-                || runs.findNewest(date, RunPhase::isActive).isPresent());
+                || runs.findNewest(date, RunPhase::isActive).isPresent()
+                || runs.streamByDate(date)
+                    .map(RunRecord::isCancelled)
+                    .reduce(Boolean::logicalAnd)
+                    .orElse(false));
     Optional<RunRecord> earlier =
         runs.findNewest(
                 run ->

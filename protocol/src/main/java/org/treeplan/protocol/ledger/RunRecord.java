@@ -371,7 +371,7 @@ final class RunRecord {
 
   /** Returns whether {@code command} announces a new total, and is no repetition. */
   boolean recordTokens(Command.RecordTokens command) {
-    INVALID.require(!getRequest().terms().isDryRun(), "dry run %s may reveal no total", spec.id());
+    INVALID.require(!getRequest().isDryAmendment(), "dry run %s may record no total", spec.id());
     long newestId = recorded.map(Command.RecordTokens::id).orElse(rounds.getLatestId());
     if (command.id() == newestId || !isNewRound(command.id(), command.baseId())) {
       return false;

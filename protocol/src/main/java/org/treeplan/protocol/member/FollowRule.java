@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.SplittableRandom;
+import java.util.function.DoubleUnaryOperator;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.IntToDoubleFunction;
@@ -61,7 +62,7 @@ public final class FollowRule {
 
   /**
    * Returns an eligible candidate that has the local cost of {@code counted}, and its power in all
-   * unfrozen slots. The home waits if there is none.
+   * unfrozen slots; of several, the nearest in the frozen slots. The home waits if there is none.
    */
   public OptionalInt findCountedIndex(CountedPlan counted) {
     return Arrays.stream(candidates.eligibleIndexes())
@@ -69,7 +70,8 @@ public final class FollowRule {
         .filter(createMatcher(counted))
         .boxed()
         .min(
-            Comparator.<Integer, Boolean>comparing(index -> !keepsUncountedEnergy(index))
+            Comparator.<Integer>comparingDouble(index -> computeFrozenDistance(counted, index))
+                .thenComparing(index -> !keepsUncountedEnergy(index))
                 .thenComparing(index -> (index != plans.getDefaultIndex()) != counted.isMoved()))
         .map(OptionalInt::of)
         .orElseGet(OptionalInt::empty);
@@ -147,6 +149,34 @@ public final class FollowRule {
         Arrays.equals(splice.computeWatts(slots, plans.getWatts(index)), counted.watts());
   }
 
+  /** Candidates may differ in frozen slots that have not elapsed, where no total would show it. */
+  private double computeFrozenDistance(CountedPlan counted, int index) {
+    return computeFrozenNorm(counted, index, difference -> difference);
+  }
+
+  /** Like {@link #computeFrozenDistance}, in the slots with more power than {@code counted}. */
+  private double computeFrozenExcess(CountedPlan counted, int index) {
+    return computeFrozenNorm(counted, index, difference -> Math.max(0, difference));
+  }
+
+  private double computeFrozenNorm(
+      CountedPlan counted, int index, DoubleUnaryOperator mapDifference) {
+    int[] watts = plans.getWatts(index);
+    double sum = 0;
+    for (int slot = counted.joinFreeze().firstSlot();
+        slot < slots.getFreeze().firstSlot();
+        slot++) {
+      double difference = mapDifference.applyAsDouble((double) watts[slot] - counted.watts()[slot]);
+      sum += difference * difference;
+    }
+    return Math.sqrt(sum);
+  }
+
+  private boolean sharesFrozenSlots(int index, int otherIndex) {
+    int count = slots.getFreeze().firstSlot();
+    return Arrays.equals(plans.getWatts(index), 0, count, plans.getWatts(otherIndex), 0, count);
+  }
+
   /** No cost has the energy after the counted slots, so a run would move load there. */
   private boolean keepsUncountedEnergy(int index) {
     int[] startWatts = plans.getWatts(startIndex);
@@ -170,7 +200,18 @@ public final class FollowRule {
     PlanSet spliced = plans.withWatts(index -> splice.computeWatts(slots, plans.getWatts(index)));
     IntToDoubleFunction distance =
         index -> computeDistance(spliced.getWatts(index), counted.watts());
-    int nearestIndex = findMinimum(streamAcceptedIndexes(), distance);
+    // No total counts a change in a frozen slot, so a gain in other slots must not add load there.
+    double maxFrozenExcess =
+        computeFrozenExcess(
+            counted,
+            findMinimum(streamAcceptedIndexes(), index -> computeFrozenDistance(counted, index)));
+    int nearestIndex =
+        findMinimum(
+            streamAcceptedIndexes()
+                .filter(index -> computeFrozenExcess(counted, index) <= maxFrozenExcess),
+            index ->
+                StrictMath.hypot(
+                    distance.applyAsDouble(index), computeFrozenDistance(counted, index)));
     if (total.isEmpty() || hasCountedWatts(counted, nearestIndex)) {
       return nearestIndex;
     }
@@ -179,6 +220,7 @@ public final class FollowRule {
     double weight = DISTANCE_WEIGHT * (0.5 + new SplittableRandom(seed).nextDouble());
     return findMinimum(
         streamAcceptedIndexes()
+            .filter(index -> sharesFrozenSlots(index, nearestIndex))
             .filter(
                 index ->
                     keepsLimits(

@@ -186,10 +186,27 @@ public final class Member {
         counted == null
             ? JOIN_PARTS | parts.findChangedParts(new int[next.getWatts().length], next.getWatts())
             : parts.findChangedParts(counted.getWatts(), next.getWatts());
+    int novelParts = changedParts & findNovelParts(poll, parts, next, plans::streamOfferedWatts);
     return new Change(
         changedParts,
-        changedParts & findNovelParts(poll, parts, next, plans::streamOfferedWatts),
-        plans.isExposed());
+        novelParts,
+        plans.isExposed(),
+        novelParts == 0 && isRepeated(poll, parts, next.getPlan()));
+  }
+
+  /** Slots that have been frozen since are not compared: a total keeps their committed values. */
+  private boolean isRepeated(MemberPoll poll, PlanParts parts, CountedPlan next) {
+    return seen.isComplete(poll.poll())
+        && !history.hasLostRun()
+        && seen.findNewestDigest()
+            .flatMap(plans::findPlan)
+            .filter(
+                newest ->
+                    newest.watts().length == next.watts().length
+                        && newest.localCost() == next.localCost()
+                        && newest.isMoved() == next.isMoved()
+                        && parts.findChangedParts(newest.watts(), next.watts()) == 0)
+            .isPresent();
   }
 
   private MaskedReply createMove(MemberPoll poll, Token base) {

@@ -8,14 +8,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import org.treeplan.core.optimize.ClassicChooser;
 import org.treeplan.core.optimize.MemberSignal;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.agent.AgentContext;
 import org.treeplan.protocol.message.MemberStatus;
-import org.treeplan.protocol.privacy.RosterPolicy;
 import org.treeplan.protocol.token.Token;
 
 /**
@@ -23,15 +20,7 @@ import org.treeplan.protocol.token.Token;
  * again only when the candidates change, or a token names a plan that is no target of its moves.
  * Not thread-safe.
  */
-final class MemberPlans implements MemberLoads {
-  private static final Logger LOG = LoggerFactory.getLogger(MemberPlans.class);
-  private static final CompletableFuture<?> STORED = CompletableFuture.completedFuture(true);
-
-  private final AgentContext context;
-  private final AgentIdentity identity;
-  private final PlanSource source;
-  private final RunHistory history;
-  private final TokenKey key;
+final class MemberPlans extends MemberLoads {
 
   /** Null while the candidates must be read. */
   private @Nullable RunSlots slots;
@@ -40,25 +29,15 @@ final class MemberPlans implements MemberLoads {
   private boolean hasRounds;
   private @Nullable Candidates candidates;
   private @Nullable FollowRule rule;
-  private int revisionCount = -1;
-  private boolean isRefusing;
-  private boolean isExposed;
   private boolean isPinned;
 
-  /** The state for the working token. {@code counted} is null at the standard profile. */
-  private @Nullable Token workingToken;
-
-  private MemberStatus status = MemberStatus.UNKNOWN;
-  private @Nullable NamedPlan counted;
   private @Nullable MoveTargets targets;
   private int workingRank;
   private @Nullable NamedPlan updateTarget;
-  private CompletableFuture<?> storage = STORED;
 
   private CompletableFuture<?> lastStorage = STORED;
 
   private @Nullable Token committedToken;
-  private boolean waitsInCommittedRound;
 
   MemberPlans(
       AgentContext context,
@@ -66,21 +45,17 @@ final class MemberPlans implements MemberLoads {
       PlanSource source,
       RunHistory history,
       TokenKey key) {
-    this.context = context;
-    this.identity = identity;
-    this.source = source;
-    this.history = history;
-    this.key = key;
+    super(context, identity, source, history, key);
   }
 
   @Override
-  public void invalidateCandidates() {
+  void invalidateCandidates() {
     slots = null;
   }
 
   /** The new token of an active member nearly always names a target of its moves. */
   @Override
-  public boolean isPreparedFor(MemberPoll poll, int row) {
+  boolean isPreparedFor(MemberPoll poll, int row) {
     return isLoadedFor(poll)
         && (status == MemberStatus.ACTIVE
             || hasSameContent(poll.getWorkingToken(row), workingToken));
@@ -93,7 +68,7 @@ final class MemberPlans implements MemberLoads {
   }
 
   @Override
-  public CompletableFuture<?> loadPlans(MemberPoll poll, int row) {
+  CompletableFuture<?> loadPlans(MemberPoll poll, int row) {
     if (!isLoadedFor(poll)) {
       loadCandidates(poll);
     }
@@ -117,27 +92,7 @@ final class MemberPlans implements MemberLoads {
   }
 
   @Override
-  public MemberStatus getStatus() {
-    return status;
-  }
-
-  @Override
-  public boolean waitsInCommittedRound() {
-    return waitsInCommittedRound;
-  }
-
-  @Override
-  public int getRevisionCount() {
-    return revisionCount;
-  }
-
-  @Override
-  public boolean isExposed() {
-    return isExposed;
-  }
-
-  @Override
-  public boolean hasLongPlans() {
+  boolean hasLongPlans() {
     if (rule == null || !(status.canMove() || status.canUpdate())) {
       return false;
     }
@@ -148,23 +103,18 @@ final class MemberPlans implements MemberLoads {
   }
 
   @Override
-  public @Nullable NamedPlan getCounted() {
-    return counted;
-  }
-
-  @Override
-  public NamedPlan getUpdateTarget() {
+  NamedPlan getUpdateTarget() {
     return Objects.requireNonNull(updateTarget);
   }
 
   @Override
-  public Stream<int[]> streamOfferedWatts() {
+  Stream<int[]> streamOfferedWatts() {
     FollowRule known = Objects.requireNonNull(rule);
     return known.streamOfferedIndexes().mapToObj(known.getCandidates().plans()::getWatts);
   }
 
   @Override
-  public NamedPlan chooseMoveTarget(MemberSignal signal, long seed, long[] statistics) {
+  NamedPlan chooseMoveTarget(MemberSignal signal, long seed, long[] statistics) {
     MoveTargets known = Objects.requireNonNull(targets);
     if (status == MemberStatus.OPTED_OUT) {
       return known.getPlan(0);
@@ -174,7 +124,7 @@ final class MemberPlans implements MemberLoads {
   }
 
   @Override
-  public void chooseClassicUpdate(long[] total) {
+  void chooseClassicUpdate(long[] total) {
     FollowRule known = Objects.requireNonNull(rule);
     PlanSet plans = known.getCandidates().plans();
     Splice splice = createJoinSplice(known, known.getStartIndex());
@@ -189,7 +139,7 @@ final class MemberPlans implements MemberLoads {
   }
 
   @Override
-  public boolean pinCandidates() {
+  boolean pinCandidates() {
     isPinned =
         isPinned
             || source.pinVersion(
@@ -200,7 +150,7 @@ final class MemberPlans implements MemberLoads {
   }
 
   @Override
-  public Optional<CountedPlan> findPlan(long digest) {
+  Optional<CountedPlan> findPlan(long digest) {
     int rank = targets == null ? -1 : targets.findRank(digest);
     return rank >= 0
         ? Optional.of(Objects.requireNonNull(targets).getPlan(rank).getPlan())
@@ -208,7 +158,6 @@ final class MemberPlans implements MemberLoads {
   }
 
   private void loadCandidates(MemberPoll poll) {
-    RosterPolicy policy = context.getRosterPolicy();
     Candidates latest =
         source
             .findCandidates(identity.getNumber(), poll.request())
@@ -218,25 +167,14 @@ final class MemberPlans implements MemberLoads {
         latest == null
             ? candidates == null
             : candidates != null && latest.hasSameContent(candidates);
-    revisionCount += isSame && revisionCount >= 0 ? 0 : 1;
+    recordLoads(latest == null ? null : latest.plans(), isSame);
     candidates = latest;
     slots = poll.slots();
     isDayOnly = poll.isDayOnly();
     rule = latest == null ? null : new FollowRule(poll.slots(), latest, isDayOnly);
-    isExposed = latest != null && identity.isExposed(latest.plans(), policy.roster());
-    boolean withholdsPlans =
-        latest != null && identity.withholdsPlans(latest.plans(), policy.roster());
-    if (withholdsPlans) {
-      LOG.warn(
-          "The plans for {} exceed an RMS of {} W, so a sum would not hide them. Set accepts_exposure in host.json to take part with them",
-          poll.request().date(),
-          AgentIdentity.MAX_HIDDEN_RMS_WATTS);
-    }
-    isRefusing = withholdsPlans || !identity.accepts(context.getSpec(), policy);
     isPinned = false;
     status = MemberStatus.UNKNOWN;
     targets = null;
-    workingToken = null;
     committedToken = null;
   }
 
@@ -264,7 +202,7 @@ final class MemberPlans implements MemberLoads {
     targets = null;
     updateTarget = null;
     storage = STORED;
-    if (isRefusing) {
+    if (isRefusing()) {
       status = MemberStatus.REFUSING;
     } else if (token.isJoined() && match.isEmpty()) {
       status = MemberStatus.UNRESOLVED;
@@ -369,7 +307,7 @@ final class MemberPlans implements MemberLoads {
 
   private boolean waitsAt(Token token) {
     FollowRule known = rule;
-    if (known == null || isRefusing) {
+    if (known == null || isRefusing()) {
       return false;
     }
     if (!token.isJoined()) {
@@ -395,12 +333,5 @@ final class MemberPlans implements MemberLoads {
 
   private RunSlots getSlots() {
     return Objects.requireNonNull(slots);
-  }
-
-  /** Ignores the tags, which committed tokens lack. */
-  static boolean hasSameContent(Token token, @Nullable Token other) {
-    return other != null
-        && token.nonce() == other.nonce()
-        && token.ciphertext() == other.ciphertext();
   }
 }

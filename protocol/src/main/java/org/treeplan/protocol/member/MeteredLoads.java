@@ -12,7 +12,6 @@ import org.treeplan.core.plan.Freeze;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.agent.AgentContext;
 import org.treeplan.protocol.message.MemberStatus;
-import org.treeplan.protocol.privacy.RosterPolicy;
 import org.treeplan.protocol.token.Token;
 
 /**
@@ -23,14 +22,8 @@ import org.treeplan.protocol.token.Token;
  * moved, and a counted plan has neither. So a total states how many homes and slots it covers, and
  * not which. Not thread-safe.
  */
-final class MeteredLoads implements MemberLoads {
-  private static final CompletableFuture<?> STORED = CompletableFuture.completedFuture(true);
+final class MeteredLoads extends MemberLoads {
 
-  private final AgentContext context;
-  private final AgentIdentity identity;
-  private final PlanSource source;
-  private final RunHistory history;
-  private final TokenKey key;
   private final MeteredDay day;
   private final String date;
 
@@ -42,16 +35,6 @@ final class MeteredLoads implements MemberLoads {
   /** Null without readings. After their withdrawal, it is {@link #planned} itself. */
   private @Nullable NamedPlan metered;
 
-  private int revisionCount = -1;
-  private boolean isExposed;
-  private boolean isRefusing;
-  private CompletableFuture<?> storage = STORED;
-
-  private @Nullable Token workingToken;
-  private @Nullable NamedPlan counted;
-  private MemberStatus status = MemberStatus.UNKNOWN;
-  private boolean waitsInCommittedRound;
-
   MeteredLoads(
       AgentContext context,
       AgentIdentity identity,
@@ -59,11 +42,7 @@ final class MeteredLoads implements MemberLoads {
       RunHistory history,
       TokenKey key,
       MeteredDay day) {
-    this.context = context;
-    this.identity = identity;
-    this.source = source;
-    this.history = history;
-    this.key = key;
+    super(context, identity, source, history, key);
     this.day = day;
     date = context.getRequest().date();
     int slotCount = context.getRequest().getSlotCount();
@@ -77,22 +56,22 @@ final class MeteredLoads implements MemberLoads {
   }
 
   @Override
-  public void invalidateCandidates() {
+  void invalidateCandidates() {
     isLoaded = false;
   }
 
   @Override
-  public boolean isPreparedFor(MemberPoll poll, int row) {
+  boolean isPreparedFor(MemberPoll poll, int row) {
     return isLoaded;
   }
 
   @Override
-  public CompletableFuture<?> loadPlans(MemberPoll poll, int row) {
+  CompletableFuture<?> loadPlans(MemberPoll poll, int row) {
     if (!isLoaded) {
       loadReadings();
     }
     Token token = poll.getWorkingToken(row);
-    if (!MemberPlans.hasSameContent(token, workingToken)) {
+    if (!hasSameContent(token, workingToken)) {
       counted = token.isJoined() ? resolveToken(token) : null;
       status = deriveStatus(token);
       workingToken = token;
@@ -108,69 +87,44 @@ final class MeteredLoads implements MemberLoads {
   }
 
   @Override
-  public MemberStatus getStatus() {
-    return status;
-  }
-
-  @Override
-  public boolean waitsInCommittedRound() {
-    return waitsInCommittedRound;
-  }
-
-  @Override
-  public int getRevisionCount() {
-    return revisionCount;
-  }
-
-  @Override
-  public boolean isExposed() {
-    return isExposed;
-  }
-
-  @Override
-  public boolean hasLongPlans() {
+  boolean hasLongPlans() {
     return false;
   }
 
   @Override
-  public @Nullable NamedPlan getCounted() {
-    return counted;
-  }
-
-  @Override
-  public NamedPlan getUpdateTarget() {
+  NamedPlan getUpdateTarget() {
     return Objects.requireNonNull(metered);
   }
 
   @Override
-  public Stream<int[]> streamOfferedWatts() {
+  Stream<int[]> streamOfferedWatts() {
     return Stream.of(getUpdateTarget().getWatts());
   }
 
   /** A standard profile is public, so no seen token names it. */
   @Override
-  public Stream<int[]> streamUnnamedWatts() {
+  Stream<int[]> streamUnnamedWatts() {
     return Stream.ofNullable(planned).map(NamedPlan::getWatts);
   }
 
   @Override
-  public NamedPlan chooseMoveTarget(MemberSignal signal, long seed, long[] statistics) {
+  NamedPlan chooseMoveTarget(MemberSignal signal, long seed, long[] statistics) {
     return Objects.requireNonNull(counted);
   }
 
   @Override
-  public void chooseClassicUpdate(long[] total) {
+  void chooseClassicUpdate(long[] total) {
     throw new IllegalStateException("a delivery run is never classic");
   }
 
   /** The history has the metered load once the result of {@link #loadPlans} has completed. */
   @Override
-  public boolean pinCandidates() {
+  boolean pinCandidates() {
     return true;
   }
 
   @Override
-  public Optional<CountedPlan> findPlan(long digest) {
+  Optional<CountedPlan> findPlan(long digest) {
     return findMeteredLoad(digest).or(() -> findPlannedLoad(digest));
   }
 
@@ -180,15 +134,9 @@ final class MeteredLoads implements MemberLoads {
         latest == null
             ? metered == null
             : metered != null && metered.getDigest() == latest.getDigest();
-    revisionCount += isSame && revisionCount >= 0 ? 0 : 1;
-    RosterPolicy policy = context.getRosterPolicy();
-    Optional<PlanSet> asPlans =
-        Optional.ofNullable(latest)
-            .map(load -> new PlanSet(new int[][] {load.getWatts()}, new long[1], 0));
-    isExposed = asPlans.filter(plans -> identity.isExposed(plans, policy.roster())).isPresent();
-    isRefusing =
-        !identity.accepts(context.getSpec(), policy)
-            || asPlans.filter(plans -> identity.withholdsPlans(plans, policy.roster())).isPresent();
+    recordLoads(
+        latest == null ? null : new PlanSet(new int[][] {latest.getWatts()}, new long[1], 0),
+        isSame);
     // After a failed write, the history can have a load that the disk lacks.
     if (latest != null
         && (storage.isCompletedExceptionally() || findStoredLoad(latest.getDigest()).isEmpty())) {
@@ -198,7 +146,6 @@ final class MeteredLoads implements MemberLoads {
                   identity.getNumber(), List.of(), List.of(), List.of(latest.getPlan())));
     }
     metered = latest;
-    workingToken = null;
     isLoaded = true;
   }
 
@@ -235,7 +182,7 @@ final class MeteredLoads implements MemberLoads {
   }
 
   private MemberStatus deriveStatus(Token token) {
-    if (isRefusing) {
+    if (isRefusing()) {
       return MemberStatus.REFUSING;
     } else if (metered == null) {
       return MemberStatus.NO_PLANS;

@@ -1,6 +1,7 @@
 package org.treeplan.protocol.member;
 
 import java.util.Arrays;
+import java.util.Optional;
 import java.util.stream.LongStream;
 import org.treeplan.protocol.message.Poll;
 
@@ -11,6 +12,7 @@ final class SeenPlans {
   private long historyId = Poll.INCOMPLETE_HISTORY;
   private int totalCount;
   private long[] digests = NO_DIGESTS;
+  private long newestDigest;
   private int version;
 
   /** Adds the seen tokens of {@code row}, unless totals before them are missing. */
@@ -29,11 +31,9 @@ final class SeenPlans {
       totalCount = seenCount;
     } else if (poll.hasSeenTokensFrom(row, totalCount)) {
       int knownCount = digests.length;
-      digests =
-          LongStream.concat(
-                  streamDigests(), poll.streamSeenTokens(row).mapToLong(key::decryptDigest))
-              .distinct()
-              .toArray();
+      long[] added = poll.streamSeenTokens(row).mapToLong(key::decryptDigest).toArray();
+      digests = LongStream.concat(streamDigests(), Arrays.stream(added)).distinct().toArray();
+      newestDigest = added.length == 0 ? newestDigest : added[added.length - 1];
       totalCount = seenCount;
       version += digests.length - knownCount;
     }
@@ -46,6 +46,11 @@ final class SeenPlans {
   /** Returns whether the digests are those of all totals that the operator has at {@code poll}. */
   boolean isComplete(Poll poll) {
     return historyId != Poll.INCOMPLETE_HISTORY && totalCount >= poll.seenCount();
+  }
+
+  /** Returns the digest of the last token that a seen total has added. */
+  Optional<Long> findNewestDigest() {
+    return Optional.of(newestDigest).filter(unused -> digests.length > 0);
   }
 
   LongStream streamDigests() {

@@ -30,6 +30,14 @@ public record MemberCounts(
     int slowCount) {
   public static final MemberCounts EMPTY = new MemberCounts(0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
 
+  /** Fewer slow homes seldom have a role, and a bound can do without their replies. */
+  private static final double MIN_SLOW_SHARE = 0.03;
+
+  /** Returns whether a step that awaits members must be expected to take its whole timeout. */
+  public boolean hasSlowHomes() {
+    return slowCount > MIN_SLOW_SHARE * activeCount;
+  }
+
   public MemberCounts withChangedCount(int count) {
     return new MemberCounts(
         presentCount,

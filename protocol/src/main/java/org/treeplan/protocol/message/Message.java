@@ -30,6 +30,8 @@ public sealed interface Message {
    *     agents
    * @param gatewayListHash changes when a host must fetch the list of gateways again
    * @param hostCount the hosts that may all send a request at the same time
+   * @param restoredAtMillis of the ledger's latest restore, which may have lost homes' backups; or
+   *     0
    */
   record RunList(
       @Multicast List<RunSummary> runs,
@@ -37,8 +39,20 @@ public sealed interface Message {
       long ledgerTimeMillis,
       int revocationHash,
       int gatewayListHash,
-      int hostCount)
+      int hostCount,
+      long restoredAtMillis)
       implements Message {
+    /** Creates the list of a ledger that has never been restored. */
+    public RunList(
+        List<RunSummary> runs,
+        int runCount,
+        long ledgerTimeMillis,
+        int revocationHash,
+        int gatewayListHash,
+        int hostCount) {
+      this(runs, runCount, ledgerTimeMillis, revocationHash, gatewayListHash, hostCount, 0);
+    }
+
     /**
      * Returns the query with which every host would respond to the change since {@code previous}.
      */
@@ -175,11 +189,34 @@ public sealed interface Message {
    *
    * @param firstValidIteration replies to earlier polls are void
    * @param waitNanos how long each member is awaited; 0 to close after most have answered
+   * @param timeoutNanos ends the wait even while answers keep arriving; 0 for no limit
+   * @param awaitsOnlySlowHomes whether the wait ends once nearly all slow members have answered
    */
-  record RelayRules(int slotCount, long firstValidIteration, double closeFraction, long waitNanos) {
+  record RelayRules(
+      int slotCount,
+      long firstValidIteration,
+      double closeFraction,
+      long waitNanos,
+      long timeoutNanos,
+      boolean awaitsOnlySlowHomes) {
+    public RelayRules(
+        int slotCount, long firstValidIteration, double closeFraction, long waitNanos) {
+      this(slotCount, firstValidIteration, closeFraction, waitNanos, 0, false);
+    }
 
-    public RelayRules withWaitNanos(long nanos) {
-      return new RelayRules(slotCount, firstValidIteration, closeFraction, nanos);
+    public RelayRules withWait(long newWaitNanos, long newTimeoutNanos) {
+      return new RelayRules(
+          slotCount,
+          firstValidIteration,
+          closeFraction,
+          newWaitNanos,
+          newTimeoutNanos,
+          awaitsOnlySlowHomes);
+    }
+
+    public RelayRules withOnlySlowHomes(boolean value) {
+      return new RelayRules(
+          slotCount, firstValidIteration, closeFraction, waitNanos, timeoutNanos, value);
     }
   }
 

@@ -15,6 +15,8 @@ import org.treeplan.core.optimize.ZoneSignal;
  * @param zoneSignals what each zone adds to {@code signal}; empty before round 0
  * @param skippedCohorts the cohorts that a move does not poll
  * @param voidsLateReplies whether a move sums only the replies to its own poll
+ * @param awaitsOnlySlowHomes whether the wait is only for the homes that answer no other poll in
+ *     time
  */
 public record Order(
     IterationKind kind,
@@ -24,4 +26,18 @@ public record Order(
     boolean redraws,
     List<ZoneSignal> zoneSignals,
     BitSet skippedCohorts,
-    boolean voidsLateReplies) {}
+    boolean voidsLateReplies,
+    boolean awaitsOnlySlowHomes) {
+  public static Order createRollCall(Optional<Signal> signal, long waitNanos) {
+    return new Order(
+        IterationKind.ROLL_CALL,
+        signal,
+        waitNanos,
+        0,
+        false,
+        List.of(),
+        new BitSet(),
+        false,
+        false);
+  }
+}

@@ -37,7 +37,7 @@ public final class ReplyLayout {
   private static final int COUNT_BITS = 21;
 
   /** The units per member of an anonymity count, which is the second count of its word. */
-  private static final int ANONYMITY_UNITS = UpdateSelection.MIN_SPLIT_SIZE;
+  private static final int ANONYMITY_UNITS = 2 * UpdateSelection.MIN_SPLIT_SIZE;
 
   /** Odd, so that it has an inverse modulo 2^64, which maps a damaged count word out of range. */
   private static final long COUNT_FACTOR = 0x9E3779B97F4A7C15L;
@@ -102,14 +102,16 @@ public final class ReplyLayout {
   }
 
   /**
-   * Below a {@code minMovers} of {@link #ANONYMITY_UNITS}, an abstainer counts less than a novel
-   * mover. Fewer coins would too often fall as in an earlier total (journal/1441-small-splits.md).
+   * A split must have 16 homes. From a {@code minMovers} of 8 on, the movers and the abstainers are
+   * that many. Below it, each coin counts 1/16 of {@code minMovers} however it has fallen, so that
+   * repeated polls cannot select a split with few movers (journal/2063-sixteen-coins.md).
    */
   private static int weighAnonymity(Change change, Part part, int minMovers) {
-    if (!change.isAnonymous(part)) {
-      return 0;
+    boolean isNovel = change.isAnonymous(part) && change.changes(part);
+    if (isNovel || minMovers >= UpdateSelection.MIN_SPLIT_SIZE) {
+      return change.isAnonymous(part) ? ANONYMITY_UNITS : 0;
     }
-    return change.changes(part) ? ANONYMITY_UNITS : Math.min(minMovers, ANONYMITY_UNITS);
+    return change.isAnonymous(part) || change.changes(part) ? minMovers : 0;
   }
 
   /**

@@ -13,6 +13,9 @@ public sealed interface RoleResult {
   /** Accepts an invitation. The first root's {@code seedShare} enters the placement seed. */
   record Acceptance(long seedShare) implements RoleResult {}
 
+  /** The answer to {@link RoleTask.AgreeKeys}. Any later check will have those keys. */
+  record KeysAccepted() implements RoleResult {}
+
   /**
    * A holder's part of the check of a list. None of it depends on a plan.
    *

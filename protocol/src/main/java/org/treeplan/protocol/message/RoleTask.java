@@ -20,6 +20,13 @@ public sealed interface RoleTask {
   record Invite() implements RoleTask {}
 
   /**
+   * To a new holder, while the poll is open: the keys that its {@link CheckList} will need.
+   *
+   * @param memberIndexes the indexes of {@code members} in the cohort
+   */
+  record AgreeKeys(Scope scope, int[] memberIndexes, PartyTable members) implements RoleTask {}
+
+  /**
    * To a holder: the list of an iteration's replies.
    *
    * @param memberIndexes the members' indexes in the cohort
@@ -102,8 +109,43 @@ public sealed interface RoleTask {
     }
   }
 
-  /** The summed replies of one or more cohorts, named by the first, masked only by the pads. */
-  record MaskedPool(int pool, long[] words, int memberCount, List<Sealed> masks) {}
+  /**
+   * The summed replies of one or more cohorts, named by the first, masked only by the pads.
+   *
+   * @param narrowWords the low halves of the first words, whose unmasked values fit an {@code int}
+   * @param wideWords the remaining words
+   */
+  record MaskedPool(
+      int pool, int[] narrowWords, long[] wideWords, int memberCount, List<Sealed> masks) {
+    /** Keeps only the low halves of the first {@code narrowCount} of {@code words}. */
+    public static MaskedPool create(
+        int pool, long[] words, int narrowCount, int memberCount, List<Sealed> masks) {
+      int[] narrowWords = new int[narrowCount];
+      Arrays.setAll(narrowWords, index -> (int) words[index]);
+      return new MaskedPool(
+          pool,
+          narrowWords,
+          Arrays.copyOfRange(words, narrowCount, words.length),
+          memberCount,
+          masks);
+    }
+
+    public int getWidth() {
+      return narrowWords.length + wideWords.length;
+    }
+
+    /** Returns all words less {@code padSum}. The narrow ones are exact only with all pads. */
+    public long[] subtractPads(long[] padSum) {
+      long[] words = new long[getWidth()];
+      Arrays.setAll(
+          words,
+          index ->
+              index < narrowWords.length
+                  ? narrowWords[index] - (int) padSum[index]
+                  : wideWords[index - narrowWords.length] - padSum[index]);
+      return words;
+    }
+  }
 
   /** What the tokens of a pool say that the checksum of its delta section is. */
   record PoolChecksum(int pool, long checksum, int moverCount) {}
@@ -149,8 +191,13 @@ public sealed interface RoleTask {
     }
   }
 
-  /** To the root: asks for the round of a {@link RoundNotice}, whose tokens are durable. */
-  record Reveal(int number) implements RoleTask {}
+  /**
+   * To the root: asks for the round of a {@link RoundNotice}. After a damaged decision, its total
+   * can be that of other tokens than the ledger has recorded. The root then names itself as faulty.
+   *
+   * @param checksums of the last recorded tokens; see {@link RoundProposal#matchesChecksums}
+   */
+  record Reveal(int number, long[] checksums) implements RoleTask {}
 
   /**
    * To the root: asks it to mask the round of a {@link RoundNotice} for a {@link Deposit}.

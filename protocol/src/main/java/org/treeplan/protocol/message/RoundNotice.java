@@ -2,6 +2,7 @@ package org.treeplan.protocol.message;
 
 import java.util.Optional;
 import org.treeplan.core.optimize.Certificate;
+import org.treeplan.core.search.StopReport;
 
 /**
  * Announces a round. The root withholds its totals until the ledger has recorded its tokens, so
@@ -9,25 +10,19 @@ import org.treeplan.core.optimize.Certificate;
  *
  * @param number names the round in {@link RoleTask.Reveal}
  * @param certificate a copy of the round's, which no checksum covers
+ * @param stopReport likewise
+ * @param isWithheld whether the round fails the run's condition. It replaces the coordinator's last
+ *     round, but is neither recorded nor revealed
  */
 public record RoundNotice(
-    int number, Source source, Optional<Certificate> certificate, Disclosure disclosure) {
-  /** What the operator gets of a round. Each replaces the coordinator's last round. */
-  public enum Disclosure {
-    REVEALED,
-    /** The round fails the run's condition, but the search has begun to follow its exact total. */
-    RECORDED,
-    /** The round is neither recorded nor revealed. */
-    WITHHELD
-  }
-
-  public boolean isWithheld() {
-    return disclosure != Disclosure.REVEALED;
-  }
-
-  /** Returns the notice of a round that is not revealed, and so shows no bound. */
-  public RoundNotice withDisclosure(Disclosure other) {
-    return new RoundNotice(number, source, Optional.empty(), other);
+    int number,
+    Source source,
+    Optional<Certificate> certificate,
+    Optional<StopReport> stopReport,
+    boolean isWithheld) {
+  /** Returns whether {@code round} has the bound and the stop report of this notice. */
+  public boolean matchesClaims(RoundProposal round) {
+    return certificate.equals(round.certificate()) && stopReport.equals(round.stopReport());
   }
 
   /** The tokens that a round has. */

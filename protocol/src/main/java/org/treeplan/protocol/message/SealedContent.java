@@ -13,10 +13,21 @@ public sealed interface SealedContent {
    * Holder to the holder that leads its pool.
    *
    * @param counts a {@link SumSize} in words of fixed width, so the ciphertext's length hides it
+   * @param countChecksum of {@code counts}. A damaged count would withhold the pool, and name
+   *     nobody
    */
-  record ForwardedMasks(MaskSum masks, int[] counts) implements SealedContent {
+  record ForwardedMasks(MaskSum masks, int[] counts, int countChecksum) implements SealedContent {
     public ForwardedMasks {
       SumSize.fromWords(counts);
+    }
+
+    public ForwardedMasks(MaskSum masks, int[] counts) {
+      this(masks, counts, Arrays.hashCode(counts));
+    }
+
+    /** Returns whether the {@code width} masks and the counts match their checksums. */
+    public boolean isIntact(int width) {
+      return masks.isIntact(width) && Arrays.hashCode(counts) == countChecksum;
     }
   }
 

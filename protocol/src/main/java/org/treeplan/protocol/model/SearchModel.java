@@ -85,6 +85,7 @@ public final class SearchModel {
   private long pollCount;
   private boolean hasDisclosureRule;
   private double dropRate;
+  private double cohortDropRate;
   private double slowShare;
   private int joinedCount;
   private int replyCount;
@@ -159,6 +160,14 @@ public final class SearchModel {
   /** Drops each member, and separately each subtree, with this probability in every iteration. */
   public void setDropRate(double dropRate) {
     this.dropRate = dropRate;
+  }
+
+  /**
+   * Drops each cohort with this probability, as a late holder does, unless the iteration is for a
+   * proof.
+   */
+  public void setCohortDropRate(double cohortDropRate) {
+    this.cohortDropRate = cohortDropRate;
   }
 
   public void setAbsentAgents(IntPredicate isAbsent) {
@@ -236,12 +245,20 @@ public final class SearchModel {
     return committedSelections.clone();
   }
 
+  /** Returns the plan index of each agent in the working total. */
+  public int[] getWorkingSelections() {
+    return selections.clone();
+  }
+
   /** Returns the committed total after each iteration. */
   public List<long[]> runUntilConverged() {
     List<long[]> history = new ArrayList<>();
     while (!loop.isStopped()) {
       runIteration();
       history.add(getCommittedTotal());
+      if (loop.claimLimitRetry()) {
+        loop.resume();
+      }
     }
     return history;
   }
@@ -406,6 +423,9 @@ public final class SearchModel {
   private Batch pollMembers(int cohort, MemberSignal signal) {
     Batch batch = createBatch(cohorts.getZone(cohort));
     pollCount += cohortMembers.get(cohort).size();
+    if (cohortDropRate > 0 && !loop.needsAllReplies() && random.nextDouble() < cohortDropRate) {
+      return batch;
+    }
     for (int agent : cohortMembers.get(cohort)) {
       if (agent >= joinedCount || isAbsent.test(agent) || isDropped()) {
         continue;

@@ -9,12 +9,18 @@ package org.treeplan.protocol.privacy;
  *     has abstained from a move that is not
  * @param isExposed whether the member is a site that has accepted exposure. It needs no other
  *     homes, and hides none
+ * @param isRepeated whether the next plan equals that of the member's newest seen token in the
+ *     unfrozen slots
  */
 @SuppressWarnings("EnumOrdinal")
-public record Change(int changedParts, int anonymousParts, boolean isExposed) {
+public record Change(int changedParts, int anonymousParts, boolean isExposed, boolean isRepeated) {
   public static final Change NONE = new Change(0, 0, false);
 
   public static final int ALL_PARTS = (1 << Part.values().length) - 1;
+
+  public Change(int changedParts, int anonymousParts, boolean isExposed) {
+    this(changedParts, anonymousParts, isExposed, false);
+  }
 
   public static int getBit(Part part) {
     return 1 << part.ordinal();

@@ -64,7 +64,8 @@ record Assessor(RunSpec spec, RoundProposal before) {
         after.stopReport().stream()
             .flatMap(report -> report.proofs().stream())
             .mapToInt(LimitProof::nodeIndex)
-            .toArray());
+            .toArray(),
+        /* omittedCount= */ 0);
   }
 
   private List<Shortfall> listRoundedShortfalls(RoundProposal after) {

@@ -69,10 +69,13 @@ final class Gate {
     return agentCount - homeCount > MAX_DISCONNECTED_SHARE * agentCount;
   }
 
-  /** Returns whether there is just the time left to hear from a slow home, and to poll it again. */
-  static boolean isNear(RoleTask.Decide task) {
+  /**
+   * Returns whether there is just the time left to hear from a slow home, and to poll it again. A
+   * postponed gate may close at any time.
+   */
+  boolean isNear(RoleTask.Decide task) {
     long untilGateNanos = TimeUnit.MILLISECONDS.toNanos(task.millisUntilGate());
-    return untilGateNanos > 0 && untilGateNanos <= 2 * Timeouts.MAX_LATENCY_NANOS;
+    return wasPostponed || (untilGateNanos > 0 && untilGateNanos <= 2 * Timeouts.MAX_LATENCY_NANOS);
   }
 
   /** Returns whether a search would still fit after a further wait. */

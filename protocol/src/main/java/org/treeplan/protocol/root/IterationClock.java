@@ -20,13 +20,10 @@ final class IterationClock {
 
   private static final int WINDOW_PER_CLOSING_TIME = 20;
 
-  /** The last bound awaits slow homes, and may have to be repeated by another root. */
-  private static final long MAX_SLOW_CLOSING_MILLIS = 8_000;
+  /** The last bound awaits slow homes for half of this time, and then slow roles in each step. */
+  private static final long MAX_SLOW_CLOSING_MILLIS = 12_000;
 
   private static final int WINDOW_PER_SLOW_CLOSING_TIME = 3;
-
-  /** Fewer slow homes seldom have a role, and a bound can do without their replies. */
-  private static final double MIN_SLOW_SHARE = 0.03;
 
   private static final int SAMPLE_COUNT = 15;
 
@@ -47,8 +44,7 @@ final class IterationClock {
   }
 
   void recordSlowHomes(MemberCounts counts) {
-    slowClosingMillis =
-        counts.slowCount() > MIN_SLOW_SHARE * counts.activeCount() ? maxSlowClosingMillis : 0;
+    slowClosingMillis = counts.hasSlowHomes() ? maxSlowClosingMillis : 0;
   }
 
   /** Returns the time before the close that is kept for the last bound because homes are slow. */

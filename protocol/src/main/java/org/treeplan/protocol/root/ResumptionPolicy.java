@@ -83,13 +83,15 @@ final class ResumptionPolicy {
   }
 
   /**
-   * A limit that is neither met nor proved infeasible is tried again whenever the time has halved.
+   * A limit that is neither met nor proved infeasible is tried again whenever the time has halved,
+   * or at once in a run that ends at convergence.
    */
   private boolean retriesLimit(RoleTask.Decide task, SearchLoop loop) {
     return loop.hasAbandonedLimit()
-        && !finalizesWhenConverged
-        && task.millisUntilFinal() <= lastResumptionMillis / 2
-        && task.millisUntilFinal() > MIN_RETRY_SHARE * windowMillis;
+        && task.millisUntilFinal() > MIN_RETRY_SHARE * windowMillis
+        && (finalizesWhenConverged
+            ? loop.claimLimitRetry()
+            : task.millisUntilFinal() <= lastResumptionMillis / 2);
   }
 
   private boolean isWithinBudget(RoleTask.Decide task, SearchLoop loop) {

@@ -102,7 +102,7 @@ public final class Root {
     updates = new UpdatePolicy(spec);
     resumption = new ResumptionPolicy(spec);
     clock = new IterationClock(spec.getCloseAtMillis() - spec.getStartAtMillis());
-    search = new Search(spec, baseline, /* roundsUpdates= */ false);
+    search = new Search(spec, baseline);
   }
 
   /**
@@ -123,12 +123,6 @@ public final class Root {
   /** Returns the round of a notice. */
   public Optional<RoundProposal> findRound(int number) {
     return withheld.revealRound(number);
-  }
-
-  public RoleResult revealRound(RoleTask.Reveal task) {
-    return findRound(task.number())
-        .<RoleResult>map(RoleResult.RevealedRound::new)
-        .orElseGet(RoleResult.Declined::new);
   }
 
   /** Takes the outcome of the previous decision, with the root's own approval of its sums. */
@@ -186,12 +180,10 @@ public final class Root {
     return state == State.FINISHED || (state == State.IDLE && !isAwaitingUpdate(task));
   }
 
-  /**
-   * A rolling amendment, or a search on rounded totals, ends once its best total meets the limits.
-   */
+  /** A rolling amendment polls for no move and no bound once its best total meets the limits. */
   private boolean hasRestoredLimits() {
     RoundSelector rounds = search.getRounds();
-    return (spec.request().terms().isRolling() || condition.awaitsLimits())
+    return spec.request().terms().isRolling()
         && rounds.isAtBest()
         && rounds.getWorking().meetsLimits();
   }
@@ -215,7 +207,7 @@ public final class Root {
       case LOADING -> {
         RoleTask.Baseline baseline = task.baseline().orElseThrow();
         hasRounds = baseline.state() != RunState.JOINING;
-        search = condition.createSearch(baseline);
+        search = new Search(spec, condition.completeBaseline(baseline));
         search.retainCommittedBound(task.memberCounts().changedCount());
         isGateClosed |=
             search.hasSearchRound()
@@ -262,10 +254,8 @@ public final class Root {
     if (state == State.PREPARING_UPDATE && memberCounts.updateCount() > 0) {
       return State.UPDATING;
     }
-    if (isRoundingOver()) {
-      RoundProposal exact = search.createExactRound();
-      notice = Optional.of(condition.endRounding(exact));
-      search = new Search(spec, new RoleTask.Baseline(RunState.OPTIMIZING, exact), false);
+    if (hasUnrevealedResult()) {
+      notice = Optional.of(condition.screenNotice(search.repeatLastRound(withheld)));
       return State.IDLE;
     }
     if (resumption.shouldResume(task, loop)) {
@@ -279,7 +269,9 @@ public final class Root {
     boolean isBlocked = isBlocked(memberCounts) || hasRestoredLimits();
     boolean isInterrupted = isUpdateRequired(task, false) && !updates.isBackingOff(task);
     // The last bound must be about the last round, so an update that has not fitted goes first.
-    boolean isClosing = !loop.isSearching() && !clock.hasTimeForUpdate();
+    boolean isClosing =
+        !loop.isSearching()
+            && (!clock.hasTimeForUpdate() || (memberCounts.hasSlowHomes() && !loop.hasTimeLeft()));
     notice =
         search
             .proposeRound(
@@ -296,23 +288,32 @@ public final class Root {
     if (!isStopped) {
       return loop.needsAllReplies() ? State.CERTIFYING : State.SEARCHING;
     }
-    return spec.request().finalizeWhenConverged() && !needsUpdate && !isRoundingOver()
+    return spec.request().finalizeWhenConverged() && !needsUpdate && !hasUnrevealedResult()
         ? State.FINISHED
         : State.IDLE;
   }
 
-  private boolean isRoundingOver() {
-    return condition.awaitsLimits() && search.getRounds().isAtLastRound() && hasRestoredLimits();
+  /** The amended result, or the default plans, may meet the limits without any move. */
+  private boolean hasUnrevealedResult() {
+    RoundSelector rounds = search.getRounds();
+    return condition.awaitsLimits()
+        && rounds.isAtLastRound()
+        && rounds.isAtBest()
+        && rounds.getLast().meetsLimits();
   }
 
   private boolean isUpdateRequired(RoleTask.Decide task, boolean isSearchStopped) {
     RoundSelector rounds = search.getRounds();
     // A search that awaits slow homes in every move would keep the update waiting for minutes.
     boolean isSlowRepetition = search.getLoop().isSynchronous() && !rounds.hasUpdate();
+    boolean isOutweighed =
+        search.getLoop().isSynchronous() && rounds.hasUpdate() && updates.outweighsLastUpdate(task);
     boolean discardsSearch =
         !rounds.hasBest()
+            && !isOutweighed
             && !(search.hasSearchRound() && (rounds.isAtLastRound() || isSlowRepetition));
     return clock.hasTimeForUpdate()
+        && !condition.isWithholding()
         && updates.isRequired(task, search.getIterationCount(), isSearchStopped, discardsSearch);
   }
 
@@ -384,7 +385,7 @@ public final class Root {
               Math.max(waitNanos, Math.min(fullWaitNanos, StartPolicy.getJoinWaitNanos(task))));
       case AWAITING_GATE ->
           createOrder(
-              Gate.isNear(task) ? IterationKind.UPDATE_ROLL_CALL : IterationKind.ROLL_CALL, 0);
+              gate.isNear(task) ? IterationKind.UPDATE_ROLL_CALL : IterationKind.ROLL_CALL, 0);
       case PREPARING_UPDATE -> createOrder(IterationKind.UPDATE_ROLL_CALL, fullWaitNanos);
       case UPDATING -> createOrder(IterationKind.UPDATE, fullWaitNanos);
       case SEARCHING ->
@@ -410,6 +411,9 @@ public final class Root {
             kind == IterationKind.MOVE && pauseNanos == 0 && loop.needsReshuffle(),
             hasRounds ? loop.getZoneSignals() : List.of(),
             kind == IterationKind.MOVE ? loop.getSkippedCohorts() : new BitSet(),
-            kind == IterationKind.MOVE && loop.getSlowHomeRule() == SlowHomeRule.IGNORE));
+            // A late reply rules out a bound, and near the close any move may be the last.
+            kind == IterationKind.MOVE
+                && (loop.getSlowHomeRule() == SlowHomeRule.IGNORE || !clock.hasTimeForUpdate()),
+            state == State.SEARCHING && !loop.isSynchronous()));
   }
 }

@@ -4,7 +4,6 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.protocol.message.RoleTask;
 import org.treeplan.protocol.message.RoundNotice;
-import org.treeplan.protocol.message.RoundNotice.Disclosure;
 import org.treeplan.protocol.message.RoundProposal;
 import org.treeplan.protocol.run.Assessment;
 import org.treeplan.protocol.run.RunSpec;
@@ -14,27 +13,17 @@ import org.treeplan.protocol.run.RunTerms;
 /**
  * Withholds the rounds of a conditional run until one satisfies its {@link RunTerms.Condition}.
  *
- * <pre>
- * ROUNDED -> EXACT -> REVEALING, or ROUNDED -> REVEALING; a dry run stays ROUNDED
- * </pre>
- *
  * <p>The search and the coordinator's tokens treat a withheld round as the last round, but the
- * ledger records nothing: no plan loses its novelty, and a new root begins again. Prices and
- * verdicts follow the total, and a later run can repeat its update with one home more. So the
- * search gets the default plans and the updates only rounded, until that total meets the limits.
- * The ledger then records its tokens, and the search goes on from the exact total.
+ * ledger commits nothing, and a new root begins again. Prices and verdicts follow the exact total,
+ * so the coordinator records each withheld update as seen. Withheld moves are not recorded, like
+ * those of any working total: that would take their novelty from the run that a dry run predicts.
+ * An update after them would record them too, so only the gate's updates precede the first round. A
+ * dry amendment opens none, and so records nothing.
  */
 final class RoundCondition {
-  private enum Stage {
-    ROUNDED,
-    /** The exact total is recorded as seen, but has missed a limit that the rounded one met. */
-    EXACT,
-    REVEALING
-  }
-
   private final RunSpec spec;
   private final WithheldRounds rounds;
-  private Stage stage = Stage.REVEALING;
+  private boolean isWithholding;
 
   /** The sum of the default plans, until a baseline brings the other homes' standard profiles. */
   private @Nullable RoundProposal joins;
@@ -50,34 +39,26 @@ final class RoundCondition {
     this.rounds = rounds;
   }
 
-  Search createSearch(RoleTask.Baseline received) {
+  /** Returns the baseline from which the search starts. */
+  RoleTask.Baseline completeBaseline(RoleTask.Baseline received) {
     boolean hasRound = joins == null && received.state() == RunState.OPTIMIZING;
-    stage = spec.request().terms().isConditional() && !hasRound ? Stage.ROUNDED : Stage.REVEALING;
+    isWithholding = spec.request().terms().isConditional() && !hasRound;
     RoundProposal round = joins == null ? received.round() : joins.addTotals(received.round());
     joins = null;
-    var search =
-        new Search(spec, new RoleTask.Baseline(received.state(), round), stage == Stage.ROUNDED);
-    if (stage == Stage.ROUNDED && received.state() != RunState.JOINING) {
-      last =
-          search
-              .getRounds()
-              .getLast()
-              .createRound(0, Optional.empty(), new byte[0], Optional.empty());
-      assessor = new Assessor(spec, last);
+    if (isWithholding && received.state() != RunState.JOINING) {
+      last = round;
+      assessor = new Assessor(spec, round);
     }
-    return search;
+    return new RoleTask.Baseline(received.state(), round);
   }
 
-  /** Returns whether {@link #endRounding} is due once the last round meets the limits. */
+  boolean isWithholding() {
+    return isWithholding;
+  }
+
+  /** Returns whether the next round that meets the limits is the first to be revealed. */
   boolean awaitsLimits() {
-    return stage == Stage.ROUNDED && !spec.request().terms().isDryRun();
-  }
-
-  /** Announces {@code exact}, which has the working tokens. */
-  RoundNotice endRounding(RoundProposal exact) {
-    stage = Stage.EXACT;
-    RoundNotice notice = screenNotice(rounds.addRound(exact, RoundNotice.Source.WORKING));
-    return notice.isWithheld() ? notice.withDisclosure(Disclosure.RECORDED) : notice;
+    return isWithholding && assessor != null && !spec.request().terms().isDryRun();
   }
 
   void recordMoves(int count) {
@@ -86,7 +67,7 @@ final class RoundCondition {
 
   /** Returns {@code notice}, or its withheld form. */
   RoundNotice screenNotice(RoundNotice notice) {
-    if (stage == Stage.REVEALING) {
+    if (!isWithholding) {
       return notice;
     }
     RoundProposal round = rounds.revealRound(notice.number()).orElseThrow();
@@ -98,22 +79,22 @@ final class RoundCondition {
       lastMoveCount = hasNewTokens ? moveCount : lastMoveCount;
       isAssessed = false;
     }
-    if (stage == Stage.EXACT
-        && hasNewTokens
-        && spec.listShortfalls(round.listZoneTotals()).isEmpty()) {
-      stage = Stage.REVEALING;
+    if (awaitsLimits() && hasNewTokens && spec.listShortfalls(round.listZoneTotals()).isEmpty()) {
+      isWithholding = false;
       return notice;
     }
     rounds.discardRound(notice.number());
-    return notice.withDisclosure(Disclosure.WITHHELD);
+    return new RoundNotice(
+        notice.number(),
+        notice.source(),
+        Optional.empty(),
+        Optional.empty(),
+        /* isWithheld= */ true);
   }
 
   /** Returns the figures of the last round once, when the search has stopped or revealed it. */
   Optional<Assessment> takeAssessment(boolean isSearchStopped, int waitingCount) {
-    if (assessor == null
-        || last == null
-        || isAssessed
-        || !(isSearchStopped || stage == Stage.REVEALING)) {
+    if (assessor == null || last == null || isAssessed || (isWithholding && !isSearchStopped)) {
       return Optional.empty();
     }
     isAssessed = true;

@@ -3,6 +3,7 @@ package org.treeplan.protocol.root;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.treeplan.core.optimize.Certificate;
@@ -10,6 +11,7 @@ import org.treeplan.core.search.IterationOutcome;
 import org.treeplan.core.search.SearchLoop;
 import org.treeplan.core.search.SearchProblem;
 import org.treeplan.core.search.SearchState;
+import org.treeplan.core.search.SlowHomeRule;
 import org.treeplan.core.search.StopReport;
 import org.treeplan.protocol.message.MemberCounts;
 import org.treeplan.protocol.message.ReplyLayout;
@@ -21,6 +23,7 @@ import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.run.RunState;
 import org.treeplan.protocol.schema.Codec;
+import org.treeplan.protocol.timing.Timeouts;
 import org.treeplan.protocol.topology.ZoneCohorts;
 import org.treeplan.protocol.tree.Collector;
 
@@ -40,12 +43,20 @@ final class Search {
    */
   private static final double MAX_UNPUBLISHED_SHARE = 0.25;
 
+  /**
+   * An infeasible limit recurs in every rolling amendment, so one tries the proofs as soon as it
+   * has had these iterations, the last few of them without a better total (journal/2041).
+   */
+  private static final int MIN_ROLLING_ITERATION_COUNT = 8;
+
+  private static final int MAX_ROLLING_STALL_COUNT = 3;
+
   private final RunSpec spec;
   private final ZoneCohorts cohorts;
   private final RoundSelector rounds;
   private final SearchLoop loop;
-  private final boolean roundsUpdates;
   private int iterationCount;
+  private int stalledCount;
   private Optional<StopReport> proposedReport;
   private Optional<Certificate> proposedBound;
   private RetainedBound retainedBound = RetainedBound.NONE;
@@ -61,15 +72,11 @@ final class Search {
   /** Whether a proof may have fixed an absent home at another plan than the best total has. */
   private boolean hasPolledOtherTotals;
 
-  /** Whether the last iteration has awaited every home at the last round's plans. */
+  /** Whether the last iteration was a last attempt at a bound, at the last round's plans. */
   private boolean hasCertifiedLastRound;
 
-  /**
-   * {@code roundsUpdates} says whether the default plans and each update enter the totals rounded.
-   */
-  Search(RunSpec spec, RoleTask.Baseline baseline, boolean roundsUpdates) {
+  Search(RunSpec spec, RoleTask.Baseline baseline) {
     this.spec = spec;
-    this.roundsUpdates = roundsUpdates;
     RoundProposal committed = baseline.round();
     cohorts = new ZoneCohorts(spec.createZoneIndex(), spec.request().tree());
     isInherited = baseline.state() == RunState.INHERITING;
@@ -77,13 +84,9 @@ final class Search {
     hasSearchRound = iterationCount > 0;
     proposedBound = committed.certificate();
     proposedReport = committed.stopReport();
-    WorkingTotals start = WorkingTotals.createFromRound(spec, committed);
     rounds =
         new RoundSelector(
-            roundsUpdates && !isInherited
-                ? start.roundChanges(WorkingTotals.createZero(spec))
-                : start,
-            spec.getGrid().getZoneCount());
+            WorkingTotals.createFromRound(spec, committed), spec.getGrid().getZoneCount());
     loop = restoreLoop(isInherited ? new byte[0] : committed.checkpoint());
     loop.revertTotals(rounds.getLast().copyUnfrozenSlots());
     if (baseline.state() == RunState.OPTIMIZING) {
@@ -152,29 +155,21 @@ final class Search {
     BitSet zones = new BitSet();
     sums.forEach(sum -> zones.set(cohorts.getZone(sum.pools()[0])));
     rounds.recordUpdate(zones);
-    WorkingTotals updated = rounds.getWorking().addSums(sums, cohorts::getZone);
-    restartAt(roundsUpdates ? updated.roundChanges(rounds.getWorking()) : updated);
+    restartAt(rounds.getWorking().addSums(sums, cohorts::getZone));
   }
 
-  /**
-   * Returns the last round with its exact totals, and without the claims about the rounded ones.
-   */
-  RoundProposal createExactRound() {
-    return rounds
-        .getLast()
-        .withoutRounding()
-        .createRound(
-            iterationCount,
-            Optional.empty(),
-            CHECKPOINT_CODEC.encode(loop.getState()),
-            Optional.empty());
+  /** Announces the last round again, with its tokens, which must be the working ones. */
+  RoundNotice repeatLastRound(WithheldRounds withheld) {
+    return announceRound(Optional.of(RoundNotice.Source.WORKING), withheld).orElseThrow();
   }
 
   void applyMoves(Collector.Outcome outcome, long millisUntilFinal) {
     String phase = loop.describePhase();
     SealedContent.Report report = outcome.report();
     hasPolledOtherTotals |= !rounds.isAtBest();
-    hasCertifiedLastRound = rounds.isAtLastRound() && loop.needsAllReplies();
+    hasCertifiedLastRound =
+        rounds.isAtLastRound()
+            && (loop.needsAllReplies() || (proposedBound.isEmpty() && !loop.hasTimeLeft()));
     WorkingTotals next = rounds.getWorking().addSums(report.proposals(), cohorts::getZone);
     iterationCount++;
     loop.recordOutcome(
@@ -189,6 +184,12 @@ final class Search {
             memberCounts.waitingCount(),
             memberCounts.lateReplyCount() > 0));
     advanceTo(next);
+    stalledCount = rounds.isAtBest() && !report.proposals().isEmpty() ? 0 : stalledCount + 1;
+    if (spec.request().terms().isRolling()
+        && iterationCount >= MIN_ROLLING_ITERATION_COUNT
+        && stalledCount >= MAX_ROLLING_STALL_COUNT) {
+      loop.abandonRefinement();
+    }
     LOG.debug(
         "Iteration {}, {} ms before the close, of {}: {} replies, {} movers, {}; peak {} W, last round {} W",
         iterationCount,
@@ -233,9 +234,15 @@ final class Search {
         rounds.isAtBest()
             && loop.isWithinGap(rounds.getWorking().copyUnfrozenSlots(), GOOD_GAP)
             && !loop.isWithinGap(rounds.getLast().copyUnfrozenSlots(), GOOD_GAP);
+    // A round voids the replies in flight, and without those the estimated gap is too low.
+    boolean awaitsLateReplies =
+        memberCounts.hasSlowHomes()
+            && loop.getSlowHomeRule() == SlowHomeRule.ACCEPT_LATE
+            && TimeUnit.MILLISECONDS.toNanos(lastRoundMillis - millisUntilFinal)
+                < Timeouts.MAX_LATENCY_NANOS;
     return !spec.request().tree().toOpeningPolicy().isPrivate()
         || loop.hasEndedPhase()
-        || hasBecomeGood
+        || (hasBecomeGood && !awaitsLateReplies)
         || millisUntilFinal <= (1 - MAX_UNPUBLISHED_SHARE) * lastRoundMillis;
   }
 

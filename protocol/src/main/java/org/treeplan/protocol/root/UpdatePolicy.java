@@ -22,6 +22,9 @@ final class UpdatePolicy {
 
   private static final int MIN_SEARCH_ITERATION_COUNT = 20;
 
+  /** An update that has not fitted yet can be given up for one with this many times its homes. */
+  private static final int OUTWEIGHING_FACTOR = 3;
+
   /** The least time that the search gets after the last update, in a window of a minute or more. */
   private static final long MIN_CLOSING_MILLIS = 15_000;
 
@@ -42,6 +45,7 @@ final class UpdatePolicy {
   private long retryMillis = Long.MAX_VALUE;
   private boolean hasOmittedMembers = true;
   private int openedCount;
+  private int lastMemberCount;
   private int failedCount;
 
   UpdatePolicy(RunSpec spec) {
@@ -57,6 +61,7 @@ final class UpdatePolicy {
     if (memberCount > 0) {
       hasOmittedMembers = task.memberCounts().updateCount() > memberCount;
       openedCount++;
+      lastMemberCount = memberCount;
       failedCount = 0;
       lastUpdateMillis = task.millisUntilFinal();
       lastUpdateIteration = iterationCount;
@@ -103,6 +108,11 @@ final class UpdatePolicy {
                     && iterationCount - lastUpdateIteration >= MIN_SEARCH_ITERATION_COUNT));
     boolean isSpaced = openedCount < PROMPT_UPDATE_COUNT || nowMillis <= lastUpdateMillis / 2;
     return isLast || isSignificant || (isSearchStopped && isSpaced);
+  }
+
+  /** Returns whether far more homes wait than the last update has had. */
+  boolean outweighsLastUpdate(RoleTask.Decide task) {
+    return task.memberCounts().updateCount() >= OUTWEIGHING_FACTOR * lastMemberCount;
   }
 
   /** Makes the last update earlier by the time that the last bound needs. */

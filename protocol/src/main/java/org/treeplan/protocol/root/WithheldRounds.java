@@ -13,8 +13,7 @@ final class WithheldRounds {
 
   RoundNotice addRound(RoundProposal round, RoundNotice.Source source) {
     roundsByNumber.put(++lastNumber, round);
-    return new RoundNotice(
-        lastNumber, source, round.certificate(), RoundNotice.Disclosure.REVEALED);
+    return new RoundNotice(lastNumber, source, round.certificate(), round.stopReport(), false);
   }
 
   void discardRound(int number) {

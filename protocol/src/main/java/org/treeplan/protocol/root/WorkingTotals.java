@@ -14,26 +14,12 @@ import org.treeplan.core.search.StopReport;
 import org.treeplan.protocol.message.ReplyLayout;
 import org.treeplan.protocol.message.RoundProposal;
 import org.treeplan.protocol.message.SealedContent;
-import org.treeplan.protocol.run.Assessment;
 import org.treeplan.protocol.run.RunSpec;
 
 /** The total of each zone at the root. Immutable. */
 final class WorkingTotals {
-  /**
-   * One zone.
-   *
-   * @param blinding the sum of the blinding values in the zone's tokens
-   * @param remainder what the rounding has taken from {@code total}; empty without any
-   */
-  private record Zone(long[] total, long blinding, long[] remainder) {
-    Zone(long[] total, long blinding) {
-      this(total, blinding, new long[0]);
-    }
-
-    long[] computeExactTotal() {
-      return remainder.length == 0 ? total : Aggregate.sum(List.of(total, remainder));
-    }
-  }
+  /** {@code blinding} is the sum of the blinding values in the zone's tokens. */
+  private record Zone(long[] total, long blinding) {}
 
   private final RunSpec spec;
   private final List<Zone> zones;
@@ -72,34 +58,9 @@ final class WorkingTotals {
           index,
           new Zone(
               Aggregate.sum(List.of(zone.total(), ReplyLayout.getAggregate(sum.words()))),
-              zone.blinding() + ReplyLayout.getBlindingChange(sum.words()),
-              zone.remainder()));
+              zone.blinding() + ReplyLayout.getBlindingChange(sum.words())));
     }
     return new WorkingTotals(spec, next);
-  }
-
-  /** Returns these totals with each slot's change from {@code earlier} rounded to a whole step. */
-  WorkingTotals roundChanges(WorkingTotals earlier) {
-    List<Zone> next = new ArrayList<>();
-    for (Zone zone : zones) {
-      long[] start = earlier.zones.get(next.size()).total();
-      long[] total = zone.total().clone();
-      for (int slot = 0; slot < Aggregate.getSlotCount(total); slot++) {
-        long stepCount = Math.round((double) (total[slot] - start[slot]) / Assessment.STEP_WATTS);
-        total[slot] = start[slot] + stepCount * Assessment.STEP_WATTS;
-      }
-      long[] exact = zone.computeExactTotal();
-      long[] remainder = new long[total.length];
-      Arrays.setAll(remainder, index -> exact[index] - total[index]);
-      next.add(new Zone(total, zone.blinding(), remainder));
-    }
-    return new WorkingTotals(spec, next);
-  }
-
-  WorkingTotals withoutRounding() {
-    return new WorkingTotals(
-        spec,
-        zones.stream().map(zone -> new Zone(zone.computeExactTotal(), zone.blinding())).toList());
   }
 
   /** Returns these totals, with those of {@code other} in the zones at {@code indexes}. */

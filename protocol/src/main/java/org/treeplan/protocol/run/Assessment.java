@@ -15,6 +15,8 @@ import java.util.List;
  * @param shortfalls omits those that the rounding of the total hides
  * @param infeasibleNodes the indexes, as in {@link Shortfall}, of the limits that no selection
  *     meets
+ * @param omittedCount 0, or the waiting homes without which the limits cannot be judged, so that
+ *     {@code meetsLimits} is false
  */
 public record Assessment(
     long peakBeforeWatts,
@@ -26,7 +28,23 @@ public record Assessment(
     int waitingCount,
     boolean meetsLimits,
     List<Shortfall> shortfalls,
-    int[] infeasibleNodes) {
+    int[] infeasibleNodes,
+    int omittedCount) {
   public static final long STEP_WATTS = 5_000;
   public static final int HOME_COUNT_STEP = 10;
+
+  public Assessment withOmittedHomes(int count) {
+    return new Assessment(
+        peakBeforeWatts,
+        peakWatts,
+        minReductionWatts,
+        meanReductionWatts,
+        reboundWatts,
+        movedCount,
+        waitingCount,
+        /* meetsLimits= */ false,
+        shortfalls,
+        infeasibleNodes,
+        count);
+  }
 }

@@ -2,16 +2,16 @@ package org.treeplan.protocol.runtime;
 
 import java.util.ArrayDeque;
 import java.util.Queue;
-import java.util.concurrent.Executor;
 
 /**
  * Runs long work, such as key agreement, on a {@link Scheduler} in slices between its other tasks.
  */
-public final class BackgroundExecutor implements Executor {
+public final class BackgroundExecutor implements PriorityExecutor {
   private static final int TASKS_PER_SLICE = 8;
 
   private final Scheduler scheduler;
   private final Queue<Runnable> tasks = new ArrayDeque<>();
+  private final Queue<Runnable> idleTasks = new ArrayDeque<>();
   private boolean scheduled;
 
   public BackgroundExecutor(Scheduler scheduler) {
@@ -25,8 +25,18 @@ public final class BackgroundExecutor implements Executor {
     scheduleSlice();
   }
 
+  @Override
+  public void executeWhenIdle(Runnable task) {
+    idleTasks.add(task);
+    scheduleSlice();
+  }
+
+  private boolean hasTasks() {
+    return !tasks.isEmpty() || !idleTasks.isEmpty();
+  }
+
   private void scheduleSlice() {
-    if (!scheduled && !tasks.isEmpty()) {
+    if (!scheduled && hasTasks()) {
       scheduled = true;
       scheduler.schedule(0, this::runSlice);
     }
@@ -34,8 +44,8 @@ public final class BackgroundExecutor implements Executor {
 
   private void runSlice() {
     try {
-      for (int i = 0; i < TASKS_PER_SLICE && !tasks.isEmpty(); i++) {
-        tasks.remove().run();
+      for (int i = 0; i < TASKS_PER_SLICE && hasTasks(); i++) {
+        (tasks.isEmpty() ? idleTasks : tasks).remove().run();
       }
     } finally {
       scheduled = false;

@@ -3,13 +3,10 @@ package org.treeplan.protocol.timing;
 /**
  * How long a root may take to answer before it is replaced. It keeps its epoch only by completing
  * iterations. A term is short only during the search, when a stalled root costs time. A new root
- * starts from the last round, so it grows with the duration of the uncommitted search.
+ * starts from the last round, so a root is awaited for as long as repeating its work would take.
  */
 public final class RootLease {
   private static final long RELAXED_NANOS = 2_000_000_000;
-
-  /** A root with a long uncommitted search is awaited for this share of it. */
-  private static final double LONG_SEARCH_SHARE = 0.25;
 
   /** A decision about 2,000 zones takes a server's core up to 3 s before its code is compiled. */
   private static final long NANOS_PER_ZONE = 4_000_000;
@@ -42,10 +39,8 @@ public final class RootLease {
 
   private static Term createTerm(
       AdaptiveTimeout timeout, boolean isSearching, long uncommittedNanos) {
-    long searchNanos =
-        Math.max(
-            Math.min(RELAXED_NANOS, uncommittedNanos),
-            Math.min(Timeouts.MAX_LATENCY_NANOS, (long) (LONG_SEARCH_SHARE * uncommittedNanos)));
-    return new Term(timeout, isSearching ? searchNanos : RELAXED_NANOS);
+    return new Term(
+        timeout,
+        isSearching ? Math.min(Timeouts.MAX_LATENCY_NANOS, uncommittedNanos) : RELAXED_NANOS);
   }
 }

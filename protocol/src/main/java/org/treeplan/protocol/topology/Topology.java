@@ -22,6 +22,13 @@ public final class Topology {
    */
   private static final int TARGET_COHORT_COUNT = 512;
 
+  /**
+   * A node may open a pool for every so many members of a cohort, which saves levels of the tree. A
+   * pool takes three key agreements, so this bounds its work by a third of a holder's first check
+   * (journal/2121-fewer-steps.md).
+   */
+  private static final int MEMBERS_PER_OPENED_POOL = 10;
+
   /** Spares 400 zones a level of 144 collectors, and 2,000 one of 1,728. */
   private static final int SMALL_POOLS_PER_COLLECTOR = 36;
 
@@ -42,11 +49,11 @@ public final class Topology {
     // No collector can merge the pools of different zones, so a further level only forwards them.
     boolean hasManyZones =
         zones.getZoneCount() > SMALL_POOLS_PER_COLLECTOR && zones.hasSmallZones();
-    tree =
-        new CohortTree(
-            cohorts.countAll(),
-            fanout,
-            hasManyZones ? Math.max(fanout, SMALL_POOLS_PER_COLLECTOR) : fanout);
+    int poolsPerNode =
+        Math.max(
+            Math.max(fanout, settings.cohortSize() / MEMBERS_PER_OPENED_POOL),
+            hasManyZones ? SMALL_POOLS_PER_COLLECTOR : 0);
+    tree = new CohortTree(cohorts.countAll(), fanout, poolsPerNode);
 
     roles =
         new RoleDraw(placement.roster(), placement.firstHostRank(), placement.hostCount(), seed);

@@ -113,7 +113,7 @@ public final class Collector {
   }
 
   private void openPool(RoleTask.MaskedPool pool) {
-    long[] words = pool.words().clone();
+    long[] padSum = new long[pool.getWidth()];
     boolean hasAllMasks = true;
     for (Sealed sealed : pool.masks()) {
       Optional<long[]> released =
@@ -121,15 +121,16 @@ public final class Collector {
                   sealed,
                   Role.HOLDER,
                   SealedContent.Pad.class,
-                  content -> content.getMasks(words.length).isIntact(words.length))
-              .map(content -> content.getMasks(words.length).words());
+                  content -> content.getMasks(padSum.length).isIntact(padSum.length))
+              .map(content -> content.getMasks(padSum.length).words());
       // Every input is opened, because a collector that fails on all of them is the faulty device.
       hasAllMasks &= released.isPresent();
-      released.ifPresent(masks -> Arrays.setAll(words, index -> words[index] - masks[index]));
+      released.ifPresent(masks -> Aggregate.add(padSum, masks));
     }
     if (!hasAllMasks) {
       return;
     }
+    long[] words = pool.subtractPads(padSum);
     long[] poolStatistics = ReplyLayout.getStatisticsSection(words);
     // The last word balances the checksum, which thereby also covers the member count.
     poolStatistics[poolStatistics.length - 1] += pool.memberCount();

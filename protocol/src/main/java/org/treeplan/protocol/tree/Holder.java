@@ -1,8 +1,10 @@
 package org.treeplan.protocol.tree;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -44,6 +46,11 @@ public final class Holder {
 
   private final long[] releasedNonces;
   private @Nullable CheckedList checked;
+  private long listedIteration;
+  private int queuedKeyCount;
+
+  /** These run right after the last queued agreement, and so await no other holder of the host. */
+  private List<Runnable> checksAfterLastKey = new ArrayList<>();
 
   /** Creates the holder of a cohort, which releases no nonce up to {@code releasedNonce}. */
   public Holder(AgentContext context, Scope scope, long releasedNonce) {
@@ -56,20 +63,32 @@ public final class Holder {
     Arrays.fill(releasedNonces, releasedNonce);
   }
 
+  /** Agrees keys in the background, unless a list has overtaken them and may have newer ones. */
+  public RoleResult agreeKeys(RoleTask.AgreeKeys task) {
+    if (task.scope().iteration() <= listedIteration) {
+      return decline(DropReason.OUT_OF_TURN);
+    }
+    for (int row = 0;
+        row < Math.min(task.memberIndexes().length, task.members().getSize());
+        row++) {
+      queueAgreement(task.scope(), task.members().get(row), task.memberIndexes()[row]);
+    }
+    return new RoleResult.KeysAccepted();
+  }
+
   /** Agrees the new keys in the background, and then passes the result to {@code onResult}. */
   public void checkList(RoleTask.CheckList list, Consumer<RoleResult> onResult) {
-    if (list.newKeys().isEmpty()) {
-      onResult.accept(sumMasks(list));
-      return;
-    }
+    listedIteration = Math.max(listedIteration, list.scope().iteration());
     int[] rows =
         list.newKeyRows().stream().filter(row -> row < list.memberIndexes().length).toArray();
     for (int rank = 0; rank < Math.min(rows.length, list.newKeys().getSize()); rank++) {
-      Party member = list.newKeys().get(rank);
-      int memberIndex = list.memberIndexes()[rows[rank]];
-      context.runInBackground(() -> agreeKey(list.scope(), member, memberIndex));
+      queueAgreement(list.scope(), list.newKeys().get(rank), list.memberIndexes()[rows[rank]]);
     }
-    context.runInBackground(() -> onResult.accept(sumMasks(list)));
+    if (queuedKeyCount == 0) {
+      onResult.accept(sumMasks(list));
+    } else {
+      checksAfterLastKey.add(() -> onResult.accept(sumMasks(list)));
+    }
   }
 
   /** Returns the sealed masks. {@code onFaulty} receives the senders of damaged parts. */
@@ -105,7 +124,7 @@ public final class Holder {
           context
               .getKey()
               .open(task.scope().iteration(), sealed, SealedContent.ForwardedMasks.class)
-              .filter(forwarded -> forwarded.masks().isIntact(words.length));
+              .filter(forwarded -> forwarded.isIntact(words.length));
       if (part.isEmpty()) {
         onFaulty.accept(sealed.sender());
         return decline(DropReason.CHECKSUM);
@@ -218,6 +237,18 @@ public final class Holder {
 
   private boolean permitsRole(Role role, RoleTask.ReleaseMasks task, int cohort, int agent) {
     return context.getAuthority().permitsRole(role, task.scope().layout(), cohort, agent);
+  }
+
+  private void queueAgreement(Scope scope, Party member, int memberIndex) {
+    List<Runnable> checks = new ArrayList<>();
+    checksAfterLastKey = checks;
+    queuedKeyCount++;
+    context.runWhenIdle(
+        () -> {
+          queuedKeyCount--;
+          agreeKey(scope, member, memberIndex);
+          checks.forEach(Runnable::run);
+        });
   }
 
   /**

@@ -35,8 +35,7 @@ class DecisionCheckerTest {
         new RoleResult.Decision(
             new int[] {0},
             new int[0],
-            Optional.of(
-                new RoundNotice(1, source, Optional.empty(), RoundNotice.Disclosure.REVEALED)),
+            Optional.of(new RoundNotice(1, source, Optional.empty(), Optional.empty(), false)),
             false,
             RoleResult.Action.RELOAD,
             Optional.empty(),

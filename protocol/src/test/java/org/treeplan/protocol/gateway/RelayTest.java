@@ -78,10 +78,24 @@ class RelayTest {
     assertThat(relay.getMember(HOST, AGENT).latencyNanos).isZero();
   }
 
+  @Test
+  void awaitsAMemberFromTheDepartureOfItsPoll() {
+    network.holdPacedMessages();
+    pollHosts(2, 2, 0.5, Timeouts.MAX_LATENCY_NANOS);
+    scheduler.runFor(Duration.ofSeconds(5));
+    network.releasePacedMessages();
+    answerWithoutPlans(0, 2);
+
+    scheduler.runFor(Duration.ofSeconds(7));
+    assertThat(network.listMessages(RecordingNetwork.REPLICA, Message.RelayReply.class)).isEmpty();
+    scheduler.runFor(Duration.ofSeconds(2));
+    assertThat(network.listMessages(RecordingNetwork.REPLICA, Message.RelayReply.class)).hasSize(1);
+  }
+
   @ParameterizedTest
   @CsvSource({"1, 8", "16000, 2"})
   void repeatsAnAwaitedPollLessOftenTheMoreHostsAreSilent(int hostCount, int expectedPollCount) {
-    pollHosts(hostCount, 2, Timeouts.MAX_LATENCY_NANOS);
+    pollHosts(hostCount, 2, 1, Timeouts.MAX_LATENCY_NANOS);
 
     assertThat(awaitSummedWatts()).isEmpty();
     assertThat(network.listMessages(0, Message.HostPoll.class)).hasSize(expectedPollCount);
@@ -90,9 +104,9 @@ class RelayTest {
   @ParameterizedTest
   @CsvSource({"1, 2", "16000, 1"})
   void pollsASilentHostInTheNextIterationUnlessManyAreSilent(int hostCount, int expectedPollCount) {
-    pollHosts(hostCount, 2, 0);
+    pollHosts(hostCount, 2, 1, 0);
     scheduler.runFor(Duration.ofSeconds(2));
-    pollHosts(hostCount, 3, 0);
+    pollHosts(hostCount, 3, 1, 0);
 
     assertThat(network.listMessages(0, Message.HostPoll.class)).hasSize(expectedPollCount);
   }
@@ -101,30 +115,82 @@ class RelayTest {
   void repeatsAnAwaitedPollWhileAFewSlowHostsKeepAnswering() {
     int hostCount = 1_000;
     int slowCount = 40;
-    pollHosts(hostCount, 2, Timeouts.MAX_LATENCY_NANOS);
+    pollHosts(hostCount, 2, 0.75, Timeouts.MAX_LATENCY_NANOS);
     for (int host = hostCount - 1; host > 0; host--) {
       scheduler.runFor(Duration.ofMillis(host < slowCount ? 50 : 0));
-      var member =
-          new Message.Announcement(
-              host, Keys.computePublicKey(new byte[Keys.KEY_BYTES]), 1, 0, false);
-      relay.receiveAnswer(
-          host,
-          new Message.MemberAnswer(
-              RUN,
-              2,
-              member,
-              MemberStatus.NO_PLANS,
-              Optional.empty(),
-              false,
-              Change.NONE,
-              0,
-              false));
+      answerWithoutPlans(host, 2);
     }
 
     assertThat(network.listMessages(0, Message.HostPoll.class)).hasSize(2);
   }
 
-  private void pollHosts(int hostCount, long iteration, long waitNanos) {
+  @ParameterizedTest
+  @CsvSource({"0, 0", "4, 1"})
+  void onlyTheTimeoutEndsAnAwaitedPollWhileAnswersKeepArriving(
+      long timeoutSeconds, int expectedReplyCount) {
+    int hostCount = 1_000;
+    pollHosts(
+        hostCount,
+        2,
+        new Message.RelayRules(SLOT_COUNT, 0, 0.75, 0)
+            .withWait(
+                Duration.ofSeconds(2).toNanos(), Duration.ofSeconds(timeoutSeconds).toNanos()));
+    for (int host = hostCount - 1; host > 0; host--) {
+      scheduler.runFor(Duration.ofMillis(host < 100 ? 50 : 0));
+      answerWithoutPlans(host, 2);
+    }
+
+    assertThat(network.listMessages(RecordingNetwork.REPLICA, Message.RelayReply.class))
+        .hasSize(expectedReplyCount);
+  }
+
+  /** Hosts 0-9 are silent in the second poll, and have answered the first after {@code millis}. */
+  @ParameterizedTest
+  @CsvSource({"0, 2", "3000, 1"})
+  void aPollForSlowHomesAwaitsNoHomeThatHasBeenPrompt(long millis, int expectedReplyCount) {
+    int hostCount = 100;
+    pollHosts(hostCount, 2, 0.75, 0);
+    IntStream.range(10, hostCount).forEach(host -> answerWithoutPlans(host, 2));
+    scheduler.runFor(Duration.ofMillis(millis));
+    IntStream.range(0, 10).forEach(host -> answerWithoutPlans(host, 2));
+    scheduler.runFor(Duration.ofSeconds(1));
+
+    pollHosts(
+        hostCount,
+        3,
+        new Message.RelayRules(SLOT_COUNT, 0, 0.75, Timeouts.MAX_LATENCY_NANOS)
+            .withOnlySlowHomes(true));
+    IntStream.range(10, hostCount).forEach(host -> answerWithoutPlans(host, 3));
+    scheduler.runFor(Duration.ofSeconds(2));
+
+    assertThat(network.listMessages(RecordingNetwork.REPLICA, Message.RelayReply.class))
+        .hasSize(expectedReplyCount);
+  }
+
+  private void answerWithoutPlans(int host, long iteration) {
+    var member =
+        new Message.Announcement(
+            host, Keys.computePublicKey(new byte[Keys.KEY_BYTES]), 1, 0, false);
+    relay.receiveAnswer(
+        host,
+        new Message.MemberAnswer(
+            RUN,
+            iteration,
+            member,
+            MemberStatus.NO_PLANS,
+            Optional.empty(),
+            false,
+            Change.NONE,
+            0,
+            false));
+  }
+
+  private void pollHosts(int hostCount, long iteration, double closeFraction, long waitNanos) {
+    pollHosts(
+        hostCount, iteration, new Message.RelayRules(SLOT_COUNT, 0, closeFraction, waitNanos));
+  }
+
+  private void pollHosts(int hostCount, long iteration, Message.RelayRules rules) {
     int[] agents = IntStream.range(0, hostCount).toArray();
     relay.startPoll(
         RecordingNetwork.REPLICA,
@@ -134,7 +200,7 @@ class RelayTest {
             List.of(createCohort(agents, TokenTable.create(hostCount))),
             agents,
             new int[hostCount],
-            new Message.RelayRules(SLOT_COUNT, 0, 0.75, waitNanos)));
+            rules));
   }
 
   @Test

@@ -144,7 +144,7 @@ class HostedRunTest {
             policy,
             authority,
             scheduler,
-            scheduler,
+            scheduler::execute,
             cryptography,
             new SplittableRandom(1),
             AgentFaults.NONE,

@@ -120,6 +120,24 @@ class RoundSynchronizerTest {
     assertThat(readBackup().homeState()).containsExactly(3);
   }
 
+  @Test
+  void aRestoreOfTheLedgerMakesTheHostStoreItsBackupAgainOnce() {
+    store.homeState = new byte[] {1};
+    startHost();
+    List<Command.Backup> archivedBackups = backups;
+    store.homeState = new byte[] {2};
+    synchronizer.notifyPlans(AGENT, REQUEST.date());
+    scheduler.runFor(Duration.ofSeconds(1));
+
+    backups = archivedBackups;
+    sendRunList(1000);
+
+    assertThat(readBackup().homeState()).containsExactly(2);
+    requests.clear();
+    sendRunList(1000);
+    assertThat(requests).isEmpty();
+  }
+
   /** The turn of agent 500,000 is 10 s after the close, however late its selection arrives. */
   @Test
   void aHomeOfALargeRosterStoresItsBackupInItsTurn() {
@@ -195,10 +213,15 @@ class RoundSynchronizerTest {
         new BackupService(
             environment, ledger, Map.of(identity.getNumber(), identity), (date, agent) -> {});
     synchronizer = new RoundSynchronizer(environment, ledger, service, () -> 0);
+    sendRunList(0);
+  }
+
+  private void sendRunList(long restoredAtMillis) {
     synchronizer.receiveRunList(
         List.of(
             new Message.RunSummary(
-                1, "run", RunPhase.FINAL, agentCount, false, true, Optional.of(1))));
+                1, "run", RunPhase.FINAL, agentCount, false, true, Optional.of(1))),
+        restoredAtMillis);
     scheduler.runFor(Duration.ofSeconds(1));
   }
 

@@ -109,10 +109,7 @@ class UplinkTest {
 
   @Test
   void spreadsTheAttemptsOfALargeClusterAndBacksOff() {
-    knownGateways =
-        IntStream.range(-3, 64)
-            .mapToObj(index -> index < 0 ? index : Peers.getGatewayPeer(index))
-            .toList();
+    knownGateways = listGateways(64);
     List<Uplink> uplinks = IntStream.range(0, HOST_COUNT).mapToObj(this::startUplink).toList();
     assertThat(sentMessageCount).isBetween(HOST_COUNT / 32, HOST_COUNT / 8);
 
@@ -120,6 +117,19 @@ class UplinkTest {
     sentMessageCount = 0;
     refuseFor(uplinks, 30);
     assertThat(sentMessageCount).isBetween(HOST_COUNT, 5 * HOST_COUNT / 2);
+  }
+
+  @Test
+  void staysInTheQueueOfOneOf64GatewaysFor45Seconds() {
+    knownGateways = listGateways(64);
+    Uplink uplink = startUplink(0);
+    int gateway = uplink.getGateway();
+
+    scheduler.runFor(Duration.ofSeconds(45));
+    assertThat(disconnectedPeers).isEmpty();
+    scheduler.runFor(Duration.ofSeconds(20));
+    assertThat(disconnectedPeers).contains(gateway);
+    assertThat(uplink.getGateway()).isNotEqualTo(gateway);
   }
 
   @Test
@@ -215,6 +225,12 @@ class UplinkTest {
 
     answerForOneSecond(List.of(uplink), true);
     assertThat(sentMessageCount).isOne();
+  }
+
+  private static List<Integer> listGateways(int standaloneCount) {
+    return IntStream.range(-3, standaloneCount)
+        .mapToObj(index -> index < 0 ? index : Peers.getGatewayPeer(index))
+        .toList();
   }
 
   private void refuseFor(List<Uplink> uplinks, int seconds) {

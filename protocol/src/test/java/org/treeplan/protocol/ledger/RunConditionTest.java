@@ -27,7 +27,7 @@ class RunConditionTest {
   void aDryRunRecordsNoTotalAndIsCancelledWhenItCloses() {
     RunRecord run = openRun(ledger.createLongRequest(DATE), Condition.NEVER);
 
-    assertThatThrownBy(() -> ledger.recordToken(run, 0)).hasMessageContaining("reveal no total");
+    assertThatThrownBy(() -> ledger.recordToken(run, 0)).hasMessageContaining("record no total");
     ledger.execute(new Command.CloseRun(run.getSpec().key(), 0));
 
     assertThat(ledger.state.isCancelled(run.getSpec().id())).isTrue();
@@ -57,10 +57,14 @@ class RunConditionTest {
 
   @Test
   void aCancelledFirstRunLeavesThePreviousNightUnfrozen() {
-    ledger.finalizeRun(openRun(ledger.createLongRequest(NEXT_DATE), Condition.LIMITS_MET));
+    TestLedger standIns = new TestLedger(TestLedger.HOME_COUNT);
+    standIns.completeFirstRun(standIns.createLongRequest(DATE), 900, 900, 900, 900, 900);
+    RunTerms terms = RunTerms.create(Condition.LIMITS_MET, "test");
 
-    assertThat(ledger.state.listResults(List.of(NEXT_DATE))).isEmpty();
-    assertThat(ledger.openRun(ledger.createLongRequest(DATE)).getRequest().freezesLookahead())
+    standIns.finalizeRun(standIns.openRun(standIns.createLongRequest(NEXT_DATE).withTerms(terms)));
+
+    assertThat(standIns.state.listResults(List.of(NEXT_DATE))).isEmpty();
+    assertThat(standIns.openRun(standIns.createLongRequest(DATE)).getRequest().freezesLookahead())
         .isFalse();
   }
 

@@ -14,6 +14,8 @@ import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.treeplan.core.cost.Limits;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.cost.Weights;
@@ -129,6 +131,67 @@ class FollowRuleTest {
 
     assertThat(rule.findCountedIndex(COUNTED.orElseThrow())).isEmpty();
     assertThat(rule.chooseWaitingIndex(createIdentity(0), COUNTED, Optional.empty())).isEqualTo(2);
+  }
+
+  @Test
+  void keepsTheCountedPowerOfTheFrozenSlotsAmongOtherwiseEqualCandidates() {
+    int[][] watts =
+        IntStream.of(18, 1, 3)
+            .mapToObj(slot -> createWatts(DAY, BASE_WATTS, slot))
+            .toArray(int[][]::new);
+    var rule = createFrozenRule(new PlanSet(watts, new long[3], 0));
+
+    assertThat(rule.findCountedIndex(COUNTED.orElseThrow())).hasValue(2);
+  }
+
+  @Test
+  void aRevisedHomeMovesNoLoadIntoAFrozenSlot() {
+    var counted =
+        new CountedPlan(createWatts(DAY, BASE_WATTS, 13), 0, true, DAY, new Freeze(0, DAY));
+    var rule = createFrozenRule(createPlans(DAY, BASE_WATTS + 10, 3, 13));
+    Optional<RoundTotal> total = createTotal(createPrices(slot -> slot == 13 ? 90 : 10));
+
+    assertThat(rule.chooseWaitingIndex(createIdentity(0), Optional.of(counted), total)).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 10, -10})
+  void anAddedLoadDisplacesNoApplianceIntoAFrozenSlot(int baseChangeWatts) {
+    assertThat(chooseAfterRevision(13, baseChangeWatts, 13, 2200)).isOne();
+  }
+
+  @Test
+  void aLowerForecastInAFrozenSlotMovesNoApplianceIntoIt() {
+    assertThat(chooseAfterRevision(13, 0, 3, -1500)).isOne();
+  }
+
+  @Test
+  void aSlightlyHigherForecastMovesNoApplianceOutOfAFrozenSlot() {
+    assertThat(chooseAfterRevision(3, 10, 3, 0)).isZero();
+  }
+
+  /** Returns 0 for the appliance in the frozen slot 3, and 1 for the unfrozen slot 13. */
+  private static int chooseAfterRevision(
+      int countedSlot, int baseChangeWatts, int revisedSlot, int addedWatts) {
+    var counted =
+        new CountedPlan(
+            createWatts(DAY, BASE_WATTS, countedSlot), 0, true, DAY, new Freeze(0, DAY));
+    PlanSet plans = createPlans(DAY, BASE_WATTS + baseChangeWatts, 3, 13);
+    PlanSet revised =
+        plans.withWatts(
+            index -> {
+              int[] watts = plans.getWatts(index).clone();
+              watts[revisedSlot] += addedWatts;
+              return watts;
+            });
+    return createFrozenRule(revised)
+        .chooseWaitingIndex(createIdentity(0), Optional.of(counted), Optional.empty());
+  }
+
+  /** The frozen slots have not elapsed, so every candidate is eligible. */
+  private static FollowRule createFrozenRule(PlanSet plans) {
+    return new FollowRule(
+        new RunSlots(createRequest(32).withFrozenSlotCount(8)), Candidates.of(plans), false);
   }
 
   private static int chooseIndex(

@@ -151,7 +151,7 @@ public final class TestHome implements PlanSource {
                 policy,
                 authority,
                 scheduler,
-                scheduler,
+                scheduler::execute,
                 cryptography,
                 new SplittableRandom(run),
                 AgentFaults.NONE,

@@ -75,9 +75,8 @@ class RootTest {
 
     assertThat(decision.action()).isEqualTo(RoleResult.Action.RELOAD);
     assertThat(decision.approvedPools()).containsExactly(0, 1);
-    RoleResult revealed =
-        root.revealRound(new RoleTask.Reveal(decision.round().orElseThrow().number()));
-    assertThat(((RoleResult.RevealedRound) revealed).round().total()).isEqualTo(total);
+    assertThat(root.findRound(decision.round().orElseThrow().number()).orElseThrow().total())
+        .isEqualTo(total);
     assertThat(root.expectsTask(createTask(JOINED, 0))).isFalse();
     assertThat(decideKind(createLoadTask(true, JOINED))).isEqualTo(IterationKind.MOVE);
   }
@@ -115,6 +114,55 @@ class RootTest {
             Optional.empty(), counts, Optional.empty(), 0, millisUntilGate, millisUntilFinal);
 
     assertThat(gate.isDue(task, false)).isEqualTo(isDue);
+  }
+
+  @Test
+  void aPostponedGateCollectsTheRepliesOfItsUpdate() {
+    var outage = new MemberCounts(50, 80, 40, 0, 10, 0, 0, 0, 0, 0);
+
+    Order rollCall =
+        root.decide(createLoadTask(true, outage), Optional.empty()).order().orElseThrow();
+
+    assertThat(rollCall.kind()).isEqualTo(IterationKind.UPDATE_ROLL_CALL);
+    assertThat(rollCall.waitNanos()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"500000, false", "5000, true"})
+  void withSlowHomesAMoveNearTheCloseVoidsLateReplies(long millisUntilFinal, boolean isExpected) {
+    var slow = new MemberCounts(AGENT_COUNT, AGENT_COUNT, AGENT_COUNT, 0, 0, 0, 0, 0, 0, 20);
+    var task =
+        new RoleTask.Decide(
+            Optional.of(createBaseline(true)), slow, Optional.empty(), 0, 0, millisUntilFinal);
+
+    assertThat(root.decide(task, Optional.empty()).order().orElseThrow().voidsLateReplies())
+        .isEqualTo(isExpected);
+  }
+
+  /** The moves take 1.3 s, so the search stops 12.5 s before the close. */
+  @Test
+  void withSlowHomesAnUnfitUpdateIsRevertedBeforeTheLastBound() {
+    var waiting = new MemberCounts(AGENT_COUNT, AGENT_COUNT, 60, 0, 40, 40, 0, 0, 0, 20);
+    var updated = new MemberCounts(AGENT_COUNT, AGENT_COUNT, AGENT_COUNT, 0, 0, 0, 0, 0, 0, 20);
+    root.decide(createLoadTask(true, PARTLY_JOINED), Optional.empty());
+    assertThat(decideKind(createTask(waiting, 0))).isEqualTo(IterationKind.UPDATE);
+    long[] rise = Arrays.copyOf(createTotal(), ReplyLayout.getDeltaWidth(TestSpecs.SLOT_COUNT));
+    RoleResult.Decision decision =
+        decideAt(19_000, waiting, List.of(new SealedContent.Proposal(rise, new int[] {0})));
+
+    for (long millis = 17_700; decision.order().orElseThrow().waitNanos() == 0; millis -= 1_300) {
+      decision = decideAt(millis, updated, List.of());
+    }
+
+    assertThat(decision.revertedZones()).containsExactly(0);
+  }
+
+  private RoleResult.Decision decideAt(
+      long millisUntilFinal, MemberCounts counts, List<SealedContent.Proposal> approved) {
+    var report = new SealedContent.Report(approved, new long[ReplyLayout.STATISTICS_WIDTH], 40);
+    return root.decide(
+        new RoleTask.Decide(Optional.empty(), counts, Optional.empty(), 0, 0, millisUntilFinal),
+        Optional.of(new Collector.Outcome(report, List.of())));
   }
 
   @Test

@@ -45,6 +45,14 @@ class UpdatePolicyTest {
   }
 
   @Test
+  void onlyThreeTimesAsManyHomesOutweighAnUpdate() {
+    policy.recordAttempt(createTask(5, 400), 5, 0);
+
+    assertThat(policy.outweighsLastUpdate(createTask(14, 399))).isFalse();
+    assertThat(policy.outweighsLastUpdate(createTask(15, 399))).isTrue();
+  }
+
+  @Test
   void theGateAwaitsEightFailedAttempts() {
     RoleTask.Decide task = createTask(50, 400);
     for (int attempt = 0; attempt < 8; attempt++) {

@@ -17,7 +17,7 @@ class RootLeaseTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0, 0", "1, 1", "5, 2", "20, 5", "100, 8"})
+  @CsvSource({"0, 0", "1, 1", "5, 5", "20, 8", "100, 8"})
   void aTermGrowsWithTheSearchThatANewRootWouldRepeat(long searchSeconds, long expectedSeconds) {
     RootLease.Term term =
         new RootLease().getProbeTerm(true, TimeUnit.SECONDS.toNanos(searchSeconds));

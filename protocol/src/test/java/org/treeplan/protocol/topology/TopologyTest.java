@@ -83,6 +83,19 @@ class TopologyTest {
   }
 
   @Test
+  void theRootOpensASampleAndOneLevelOpensAMillionHomes() {
+    RosterPolicy policy =
+        new RosterPolicy(createRoster(0, 1, 1_000_000), TreeSettings.create(12, 512, 32, 1));
+    var zones = new ZoneIndex(1_000_000, 1, new int[] {32}, agent -> 0);
+
+    CohortTree tree = new Topology(policy.createRoleDraw(1), zones, policy.settings(), 0).getTree();
+
+    assertThat(tree.assignPools(51)).containsOnly(0);
+    assertThat(Arrays.stream(tree.assignPools(52)).map(tree::getDepth)).containsOnly(1);
+    assertThat(Arrays.stream(tree.assignPools(512)).map(tree::getDepth)).containsOnly(1);
+  }
+
+  @Test
   void smallZonesHaveOneCohortEachAndOneLevelOfCollectors() {
     RosterPolicy policy =
         new RosterPolicy(createRoster(0, 1, 40_000), TreeSettings.create(12, 512, 32, 1));

@@ -75,7 +75,7 @@ final class BenchmarkOptions {
       names = "--amendments",
       paramLabel = "N",
       description =
-          "Rolling amendments in the evening scenario, up to 88 (default: ${DEFAULT-VALUE}).")
+          "Rolling amendments in the evening scenario, up to 96 (default: ${DEFAULT-VALUE}).")
   int amendmentCount = 16;
 
   @Option(

@@ -6,12 +6,14 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalTime;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.DoubleSummaryStatistics;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.treeplan.cli.client.RunClient;
@@ -26,17 +28,31 @@ import org.treeplan.testkit.fleet.HomeActivity;
  * Plays the evening of a date that has a result. At 18:00 the operator asks for too much, first in
  * a dry run and then with {@code only_if_met}; both must leave every instruction as it is. It then
  * caps 20:00 to 22:00 with a margin, and a rolling amendment follows each quarter hour's revisions.
+ * What is feasible comes from {@link PeakBound}, not from the product.
  *
  * <p>The quarter hours follow each other at once. A run's cutoff is the played time, which freezes
- * the slots before it, and every run is {@code rolling}: it ends once the limits are met.
+ * the slots before it, and every run but the cap's is {@code rolling}: it ends once the limits are
+ * met. The cap's also restores the cost, as {@code treeplan run --reduce} does.
  */
 final class EveningMeasurement {
   private static final int SLOT_MINUTES = 15;
+  private static final int SLOT_COUNT = 96;
   private static final int REQUEST_SLOT = 72;
   private static final int FIRST_CAPPED_SLOT = 80;
   private static final int END_CAPPED_SLOT = 88;
   private static final double MARGIN_SHARE = 0.01;
   private static final double MAX_REDUCTION_SHARE = 0.06;
+
+  /** Of the largest possible reduction. The rest is room for the later revisions. */
+  private static final double REQUESTED_SHARE = 2.0 / 3;
+
+  private static final double TIGHT_SHARE = 0.9;
+
+  /**
+   * Stands for the two minutes of a scheduled amendment, since the played cutoffs are far ahead.
+   */
+  private static final int MAX_ROLLING_ITERATION_COUNT = 100;
+
   private static final long POLL_MILLIS = 100;
   private static final Duration TIMEOUT = Duration.ofMinutes(5);
 
@@ -61,8 +77,8 @@ final class EveningMeasurement {
    * Plays {@code quarterCount} quarter hours from the request, or earlier if they exceed the cap.
    */
   Map<String, Double> measureEvening(int quarterCount) throws IOException, InterruptedException {
-    Arguments.requireRange("--amendments", quarterCount, 1, END_CAPPED_SLOT);
-    int firstSlot = Math.min(REQUEST_SLOT, END_CAPPED_SLOT - quarterCount);
+    Arguments.requireRange("--amendments", quarterCount, 1, SLOT_COUNT);
+    int firstSlot = Math.max(0, Math.min(REQUEST_SLOT, END_CAPPED_SLOT - quarterCount));
     for (int slot = firstSlot; slot < firstSlot + quarterCount; slot++) {
       if (slot == REQUEST_SLOT) {
         revisions.submitRevisions(slot);
@@ -91,13 +107,21 @@ final class EveningMeasurement {
         || !Arrays.equals(resultWatts, fetchResultWatts())) {
       throw new IllegalStateException("a discarded run has changed the result or an instruction");
     }
+    double boundWatts = -computeMinExcessWatts(instructions, resultWatts, REQUEST_SLOT);
+    AssessmentView tight =
+        executeDiscardedRun(
+            "tight_dry_run_s", (long) (TIGHT_SHARE * boundWatts), body -> body.dryRun = true);
     long marginWatts = (long) (MARGIN_SHARE * meanWatts);
-    long reductionWatts = findFeasibleWatts(forecast, meanWatts) - marginWatts;
-    capWatts = Arrays.stream(resultWatts).map(watts -> watts - reductionWatts).toArray();
+    long requestedWatts =
+        (long) Math.min(MAX_REDUCTION_SHARE * meanWatts, REQUESTED_SHARE * boundWatts);
+    capWatts =
+        Arrays.stream(resultWatts).map(watts -> watts - requestedWatts + marginWatts).toArray();
+    figures.put("bound_percent", 100 * boundWatts / meanWatts);
     figures.put(
-        "deliverable_percent",
-        100.0 * Objects.requireNonNull(forecast.meanReductionWatts()) / meanWatts);
-    figures.put("reduction_percent", 100.0 * reductionWatts / meanWatts);
+        "assessed_percent",
+        100.0 * Objects.requireNonNull(forecast.minReductionWatts()) / meanWatts);
+    figures.put("tight_cap_met", tight.meetsLimits() ? 1.0 : 0.0);
+    figures.put("requested_percent", 100.0 * requestedWatts / meanWatts);
 
     Instant start = Instant.now();
     cluster.startMeasurement(start);
@@ -106,9 +130,15 @@ final class EveningMeasurement {
             REQUEST_SLOT,
             body -> {
               body.onlyIfMet = true;
-              body.reduce = createReduction(reductionWatts + marginWatts);
+              body.rolling = false;
+              body.maxIterations = null;
+              body.finalize = OpenRunBody.Finalization.CONVERGED;
+              body.reduce = createReduction(requestedWatts);
             });
     figures.put("cap_final_s", computeSeconds(start));
+    if (!run.isFinal()) {
+      throw new IllegalStateException("a feasible cap is discarded: " + run.assessment());
+    }
     Map<String, int[]> capped = cluster.fetchInstructions(date);
     while (computeExcessPercent(capped, REQUEST_SLOT) > 0) {
       requireTime(start, "the instructions exceed the cap of run " + run.id());
@@ -117,25 +147,33 @@ final class EveningMeasurement {
     figures.put("cap_met_s", computeSeconds(start));
     figures.put(
         "cap_polls_per_home", Arrays.stream(cluster.fetchPollCounts()).average().orElseThrow());
+    requireFrozenSlots(instructions, capped, run.id());
     figures.put("cap_changed_homes", (double) countChanges(instructions, capped));
-    figures.put(
-        "cap_assessed_homes", (double) Objects.requireNonNull(run.assessment()).movedCount());
   }
 
-  /** Returns a reduction that a dry run can exceed by half, as room for the later revisions. */
-  private long findFeasibleWatts(AssessmentView forecast, long meanWatts)
-      throws IOException, InterruptedException {
-    long watts =
-        Math.min(
-            (long) (MAX_REDUCTION_SHARE * meanWatts),
-            Objects.requireNonNull(forecast.meanReductionWatts()) / 2);
-    for (; watts >= MARGIN_SHARE * meanWatts / 2; watts = watts * 2 / 3) {
-      if (executeDiscardedRun("feasible_dry_run_s", watts * 3 / 2, body -> body.dryRun = true)
-          .meetsLimits()) {
-        return watts;
-      }
-    }
-    throw new IllegalStateException("the homes cannot deliver half of the margin: " + forecast);
+  /**
+   * Returns a lower bound on the excess over {@code limitWatts} in the worst capped slot. A home
+   * can take the plans that equal its instruction before {@code firstFreeSlot}.
+   */
+  private double computeMinExcessWatts(
+      Map<String, int[]> instructions, long[] limitWatts, int firstFreeSlot) {
+    int firstSlot = Math.max(firstFreeSlot, FIRST_CAPPED_SLOT);
+    List<int[][]> choices = new ArrayList<>();
+    instructions.forEach(
+        (id, followed) ->
+            choices.add(
+                Arrays.stream(Workload.listWatts(revisions.getPlans(id)))
+                    .filter(
+                        watts -> Arrays.equals(watts, 0, firstFreeSlot, followed, 0, firstFreeSlot))
+                    .map(watts -> Arrays.copyOfRange(watts, firstSlot, END_CAPPED_SLOT))
+                    .toArray(int[][]::new)));
+    choices.add(
+        new int[][] {
+          Arrays.stream(limitWatts, firstSlot, END_CAPPED_SLOT)
+              .mapToInt(watts -> Math.toIntExact(-watts))
+              .toArray()
+        });
+    return PeakBound.computeBound(choices);
   }
 
   private AssessmentView executeDiscardedRun(
@@ -162,10 +200,14 @@ final class EveningMeasurement {
     RunView run = executeRun(slot, body -> {});
     addSample("rolling_s", computeSeconds(start));
     Map<String, int[]> after = cluster.fetchInstructions(date);
-    if (capWatts.length > 0) {
+    if (capWatts.length > 0 && slot < END_CAPPED_SLOT) {
       addSample(
           "cap_excess_percent",
           Math.max(computeExcessPercent(before, slot), computeExcessPercent(after, slot)));
+      addSample("amended_excess_percent", computeExcessPercent(after, slot));
+      addSample(
+          "bound_excess_percent",
+          100 * computeMinExcessWatts(before, capWatts, slot) / capWatts[END_CAPPED_SLOT - 1]);
     }
     List<HomeActivity> homes =
         cluster.awaitActivities(date).stream().flatMap(List::stream).toList();
@@ -186,6 +228,7 @@ final class EveningMeasurement {
     body.cutoff = date.atTime(toTime(firstFreeSlot)).atOffset(ZoneOffset.UTC);
     body.leadMinutes = 0;
     body.rolling = true;
+    body.maxIterations = MAX_ROLLING_ITERATION_COUNT;
     complete.accept(body);
     Instant start = Instant.now();
     RunView run = runs.getRun(runs.openRun(body));
@@ -213,6 +256,36 @@ final class EveningMeasurement {
             })
         .max()
         .orElseThrow();
+  }
+
+  /**
+   * An instruction may change before {@link #REQUEST_SLOT} only if the home is waiting, or if its
+   * distance there from the plan that run {@code runId} counts does not grow.
+   */
+  private void requireFrozenSlots(
+      Map<String, int[]> before, Map<String, int[]> after, String runId) {
+    Set<String> waitingIds = cluster.fetchWaitingIds(date);
+    Map<String, int[]> countedById = cluster.fetchCountedWatts(runId);
+    before.forEach(
+        (id, watts) -> {
+          int[] countedWatts = Objects.requireNonNull(countedById.get(id));
+          double oldDistance = computeFrozenDistance(watts, countedWatts);
+          double newDistance =
+              computeFrozenDistance(Objects.requireNonNull(after.get(id)), countedWatts);
+          if (newDistance > oldDistance && !waitingIds.contains(id)) {
+            throw new IllegalStateException(
+                "the frozen slots of %s were %.0f W from its counted plan, and are now %.0f W"
+                    .formatted(id, oldDistance, newDistance));
+          }
+        });
+  }
+
+  /** Returns the Euclidean distance in the slots before {@link #REQUEST_SLOT}. */
+  private static double computeFrozenDistance(int[] watts, int[] countedWatts) {
+    return Math.sqrt(
+        IntStream.range(0, REQUEST_SLOT)
+            .mapToDouble(slot -> Math.pow((double) watts[slot] - countedWatts[slot], 2))
+            .sum());
   }
 
   private static long countChanges(Map<String, int[]> before, Map<String, int[]> after) {

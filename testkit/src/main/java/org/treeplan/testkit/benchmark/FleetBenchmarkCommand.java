@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.cli.generate.PlanFileWriter;
@@ -61,6 +60,11 @@ public final class FleetBenchmarkCommand implements Callable<Integer> {
   private int agentCount = 8_000;
 
   @Option(
+      names = "--reseed",
+      description = "Generate other plans for each run, with the next seed.")
+  private boolean reseeds;
+
+  @Option(
       names = "--check-history",
       description =
           "Let clients query the replicas and the homes throughout, and check their record.")
@@ -83,7 +87,7 @@ public final class FleetBenchmarkCommand implements Callable<Integer> {
         "reconnect: all homes restart at once",
         "delivery: the meter readings of a past day are summed under the standard faults",
         "evening: a cap is tried, set and kept by rolling amendments while homes revise",
-        "roles: the root and its children are processes with -Xmx64m"
+        "roles: the root and its children are separate processes, whose memory is measured"
       })
   private List<Scenario> scenarios = List.of(Scenario.values());
 
@@ -119,6 +123,9 @@ public final class FleetBenchmarkCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "--scenarios includes roles, which starts processes on one machine; omit it with --deployment");
     }
+    if (reseeds && planDirectory != null) {
+      throw new IllegalArgumentException("--reseed applies to generated homes; omit it or --plans");
+    }
     try (ExitCleanup cleanup = new ExitCleanup()) {
       Path directory =
           reusedDirectory == null ? options.createClusterDirectory(cleanup) : reusedDirectory;
@@ -139,13 +146,7 @@ public final class FleetBenchmarkCommand implements Callable<Integer> {
             ? PlanDirectory.declareGeneratedHomes(options.seed, agentCount)
             : PlanDirectory.validateFiles(planDirectory, PlanFileWriter.WATTS_PER_UNIT);
     PlanOrigin origin = plans.origin();
-    CompletableFuture<Workload> workload =
-        CompletableFuture.supplyAsync(
-            () -> {
-              Workload loaded = Workload.load(plans.agents(), origin);
-              loaded.computeBound(List.of());
-              return loaded;
-            });
+    DailyWorkloads workloads = new DailyWorkloads(plans, firstDate, reseeds);
     ClusterSpec spec = grid.lowerFloor(options.createSpec(plans).withDayCount(0));
     Instant start = Instant.now();
     FleetCluster cluster =
@@ -158,9 +159,11 @@ public final class FleetBenchmarkCommand implements Callable<Integer> {
         "setup", FleetScenarios.describeInterval(cluster, start, "enroll_and_connect_s"));
     Optional<FleetHistory> history =
         checksHistory
-            ? Optional.of(cleanup.addResource(new FleetHistory(cluster, origin, directory)))
+            ? Optional.of(
+                cleanup.addResource(
+                    new FleetHistory(cluster, origin, workloads::getOrigin, directory)))
             : Optional.empty();
-    var runner = new FleetScenarios(cluster, workload.join(), origin, options, firstDate, history);
+    var runner = new FleetScenarios(cluster, workloads, options, directory);
     if (warmsUp) {
       figures.addRun("cold", runner.measureScenario(Scenario.RUNS));
     }

@@ -1,6 +1,7 @@
 package org.treeplan.testkit.benchmark;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -12,37 +13,33 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
-import org.treeplan.cli.local.PlanOrigin;
 import org.treeplan.testkit.benchmark.FleetBenchmarkCommand.Scenario;
 import org.treeplan.testkit.fleet.FleetCluster;
-import org.treeplan.testkit.fleet.FleetHistory;
 import org.treeplan.testkit.fleet.LocalFleetCluster;
 
 /** Measures the scenarios of {@code fleet benchmark} on one cluster, each run on the next date. */
 final class FleetScenarios {
   private final FleetCluster cluster;
-  private final Workload workload;
-  private final PlanOrigin origin;
+  private final DailyWorkloads workloads;
+  private final List<String> agentIds;
   private final BenchmarkOptions options;
-  private final Optional<FleetHistory> history;
+  private final Path outputDirectory;
   private final Random faultSeeds;
   private LocalDate nextDate;
   private LocalDate pastDate = LocalDate.now(ZoneOffset.UTC);
 
   FleetScenarios(
       FleetCluster cluster,
-      Workload workload,
-      PlanOrigin origin,
+      DailyWorkloads workloads,
       BenchmarkOptions options,
-      LocalDate firstDate,
-      Optional<FleetHistory> history) {
+      Path outputDirectory) {
     this.cluster = cluster;
-    this.workload = workload;
-    this.origin = origin;
+    this.workloads = workloads;
+    agentIds = workloads.awaitWorkload().listAgentIds();
     this.options = options;
-    this.history = history;
+    this.outputDirectory = outputDirectory;
     faultSeeds = new Random(options.seed);
-    nextDate = firstDate;
+    nextDate = workloads.getFirstDate();
   }
 
   /** Returns the seconds since {@code start} as {@code name}, and the CPU time in them. */
@@ -76,27 +73,29 @@ final class FleetScenarios {
       throws IOException, InterruptedException {
     LocalDate date = prepareNextDate();
     FleetRun observer = new FleetRun(cluster, date, kill);
-    List<FaultSchedule> schedules = new ArrayList<>(List.of(observer, agentFaults));
+    List<FaultSchedule> schedules =
+        new ArrayList<>(
+            List.of(observer, agentFaults, new OfflineHomeRecorder(agentFaults, outputDirectory)));
     kill.ifPresent(schedules::add);
     RunMeasurement run =
-        new RunMeasurement(cluster, workload, date, FaultSchedule.combine(schedules), options);
-    history.ifPresent(
-        record ->
-            record.addOfflineHomes(run.getResult().run().id(), agentFaults.getOfflineAgentIds()));
+        new RunMeasurement(
+            cluster, workloads.awaitWorkload(), date, FaultSchedule.combine(schedules), options);
+
     return observer.reportRun(run.awaitVerification());
   }
 
   private Map<String, Double> measureReconnection() throws IOException, InterruptedException {
-    cluster.setStoppedHomes(Set.copyOf(workload.listAgentIds()));
+    cluster.setStoppedHomes(Set.copyOf(agentIds));
     Instant start = Instant.now();
     cluster.setStoppedHomes(Set.of());
     return describeInterval(cluster, start, "all_connected_s");
   }
 
   private Map<String, Double> measureSmallHeapRoles() throws IOException, InterruptedException {
-    var roles = new SmallHeapRoles((LocalFleetCluster) cluster, workload.listAgentIds());
+    LocalDate date = prepareNextDate();
+    var roles = new SmallHeapRoles((LocalFleetCluster) cluster, agentIds);
     Map<String, Double> figures =
-        new RunMeasurement(cluster, workload, prepareNextDate(), roles, options)
+        new RunMeasurement(cluster, workloads.awaitWorkload(), date, roles, options)
             .computeConvergenceFigures();
     figures.putAll(roles.getFigures());
     return figures;
@@ -104,32 +103,44 @@ final class FleetScenarios {
 
   private Map<String, Double> measureDelivery() throws IOException, InterruptedException {
     pastDate = pastDate.minusDays(1);
-    cluster.importPlans(origin, List.of(pastDate));
+    importPlans(pastDate);
     var result =
-        new RunMeasurement(cluster, workload, pastDate, FaultSchedule.NONE, options)
+        new RunMeasurement(
+                cluster, workloads.awaitWorkload(), pastDate, FaultSchedule.NONE, options)
             .awaitVerification();
     return new DeliveryMeasurement(
-            cluster, workload, pastDate, result.getResult().selections(), faultSeeds.nextLong())
+            cluster,
+            workloads.awaitWorkload(),
+            pastDate,
+            result.getResult().selections(),
+            faultSeeds.nextLong())
         .measureRuns(createStandardFaults());
   }
 
   private Map<String, Double> measureEvening() throws IOException, InterruptedException {
     LocalDate date = prepareNextDate();
-    new RunMeasurement(cluster, workload, date, FaultSchedule.NONE, options).awaitVerification();
+    new RunMeasurement(cluster, workloads.awaitWorkload(), date, FaultSchedule.NONE, options)
+        .awaitVerification();
     var revisions =
         new ForecastRevisions(
-            cluster, origin, workload.listAgentIds(), date, faultSeeds.nextLong());
+            cluster, workloads.getOrigin(date), agentIds, date, faultSeeds.nextLong());
     return new EveningMeasurement(cluster, date, revisions).measureEvening(options.amendmentCount);
   }
 
   private StandardFaults createStandardFaults() {
-    return new StandardFaults(cluster, workload.listAgentIds(), faultSeeds.nextLong());
+    return new StandardFaults(cluster, agentIds, faultSeeds.nextLong());
   }
 
   private LocalDate prepareNextDate() throws IOException, InterruptedException {
     LocalDate date = nextDate;
     nextDate = date.plusDays(1);
-    cluster.importPlans(origin, List.of(date));
+    importPlans(date);
     return date;
+  }
+
+  private void importPlans(LocalDate date) throws IOException, InterruptedException {
+    workloads.selectDate(date);
+    cluster.importPlans(workloads.getOrigin(date), List.of(date));
+    workloads.awaitWorkload();
   }
 }

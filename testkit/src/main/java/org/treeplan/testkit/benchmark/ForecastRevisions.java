@@ -41,7 +41,7 @@ final class ForecastRevisions {
     Collections.shuffle(agentIds, random);
     List<String> ids = agentIds.subList(0, (int) (SHARE_PER_QUARTER_HOUR * agentIds.size()));
     for (String id : ids) {
-      plansById.put(id, addLoad(plansById.computeIfAbsent(id, origin::loadPlans), firstSlot));
+      plansById.put(id, addLoad(getPlans(id), firstSlot));
     }
     ConcurrentCalls.mapItems(
         ids,
@@ -52,9 +52,14 @@ final class ForecastRevisions {
         });
   }
 
+  /** Returns the latest plans of the agent {@code id}. */
+  PlanSet getPlans(String id) {
+    return Objects.requireNonNullElseGet(plansById.get(id), () -> origin.loadPlans(id));
+  }
+
   /** The load lasts one to two hours. */
   private PlanSet addLoad(PlanSet plans, int firstSlot) {
-    int startSlot = random.nextInt(firstSlot, plans.getSlotCount() - 4);
+    int startSlot = random.nextInt(firstSlot, Math.max(firstSlot + 1, plans.getSlotCount() - 4));
     int endSlot = Math.min(plans.getSlotCount(), startSlot + random.nextInt(4, 9));
     int addedWatts = random.nextInt(MIN_WATTS, MAX_WATTS);
     return plans.withWatts(

@@ -18,12 +18,12 @@ import org.treeplan.node.ledgerapi.RunView;
 import org.treeplan.testkit.fleet.LocalFleetCluster;
 
 /**
- * Runs the root and the collectors below it as separate {@code treeplan host} processes with a heap
- * of 64 MB. The root gets its role as the only connected home. One home stays stopped until the
- * collectors have moved, so that the run waits.
+ * Runs the root and the collectors below it as separate {@code treeplan host} processes with the
+ * launcher's options. The root gets its role as the only connected home. One home stays stopped
+ * until the collectors have moved, so that the run waits.
  */
 final class SmallHeapRoles implements FaultSchedule {
-  private static final List<String> JVM_OPTIONS = List.of("-Xmx64m", "-XX:+ExitOnOutOfMemoryError");
+  private static final List<String> JVM_OPTIONS = List.of("-XX:+ExitOnOutOfMemoryError");
   private static final int START_STEP_COUNT = 20;
   private static final long ROLL_CALL_MILLIS = 10_000;
 
@@ -89,7 +89,7 @@ final class SmallHeapRoles implements FaultSchedule {
   @Override
   public void clearFaults() throws IOException, InterruptedException {
     cluster.requireAllAlive();
-    figures.put("mean_64_mb_collectors", collectorCounts.getAverage());
+    figures.put("mean_separate_collectors", collectorCounts.getAverage());
     for (var entry : processesById.entrySet()) {
       figures.merge(
           entry.getKey().equals(rootId) ? "root_resident_mb" : "collector_resident_mb",

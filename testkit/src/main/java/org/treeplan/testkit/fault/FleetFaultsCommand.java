@@ -84,7 +84,7 @@ public final class FleetFaultsCommand implements Callable<Integer> {
           cleanup.addResource(new FleetHistory(cluster, plans.origin(), outputDirectory));
       Workload workload = Workload.readFiles(plans);
       for (LocalDate date : spec.listDates()) {
-        executeRun(cluster, workload, date, faults, history, random);
+        executeRun(cluster, workload, date, faults, random);
       }
       Verdict verdict = history.checkHistory(Integer.MAX_VALUE);
       System.out.println(verdict);
@@ -97,7 +97,6 @@ public final class FleetFaultsCommand implements Callable<Integer> {
       Workload workload,
       LocalDate date,
       FleetFaults faults,
-      FleetHistory history,
       Random random)
       throws IOException, InterruptedException {
     StandardFaults agentFaults =
@@ -124,7 +123,7 @@ public final class FleetFaultsCommand implements Callable<Integer> {
     }
     agentFaults.clearFaults();
     Set<String> offlineIds = agentFaults.getOfflineAgentIds();
-    history.addOfflineHomes(status.id(), offlineIds);
+    FleetHistory.storeOfflineHomes(outputDirectory, status.id(), offlineIds);
     var rounds = run.fetchRounds();
     var last = rounds.get(rounds.size() - 1);
     double boundWatts =

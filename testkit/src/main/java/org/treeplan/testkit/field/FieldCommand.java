@@ -35,6 +35,11 @@ public final class FieldCommand implements Runnable {
   @Option(names = "--gate", description = "The seconds from the start to gate closure.")
   private double gateSeconds = FieldConditions.GATE_SECONDS;
 
+  @Option(
+      names = "--rise",
+      description = "The watts by which nine homes in ten raise their plans before gate closure.")
+  private int riseWatts;
+
   @Mixin private GridOption grid = new GridOption();
 
   @Override
@@ -51,6 +56,7 @@ public final class FieldCommand implements Runnable {
                 .withZones(zoneCount)
                 .withGrid(grid.readDefinition())
                 .withGate(gateSeconds)
+                .withRise(riseWatts)
                 .execute());
         System.out.println(Json.format(line));
       }

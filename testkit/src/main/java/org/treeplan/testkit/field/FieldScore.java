@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalDouble;
+import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.ToDoubleFunction;
@@ -55,15 +56,7 @@ record FieldScore(List<PlanSet> plans, IntPredicate isFixed, GridDefinition grid
           "the instructions of %s homes (first: %s) are none of their last plans"
               .formatted(invalid.length, invalid[0]));
     }
-    double bound =
-        PeakBound.computeBound(
-            streamAgents()
-                .mapToObj(
-                    agent ->
-                        isFixed.test(agent)
-                            ? new int[][] {last[agent]}
-                            : Workload.listWatts(plans.get(agent)))
-                .toList());
+    double bound = computeBound(streamAgents(), last);
     long defaultPeak = computePeak(agent -> FieldConditions.getDefaultWatts(plans.get(agent)));
     ToDoubleFunction<IntFunction<int[]>> computeGap =
         loads -> (computePeak(loads) - bound) / (defaultPeak - bound);
@@ -94,11 +87,13 @@ record FieldScore(List<PlanSet> plans, IntPredicate isFixed, GridDefinition grid
         "not_counted_exactly",
         findFreeAgents(agent -> !Arrays.equals(last[agent], result.instructions()[agent])).length);
     if (!grid.nodes().isEmpty()) {
+      List<Integer> overloaded =
+          findOverloadedNodes(
+              agent -> isFixed.test(agent) ? last[agent] : result.instructions()[agent]);
+      figures.put("overloaded_nodes", overloaded.size());
+      figures.put("committed_overloaded_nodes", findOverloadedNodes(agent -> last[agent]).size());
       figures.put(
-          "overloaded_nodes",
-          countOverloadedNodes(
-              agent -> isFixed.test(agent) ? last[agent] : result.instructions()[agent]));
-      figures.put("committed_overloaded_nodes", countOverloadedNodes(agent -> last[agent]));
+          "infeasible_nodes", overloaded.stream().filter(node -> isInfeasible(node, last)).count());
     }
     figures.put("bound_watts", (long) bound);
     figures.put("committed_peak_watts", computePeak(agent -> last[agent]));
@@ -171,7 +166,35 @@ record FieldScore(List<PlanSet> plans, IntPredicate isFixed, GridDefinition grid
     return Arrays.stream(total).max().orElseThrow();
   }
 
-  private int countOverloadedNodes(IntFunction<int[]> wattsByAgent) {
+  /** Returns a bound on the peak of {@code agents}, with the fixed ones at {@code counted}. */
+  private double computeBound(IntStream agents, int[][] counted) {
+    return PeakBound.computeBound(
+        agents
+            .mapToObj(
+                agent ->
+                    isFixed.test(agent)
+                        ? new int[][] {counted[agent]}
+                        : Workload.listWatts(plans.get(agent)))
+            .toList());
+  }
+
+  private boolean isInfeasible(int node, int[][] counted) {
+    return computeBound(streamAgentsBelow(node), counted)
+        > grid.listNodes().get(node).importLimitWatts();
+  }
+
+  private IntStream streamAgentsBelow(int node) {
+    Grid tree = createTree();
+    Set<String> ids =
+        IntStream.range(0, tree.getZoneCount())
+            .filter(zone -> Arrays.stream(tree.findPath(zone)).anyMatch(above -> above == node))
+            .boxed()
+            .flatMap(zone -> grid.nodes().get(zone).agentIds().stream())
+            .collect(Collectors.toSet());
+    return streamAgents().filter(agent -> ids.contains(Population.formatAgentId(agent)));
+  }
+
+  private List<Integer> findOverloadedNodes(IntFunction<int[]> wattsByAgent) {
     Map<String, Integer> agentsById =
         streamAgents().boxed().collect(Collectors.toMap(Population::formatAgentId, agent -> agent));
     List<long[]> totals = new ArrayList<>();
@@ -183,9 +206,12 @@ record FieldScore(List<PlanSet> plans, IntPredicate isFixed, GridDefinition grid
       }
       totals.add(total);
     }
-    return new Grid(grid.listNodes(), IntStream.range(0, totals.size()).boxed().toList())
-        .findViolations(totals, 0)
-        .size();
+    return createTree().findViolations(totals, 0).stream().map(Grid.Violation::nodeIndex).toList();
+  }
+
+  /** Returns the grid in which each node is a zone. */
+  private Grid createTree() {
+    return new Grid(grid.listNodes(), IntStream.range(0, grid.nodes().size()).boxed().toList());
   }
 
   private IntStream streamAgents() {

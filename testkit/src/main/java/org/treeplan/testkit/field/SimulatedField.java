@@ -3,9 +3,11 @@ package org.treeplan.testkit.field;
 import static org.treeplan.testkit.simulation.EventQueue.MILLISECOND;
 import static org.treeplan.testkit.simulation.EventQueue.SECOND;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.grid.Grid;
@@ -53,6 +55,7 @@ public final class SimulatedField {
   private RunRequest request;
   private GridDefinition grid = GridDefinition.NONE;
   private double gateSeconds = FieldConditions.GATE_SECONDS;
+  private int riseWatts;
 
   public SimulatedField(long seed, List<PlanSet> plans) {
     this(
@@ -87,6 +90,12 @@ public final class SimulatedField {
 
   SimulatedField withGate(double secondsAfterStart) {
     gateSeconds = secondsAfterStart;
+    return this;
+  }
+
+  /** Has nine homes in ten raise their plans by {@code watts} in each slot before gate closure. */
+  SimulatedField withRise(int watts) {
+    riseWatts = watts;
     return this;
   }
 
@@ -153,12 +162,10 @@ public final class SimulatedField {
         });
     simulation.startMachines();
     simulation.getEvents().runUntil(() -> false, CUTOFF_NANOS);
-    if (roleFaults.getPendingTriggerCount() > 0 || !devices.listPendingFaults().isEmpty()) {
-      throw new IllegalStateException(
-          "%d role faults and the device faults %s have not fired"
-              .formatted(roleFaults.getPendingTriggerCount(), devices.listPendingFaults()));
-    }
-    return computeFigures(cluster.getLatestRun());
+    Map<String, Number> figures = computeFigures(cluster.getLatestRun());
+    figures.put(
+        "unfired_faults", roleFaults.getPendingTriggerCount() + devices.listPendingFaults().size());
+    return figures;
   }
 
   private int[] getInstructedWatts(int agent) {
@@ -196,6 +203,7 @@ public final class SimulatedField {
             .getLocalState()
             .getRun(run.getId());
     figures.put("unreported", countUnreportedHomes(run));
+    figures.put("max_zone_missed_gate", countMaxUncountedHomes(run));
     figures.put("iterations", status.health().iterationCount());
     figures.put("rounds", rounds.size());
     figures.put("zones", run.getGrid().grid().getZoneCount());
@@ -242,6 +250,20 @@ public final class SimulatedField {
         .count();
   }
 
+  /** Returns the most healthy homes of a zone that wait, although their plans preceded the gate. */
+  private long countMaxUncountedHomes(RunTruth run) {
+    return IntStream.range(0, plans.size())
+        .filter(agent -> !isFixed(agent) && run.isWaiting(agent))
+        .filter(agent -> conditions.homes().get(agent).submitSeconds() < gateSeconds)
+        .boxed()
+        .collect(
+            Collectors.groupingBy(run.getSpec().createZoneIndex()::getZone, Collectors.counting()))
+        .values()
+        .stream()
+        .max(Long::compare)
+        .orElse(0L);
+  }
+
   private boolean isFixed(int agent) {
     return conditions.homes().get(agent).offlineSeconds().isPresent()
         || simulation.getDeviceFaults().isFaulty(agent);
@@ -261,9 +283,7 @@ public final class SimulatedField {
                   request.date(),
                   FieldConditions.createDraft(plans.get(agent), agent, draftIndex)));
     }
-    schedule(
-        home.submitSeconds(),
-        () -> simulation.submitPlans(agent, request.date(), plans.get(agent)));
+    scheduleLastPlans(agent, home.submitSeconds());
     home.offlineSeconds()
         .ifPresent(seconds -> schedule(seconds, () -> host.crashFor(2 * CUTOFF_NANOS)));
     conditions
@@ -276,6 +296,20 @@ public final class SimulatedField {
                     () ->
                         host.crashFor(
                             toNanos(outage.endSeconds()) - toNanos(outage.startSeconds()))));
+  }
+
+  private void scheduleLastPlans(int agent, double submitSeconds) {
+    PlanSet last = plans.get(agent);
+    double lastSeconds = submitSeconds;
+    if (riseWatts != 0 && agent % 10 != 0 && submitSeconds < gateSeconds) {
+      lastSeconds = simulation.getRandom().nextDouble(Math.max(0, submitSeconds), gateSeconds);
+      PlanSet lower =
+          last.withWatts(
+              index ->
+                  Arrays.stream(last.getWatts(index)).map(watts -> watts - riseWatts).toArray());
+      schedule(submitSeconds, () -> simulation.submitPlans(agent, request.date(), lower));
+    }
+    schedule(lastSeconds, () -> simulation.submitPlans(agent, request.date(), last));
   }
 
   private void schedule(double secondsAfterStart, Runnable event) {

@@ -26,6 +26,11 @@
  *   <li>{@code committed_gap_percent}: The same for the final round's total.
  *   <li>{@code followed_peak_watts}: The peak with offline homes at their instructions too.
  *   <li>{@code not_counted_exactly}: Connected homes that wait.
+ *   <li>{@code max_zone_missed_gate}: The most of them in one zone whose last plans preceded the
+ *       gate. With {@code --rise}, nine homes in ten raise their plans until then.
+ *   <li>{@code overloaded_nodes}: Nodes whose limit the instructions exceed. For {@code
+ *       infeasible_nodes} of them, an outside bound shows that the fixed homes make this certain.
+ *   <li>{@code unfired_faults}: Faults whose message was never sent, as when no home can move.
  *   <li>{@code time_to_1_percent_s}: From gate closure at 120 s, or from the last return or
  *       submission if that is later. Hosts keep no earlier instructions, so a home that waits in
  *       that round is scored at its default plan, or at its instruction if it waits until the end.

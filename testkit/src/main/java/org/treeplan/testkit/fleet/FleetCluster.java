@@ -1,5 +1,6 @@
 package org.treeplan.testkit.fleet;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -13,6 +14,7 @@ import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.treeplan.cli.client.ApiClient;
 import org.treeplan.cli.local.ClusterClient;
 import org.treeplan.cli.local.ClusterManifest;
@@ -24,6 +26,8 @@ import org.treeplan.cli.local.PlanOrigin;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.node.enrollment.HostSpec;
+import org.treeplan.node.hostapi.HostSelections;
+import org.treeplan.node.hostapi.HostSelections.AgentEntry;
 import org.treeplan.node.http.Json;
 import org.treeplan.testkit.simulation.device.DeviceFault;
 
@@ -237,12 +241,33 @@ public abstract class FleetCluster extends ClusterClient {
 
   /** Returns the watts of each running home's instruction for {@code date}, by agent id. */
   public final Map<String, int[]> fetchInstructions(LocalDate date) {
-    return callHosts((fleet, client) -> client.getJson("/v1/instructions/" + date)).stream()
-        .flatMap(answer -> answer.get("instructions").valueStream())
+    return fetchInstructionViews(date)
         .collect(
             Collectors.toMap(
                 instruction -> instruction.get("agent_id").asText(),
                 instruction -> Json.MAPPER.convertValue(instruction.get("values"), int[].class)));
+  }
+
+  /** Returns the ids of the running homes that do not follow their counted plan on {@code date}. */
+  public final Set<String> fetchWaitingIds(LocalDate date) {
+    return fetchInstructionViews(date)
+        .filter(instruction -> !instruction.get("source").asText().equals("selection"))
+        .map(instruction -> instruction.get("agent_id").asText())
+        .collect(Collectors.toSet());
+  }
+
+  /** Returns the watts at which the latest round of {@code runId} counts each home, by agent id. */
+  public final Map<String, int[]> fetchCountedWatts(String runId) {
+    String path = "/v1/runs/" + runId + "/selections";
+    return callHosts((fleet, client) -> client.sendJson("GET", path, null, HostSelections.class))
+        .stream()
+        .flatMap(answer -> answer.selections().stream())
+        .collect(Collectors.toMap(AgentEntry::agentId, AgentEntry::watts));
+  }
+
+  private Stream<JsonNode> fetchInstructionViews(LocalDate date) {
+    return callHosts((fleet, client) -> client.getJson("/v1/instructions/" + date)).stream()
+        .flatMap(answer -> answer.get("instructions").valueStream());
   }
 
   /** Returns the sum over all fleets. */

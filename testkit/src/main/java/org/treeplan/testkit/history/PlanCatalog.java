@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -25,27 +26,44 @@ public final class PlanCatalog {
   private final Path directory;
   private final Map<String, Optional<NodeReducer>> gridsByRun = new ConcurrentHashMap<>();
   private final Map<String, Deployment.Server> hostsByName;
-  private final Map<String, List<Plan>> plansByAgent;
+  private final BiFunction<String, String, List<Plan>> getDatedPlans;
+  private final Map<String, Long> declaredWattHoursByAgent;
   private final Map<List<String>, List<List<Plan>>> versionsByDateAndAgent =
       new ConcurrentHashMap<>();
 
   public PlanCatalog(Path directory, Deployment deployment) {
-    this(directory, deployment, id -> readPlans(directory.resolve("agent_" + id + ".plans")));
+    this(
+        directory,
+        deployment,
+        mapAgents(deployment, id -> readPlans(directory.resolve("agent_" + id + ".plans"))));
   }
 
-  /** Takes each agent's undated plans from {@code loadPlans} instead of a file. */
+  private PlanCatalog(Path directory, Deployment deployment, Map<String, List<Plan>> plansByAgent) {
+    this(
+        directory,
+        deployment,
+        id -> Objects.requireNonNull(plansByAgent.get(id)),
+        (date, id) -> Objects.requireNonNull(plansByAgent.get(id)));
+  }
+
+  /**
+   * Takes the plans from functions instead of the undated files.
+   *
+   * @param getEnrolledPlans by agent id, the plans from which the agent has declared its energy
+   * @param getDatedPlans by date and agent id, for the dates that have no subdirectory
+   */
   public PlanCatalog(
-      Path directory, Deployment deployment, Function<String, List<Plan>> loadPlans) {
+      Path directory,
+      Deployment deployment,
+      Function<String, List<Plan>> getEnrolledPlans,
+      BiFunction<String, String, List<Plan>> getDatedPlans) {
     this.directory = directory;
+    this.getDatedPlans = getDatedPlans;
     hostsByName =
         deployment.listHosts().stream()
             .collect(Collectors.toMap(Deployment.Server::name, host -> host));
-    plansByAgent =
-        deployment.listHosts().stream()
-            .flatMap(host -> host.getAgentIds().stream())
-            .toList()
-            .parallelStream()
-            .collect(Collectors.toMap(id -> id, loadPlans));
+    declaredWattHoursByAgent =
+        mapAgents(deployment, getEnrolledPlans.andThen(PlanCatalog::computeDeclaredWattHours));
   }
 
   Optional<NodeReducer> findGrid(String runId) {
@@ -53,7 +71,7 @@ public final class PlanCatalog {
   }
 
   int getAgentCount() {
-    return plansByAgent.size();
+    return declaredWattHoursByAgent.size();
   }
 
   Deployment.Server getHost(String name) {
@@ -65,24 +83,34 @@ public final class PlanCatalog {
    * undated one. The first plan of each is its default.
    */
   List<List<Plan>> getVersions(String date, String agentId) {
-    return versionsByDateAndAgent.computeIfAbsent(
-        List.of(date, agentId),
-        unused -> {
-          List<List<Plan>> dated =
-              Stream.of(date, date + "-revised")
-                  .map(name -> directory.resolve(name).resolve("agent_" + agentId + ".plans"))
-                  .filter(Files::exists)
-                  .map(PlanCatalog::readPlans)
-                  .toList();
-          return dated.isEmpty()
-              ? List.of(Objects.requireNonNull(plansByAgent.get(agentId)))
-              : dated;
-        });
+    List<List<Plan>> dated =
+        versionsByDateAndAgent.computeIfAbsent(
+            List.of(date, agentId),
+            unused ->
+                Stream.of(date, date + "-revised")
+                    .map(name -> directory.resolve(name).resolve("agent_" + agentId + ".plans"))
+                    .filter(Files::exists)
+                    .map(PlanCatalog::readPlans)
+                    .toList());
+    return dated.isEmpty() ? List.of(getDatedPlans.apply(date, agentId)) : dated;
   }
 
-  /** Returns the undated default plan's energy over 24 hours, raised to the next whole kWh. */
   long getDeclaredWattHours(String agentId) {
-    int[] watts = Objects.requireNonNull(plansByAgent.get(agentId)).get(0).watts();
+    return Objects.requireNonNull(declaredWattHoursByAgent.get(agentId));
+  }
+
+  private static <V> Map<String, V> mapAgents(
+      Deployment deployment, Function<String, V> computeValue) {
+    return deployment.listHosts().stream()
+        .flatMap(host -> host.getAgentIds().stream())
+        .toList()
+        .parallelStream()
+        .collect(Collectors.toMap(id -> id, computeValue));
+  }
+
+  /** Returns the default plan's energy over 24 hours, raised to the next whole kWh. */
+  private static long computeDeclaredWattHours(List<Plan> plans) {
+    int[] watts = plans.get(0).watts();
     return 1000
         * (long)
             Math.floor(Arrays.stream(watts).asLongStream().sum() * 24.0 / watts.length / 1000 + 1);

@@ -82,7 +82,9 @@ final class DisclosureAudit {
   private boolean isAudited(Part part, Column column) {
     return switch (part) {
       case LOAD -> true;
-      case ENERGY -> column.agents().stream().anyMatch(this::hasNewEnergyUpdate);
+      case ENERGY ->
+          column.agents().stream().anyMatch(this::hasNewEnergyUpdate)
+              && earlierColumns.stream().noneMatch(earlier -> hasSameUpdates(earlier, column));
       case LOOKAHEAD -> latest.run().getRequest().includesLookahead();
     };
   }
@@ -99,6 +101,20 @@ final class DisclosureAudit {
                         .plans()[agent]
                         .findEnergyUpdate(parts::computeEnergy)
                         .equals(update));
+  }
+
+  /** A total that repeats all updates of an earlier one differs from its energy only by moves. */
+  private boolean hasSameUpdates(Column earlier, Column column) {
+    return earlier.agents().equals(column.agents())
+        && column.agents().stream()
+            .allMatch(
+                agent ->
+                    computeUpdatedEnergy(earlier, agent) == computeUpdatedEnergy(column, agent));
+  }
+
+  private long computeUpdatedEnergy(Column column, int agent) {
+    CountedPlan update = column.total().plans()[agent].findEnergyUpdate(parts::computeEnergy);
+    return parts.computeValues(Part.ENERGY, update)[0];
   }
 
   private List<Column> listColumns(TotalTruth total) {

@@ -65,8 +65,7 @@ final class ObserverAudit implements Observer {
         && message instanceof Message.Forwarded forwarded
         && forwarded.call() instanceof Call.RoleResponse response
         && response.result() instanceof RoleResult.RevealedRound revealed) {
-      checkRecorded(
-          rounds.getRun(response.run()), response.sender().agent(), revealed.round().total());
+      checkRecorded(rounds.getRun(response.run()), revealed.round().total());
     }
     new VectorScanner(
             vectorLengths::get,
@@ -86,13 +85,12 @@ final class ObserverAudit implements Observer {
   }
 
   /** The homes know a total only from the ledger, so no root may reveal one that it lacks. */
-  private void checkRecorded(RunTruth run, int root, long[] aggregate) {
+  private void checkRecorded(RunTruth run, long[] aggregate) {
     long[] watts = Aggregate.getWatts(aggregate);
     List<TotalTruth> totals = new ArrayList<>(rounds.getRecordedTotals());
     Collections.reverse(totals);
     require(
-        simulation.getDeviceFaults().isFaulty(root)
-            || totals.stream()
+        totals.stream()
                 .filter(total -> getScope(total.run()).equals(getScope(run)))
                 .anyMatch(
                     total ->

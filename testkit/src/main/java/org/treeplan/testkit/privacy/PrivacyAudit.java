@@ -4,10 +4,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.stream.Collectors;
 import org.treeplan.protocol.message.Call;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.RoleTask;
+import org.treeplan.protocol.privacy.Part;
 import org.treeplan.protocol.runtime.Peers;
 import org.treeplan.testkit.simulation.Observer;
 import org.treeplan.testkit.simulation.Violation;
@@ -16,7 +18,16 @@ import org.treeplan.testkit.simulation.check.RoundChecker;
 
 /**
  * Records what the operator and each home of a simulation can read, and checks it against the
- * agents' true plans. docs/privacy.md lists the checks.
+ * agents' true plans. {@code DisclosureMutationTest} and {@code PrivacyMutationTest} show that each
+ * check can fail:
+ *
+ * <ul>
+ *   <li>No linear combination of a date's seen totals leaves too few homes, a root reveals only
+ *       recorded totals, and a repeated date has the same round 0.
+ *   <li>Every sum that a party can open, with all its roles, has no change or k in each part.
+ *   <li>No mask is sealed to the operator, and no total to a deputy. No nonce, mask or pad is
+ *       reused, and replies have one length and uniform bits.
+ * </ul>
  */
 public final class PrivacyAudit implements Observer {
   private final RoundChecker rounds;
@@ -71,7 +82,14 @@ public final class PrivacyAudit implements Observer {
             .toList();
     List<DisclosureAudit.Remainder> leaks =
         observer.findRemainders(DisclosureAudit::getMinHomeCount);
-    Violation.require(leaks.isEmpty(), Violation.Invariant.PRIVATE, () -> leaks.get(0).describe());
+    Violation.require(
+        leaks.isEmpty(),
+        Violation.Invariant.PRIVATE,
+        () ->
+            leaks.stream()
+                .limit(Part.values().length)
+                .map(DisclosureAudit.Remainder::describe)
+                .collect(Collectors.joining("; ")));
     return sums;
   }
 

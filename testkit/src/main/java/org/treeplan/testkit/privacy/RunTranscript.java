@@ -215,18 +215,22 @@ final class RunTranscript {
                         getMaskSum(iteration, side)))
             .toList();
     List<ReplyTruth> summed = sides.get(sides.size() - 1).replies();
-    long checksum = computeChecksum(pool.words());
+    long checksum = computeChecksum(pool.subtractPads(new long[pool.getWidth()]));
     if (checksum != 0) {
       long remainderChecksum =
           pool.masks().stream()
               .map(side -> new HolderId(iteration, side.cohort(), side.sender()))
               .mapToLong(holder -> remainderChecksums.getOrDefault(holder, 0L))
               .sum();
-      requireSum(
-          "masked pool",
-          checksum + remainderChecksum + sumReplacedProfiles(iteration, summed),
-          summed,
-          ReplyTruth::maskedChecksum);
+      long error =
+          checksum
+              + remainderChecksum
+              + sumReplacedProfiles(iteration, summed)
+              - summed.stream().mapToLong(ReplyTruth::maskedChecksum).sum();
+      // Narrow words determine only the low half of the checksum.
+      knowledge.requireInvariant(
+          (pool.narrowWords().length > 0 ? (int) error : error) == 0,
+          () -> "a masked pool does not match its %d replies".formatted(summed.size()));
       requireSum(
           "sum of the holders' masks",
           sides.stream().mapToLong(MaskSum::checksum).sum(),

@@ -59,6 +59,11 @@ public final class SearchCommand implements Callable<Integer> {
   private double dropRate;
 
   @Option(
+      names = "--cohort-drop-rate",
+      description = "Share of whole cohorts lost in each iteration.")
+  private double cohortDropRate;
+
+  @Option(
       names = "--late-share",
       description = "Share of agents that join after convergence; the recovery is measured.")
   private double lateShare;
@@ -127,6 +132,7 @@ public final class SearchCommand implements Callable<Integer> {
 
     model.enableDisclosureRule();
     model.setDropRate(dropRate);
+    model.setCohortDropRate(cohortDropRate);
     SplittableRandom random = new SplittableRandom(seed).split();
     int[] delays =
         IntStream.generate(

@@ -140,9 +140,7 @@ class HouseholdSetupIT {
 
     browser.page.click("[aria-label='Plugged in…: car']");
     browser.page.fill("#plug-energy", "4.5");
-    browser.page.fill(
-        "#plug-departure",
-        LocalTime.now(ZoneOffset.UTC).plusHours(5).truncatedTo(ChronoUnit.MINUTES).toString());
+    browser.page.fill("#plug-departure", formatTimeAfter(5));
     browser.page.click("#save-plug-in");
     browser.assertText("#device-list", "Needs 4.5 kWh");
     browser.page.click("[aria-label='Charge now: car']");
@@ -162,8 +160,23 @@ class HouseholdSetupIT {
     browser.page.click("#save-device");
     assertFieldError(browser, "#device-name", "needs a letter");
     browser.page.fill("#device-name", "Zo\u00eb's <car>");
+    browser.page.fill("#device-form [name=from]", formatTimeAfter(12));
+    browser.page.fill("#device-form [name=until]", formatTimeAfter(18));
+    browser.page.fill("#device-form [name=energy_kwh]", "7.4");
     browser.page.click("#save-device");
     browser.assertText("#device-list", "zoe-s-car");
+
+    PlaywrightAssertions.assertThat(browser.page.getByLabel("Charge now and later: zoe-s-car"))
+        .isVisible();
+    browser.page.getByLabel("Charge now, not later: zoe-s-car").click();
+    browser.assertText(".device:last-child", "You asked for an immediate start");
+  }
+
+  private static String formatTimeAfter(int hours) {
+    return LocalTime.now(ZoneOffset.UTC)
+        .plusHours(hours)
+        .truncatedTo(ChronoUnit.MINUTES)
+        .toString();
   }
 
   /** Each error of the API is at its field, with the form's label and unit. */

@@ -27,9 +27,9 @@ import org.treeplan.node.config.AgentConfig;
 
 /** A copy of a deployment that an earlier release wrote, at the time at which it was stopped. */
 final class StoredDeployment implements AutoCloseable {
-  /** A removed setting, values that a restart renews, and text for the operator. */
+  /** A removed setting, values that a restart or the clock changes, and text for the operator. */
   private static final Set<String> IGNORED_FIELDS =
-      Set.of("relays", "tree", "confirmed_at", "version", "warnings");
+      Set.of("relays", "tree", "confirmed_at", "version", "remaining_kwh", "warnings");
 
   private static final Pattern ADDRESS = Pattern.compile("127\\.0\\.0\\.1:\\d+");
   private static final ObjectMapper MAPPER = new ObjectMapper();
@@ -216,10 +216,6 @@ final class StoredDeployment implements AutoCloseable {
           ((ObjectNode) body).remove("has_newer_plans");
         }
         JsonNode actual = clients.get(expected.get("server").asText()).getJson(path);
-        if (path.contains("/plans/") && isOptedOut(path.replace("/plans/", "/selection/"))) {
-          // Earlier releases omitted the other candidates during an opt-out.
-          actual.withArrayProperty("plans").removeIf(plan -> !plan.get("default").asBoolean());
-        }
         assertContains(softly, path, actual, body);
       }
     }

@@ -13,9 +13,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.treeplan.cli.generate.HomeGenerator;
+import org.treeplan.core.grid.Grid;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.grid.GridDefinition;
 import org.treeplan.protocol.run.TreeSettings;
+import org.treeplan.testkit.simulation.Population;
 
 class FieldTest {
   /** Gives 600 homes the share of waiting homes that the default leaves 3,000. */
@@ -36,6 +38,7 @@ class FieldTest {
     assertThat(figures.get("slow").intValue()).isGreaterThan(30);
     assertThat(figures.get("not_counted_exactly").intValue()).isLessThan(3 * MIN_MOVERS);
     assertThat(figures.get("unreported").intValue()).isZero();
+    assertThat(figures.get("unfired_faults").intValue()).isZero();
     assertThat(figures.get("polls_p95").intValue()).isPositive();
     assertThat(figures.get("named_faulty").intValue()).isPositive();
     assertThat(figures.get("gap_percent").doubleValue()).isLessThan(maxGapPercent);
@@ -57,10 +60,24 @@ class FieldTest {
     assertThat(figures.get("gap_percent").doubleValue()).isLessThan(4);
   }
 
-  private static Map<String, Number> executeWithDefaults(long seed) {
+  @Test
+  void countsEveryForecastThatRisesUntilTheGate() {
+    Map<String, Number> figures = createWithDefaults(4).withRise(250).execute();
+
+    assertThat(figures.get("max_zone_missed_gate").intValue()).isZero();
+    assertThat(figures.get("gap_percent").doubleValue()).isLessThan(2);
+  }
+
+  private static SimulatedField createWithDefaults(long seed) {
     List<PlanSet> plans =
         IntStream.range(0, 600).mapToObj(agent -> HomeGenerator.generateHome(1, agent)).toList();
-    return new SimulatedField(seed, plans, TreeSettings.create(12, 512, 32, seed)).execute();
+    return new SimulatedField(seed, plans, TreeSettings.create(12, 512, 32, seed));
+  }
+
+  private static Map<String, Number> executeWithDefaults(long seed) {
+    Map<String, Number> figures = createWithDefaults(seed).execute();
+    assertThat(figures.get("unfired_faults").intValue()).isZero();
+    return figures;
   }
 
   @Test
@@ -85,6 +102,28 @@ class FieldTest {
 
     assertThat(computeFigures(rounds, new int[][] {EARLY, LATE}))
         .containsEntry("time_to_1_percent_s", 20f);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 0", "true, 1"})
+  void anOverloadedNodeIsInfeasibleOnlyIfItsFixedHomesExceedTheLimit(
+      boolean areHomesFixed, long expectedCount) {
+    int[][] loads = {EARLY, EARLY};
+    var node =
+        new GridDefinition.Entry(
+            new Grid.Node("transformer", Grid.NO_NODE, 1500, 1500),
+            List.of(Population.formatAgentId(0), Population.formatAgentId(1)));
+
+    assertThat(
+            new FieldScore(
+                    List.of(HOME, HOME),
+                    agent -> areHomesFixed,
+                    new GridDefinition(List.of(node), 1))
+                .computeFigures(
+                    new FieldScore.Result(new double[1], number -> loads, loads),
+                    OptionalDouble.empty()))
+        .containsEntry("overloaded_nodes", 1)
+        .containsEntry("infeasible_nodes", expectedCount);
   }
 
   @Test

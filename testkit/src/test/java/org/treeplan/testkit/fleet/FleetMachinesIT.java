@@ -8,8 +8,10 @@ import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -25,8 +27,13 @@ import org.treeplan.cli.Main;
 import org.treeplan.cli.local.ClusterManifest;
 import org.treeplan.cli.local.ClusterManifest.ProcessEntry;
 import org.treeplan.cli.local.ClusterSpec;
+import org.treeplan.cli.local.LocalRun;
 import org.treeplan.cli.local.PlanDirectory;
 import org.treeplan.cli.local.PortBlock;
+import org.treeplan.node.hostapi.HostSelections.AgentEntry;
+import org.treeplan.node.ledgerapi.OpenRunBody;
+import org.treeplan.node.ledgerapi.RoundView;
+import org.treeplan.testkit.history.Verdict.Property;
 import org.treeplan.testkit.local.TestClusters;
 import picocli.CommandLine;
 
@@ -91,6 +98,7 @@ class FleetMachinesIT {
       try (var history = new FleetHistory(cluster, plans.origin(), directory)) {
         assertThat(history.checkHistory(1).getViolatedProperties()).isEmpty();
       }
+      assertLaterDriverKnowsOfflineHomes(cluster, spec);
       assertThat(exits).noneMatch(Future::isDone);
       assertThat(cluster.fetchUsage(Instant.EPOCH, Instant.now()))
           .hasSameSizeAs(cluster.getManifest().processes())
@@ -98,6 +106,41 @@ class FleetMachinesIT {
     } finally {
       machines.shutdownNow();
       assertThat(machines.awaitTermination(1, TimeUnit.MINUTES)).isTrue();
+    }
+  }
+
+  /** The second {@link FleetHistory} of a directory stands for a restarted driver. */
+  private void assertLaterDriverKnowsOfflineHomes(FleetCluster cluster, ClusterSpec spec)
+      throws Exception {
+    OpenRunBody body = new OpenRunBody();
+    body.date = spec.day().date().plusDays(1);
+    body.slotCount = spec.plans().slotCount();
+    body.finalize = OpenRunBody.Finalization.CONVERGED;
+    body.maxIterations = 1;
+    cluster.importPlans(spec.plans().origin(), List.of(body.date));
+    String offlineId = spec.plans().agents().get(0).id();
+    cluster.setStoppedHomes(Set.of(offlineId));
+    LocalRun run = new LocalRun(cluster, body, Duration.ofSeconds(1), Duration.ofMinutes(4));
+    while (!run.fetchStatus().isFinal()) {
+      Thread.sleep(200);
+    }
+    cluster.setStoppedHomes(Set.of());
+    List<RoundView> rounds = run.fetchRounds();
+    // On a busy machine, other homes may have missed the start too.
+    Set<String> absentIds =
+        run.fetchVerifiedSelections(rounds.get(rounds.size() - 1)).stream()
+            .filter(home -> home.planIndex() == null)
+            .map(AgentEntry::agentId)
+            .collect(Collectors.toSet());
+    assertThat(absentIds).contains(offlineId);
+
+    try (var history = new FleetHistory(cluster, spec.plans().origin(), directory)) {
+      assertThat(history.checkHistory(2).getViolatedProperties())
+          .containsExactly(Property.PARTICIPATION);
+    }
+    FleetHistory.storeOfflineHomes(directory, run.fetchStatus().id(), absentIds);
+    try (var history = new FleetHistory(cluster, spec.plans().origin(), directory)) {
+      assertThat(history.checkHistory(2).getViolatedProperties()).isEmpty();
     }
   }
 

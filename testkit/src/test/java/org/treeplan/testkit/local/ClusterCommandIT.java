@@ -94,9 +94,12 @@ class ClusterCommandIT {
         "--data-dir=data");
     launcher = TestProcesses.startProcess(command, logFile);
     while (!Files.exists(manifestFile)) {
-      assertThat(launcher.waitFor(100, TimeUnit.MILLISECONDS))
-          .as(Files.readString(logFile))
-          .isFalse();
+      if (launcher.waitFor(100, TimeUnit.MILLISECONDS)) {
+        // While this cluster is down, a concurrent test's can take its ports until that one ends.
+        assertThat(Files.readString(logFile)).contains("is in use by another process");
+        Files.delete(logFile);
+        launcher = TestProcesses.startProcess(command, logFile);
+      }
     }
     return ConfigFiles.readFile(manifestFile, ClusterManifest.class);
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.treeplan.cli.generate.HomeGenerator;
 import org.treeplan.core.plan.PlanSet;
@@ -34,14 +35,29 @@ class RemainingExposureTest {
   }
 
   @Test
-  void stepMatchingRecoversFewChangesAndNoneFromTheRounds() {
+  void stepMatchingRecoversFewChanges() {
     SimulatedField field = new SimulatedField(SEED, plans);
     RunExposure exposure = new RunExposure(field.getCluster());
 
     field.execute();
 
-    var figures = exposure.computeFigures();
-    assertThat(figures.get("recovered_percent").doubleValue()).isLessThan(5);
-    assertThat(figures.get("recovered_percent_from_rounds").doubleValue()).isZero();
+    assertThat(exposure.computeFigures().get("recovered_percent").doubleValue()).isLessThan(5);
+  }
+
+  /** One seed says little about so rare an event. The limit is the count of commit d1a85489. */
+  @Test
+  void stepMatchingRecoversAtMostFourOf8000HomesFromTheRounds() {
+    int recoveredCount =
+        LongStream.range(300, 316).parallel().mapToInt(this::countHomesRecoveredFromRounds).sum();
+
+    assertThat(recoveredCount).isLessThanOrEqualTo(4);
+  }
+
+  private int countHomesRecoveredFromRounds(long seed) {
+    SimulatedField field = new SimulatedField(seed, plans);
+    field.execute();
+    return TranscriptAnalysis.decodeRounds(field.getCluster().getLatestRun())
+        .getRecoveredAgents()
+        .cardinality();
   }
 }

@@ -189,6 +189,16 @@ final class CohortFixture {
         .toList();
   }
 
+  /** Sends every holder the key of one member ahead of the list of {@link #SCOPE}. */
+  List<RoleResult> sendKeys(int memberIndex) {
+    var task =
+        new RoleTask.AgreeKeys(
+            SCOPE,
+            new int[] {memberIndex},
+            PartyTable.of(List.of(getParty(topology.getMember(0, memberIndex)))));
+    return holders.stream().map(holder -> holder.agreeKeys(task)).toList();
+  }
+
   /** Sends every holder a list of replies to {@link #SCOPE}, {@code age} iterations later. */
   List<RoleResult> checkList(int age, int... memberIndexes) {
     long[] ages = new long[memberIndexes.length];

@@ -52,6 +52,19 @@ class CollectorTest {
   }
 
   @Test
+  void opensTheSameSumFromNarrowWords() {
+    assertThat(openPool(CohortFixture.SLOT_COUNT).proposals().get(0).words())
+        .isEqualTo(openPool().proposals().get(0).words());
+  }
+
+  @Test
+  void dropsASumWhoseNarrowWordsOverflow() {
+    // The word after the aggregate is the random change of the blinding.
+    assertThat(openPool(Aggregate.getWidth(CohortFixture.SLOT_COUNT) + 1).proposals()).isEmpty();
+    assertThat(cohort.accusedAgents).isEmpty();
+  }
+
+  @Test
   void dropsASumThatDoesNotMatchItsTokens() {
     words[0] ^= 1;
 
@@ -129,7 +142,12 @@ class CollectorTest {
   }
 
   private SealedContent.Report openPool() {
-    return collectInput(List.of(new RoleTask.MaskedPool(0, words, MIN_MOVERS, masks)), List.of());
+    return openPool(/* narrowCount= */ 0);
+  }
+
+  private SealedContent.Report openPool(int narrowCount) {
+    return collectInput(
+        List.of(RoleTask.MaskedPool.create(0, words, narrowCount, MIN_MOVERS, masks)), List.of());
   }
 
   private SealedContent.Report collectInput(List<RoleTask.MaskedPool> pools, List<Sealed> reports) {

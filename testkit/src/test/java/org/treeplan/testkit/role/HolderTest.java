@@ -26,6 +26,14 @@ class HolderTest {
   private final CohortFixture cohort = new CohortFixture();
 
   @Test
+  void refusesKeysThatAListHasOvertaken() {
+    assertThat(cohort.sendKeys(0)).allMatch(RoleResult.KeysAccepted.class::isInstance);
+    cohort.checkList(0, 0, 1);
+
+    assertDeclined(DropReason.OUT_OF_TURN, cohort.sendKeys(0));
+  }
+
+  @Test
   void refusesASmallUpdate() {
     assertDeclined(
         DropReason.PRIVACY, cohort.releaseToRoot(Release.DELTA, cohort.pollJoins(MIN_MOVERS - 1)));
@@ -122,14 +130,23 @@ class HolderTest {
     assertDeclined(DropReason.PRIVACY, cohort.checkList(1, 3, 4, 5, 6));
   }
 
-  /** Eight abstainers count as many as the four novel movers that k requires. */
+  /** Sixteen coins count as many as the four novel movers that k requires. */
   @ParameterizedTest
-  @CsvSource({"7, false", "8, true"})
-  void requiresEightAbstainersBelowAMinMoversOfEight(int abstainerCount, boolean isReleased) {
+  @CsvSource({
+    "4, 7, false",
+    "4, 8, false",
+    "4, 11, false",
+    "4, 12, true",
+    "8, 7, false",
+    "8, 8, true",
+    "3, 13, false"
+  })
+  void requiresSixteenCoinsBelowAMinMoversOfEight(
+      int moverCount, int abstainerCount, boolean isReleased) {
     List<MaskedReply> replies =
         createMoves(
-            MIN_MOVERS + abstainerCount,
-            row -> row < MIN_MOVERS ? new Change(LOAD, 0, false) : new Change(0, LOAD, false));
+            moverCount + abstainerCount,
+            row -> row < moverCount ? new Change(LOAD, 0, false) : new Change(0, LOAD, false));
     assertThat(cohort.releaseToRoot(Release.DELTA, replies))
         .allMatch(result -> result instanceof RoleResult.SealedOutput == isReleased);
   }

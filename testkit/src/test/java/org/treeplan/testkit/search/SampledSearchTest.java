@@ -55,8 +55,39 @@ class SampledSearchTest {
   }
 
   @Test
-  void slowHomesAreAwaitedOnceBeforeTheGapIsOnePercent() {
-    SearchModel model = createModel(8, 512, 1);
+  void missingCohortsAndFewSlowHomesCostNoAwaitedSweep() {
+    SearchModel model = createModel(20, 160, 1);
+    model.setCohortDropRate(0.05);
+    SplittableRandom random = new SplittableRandom(1);
+    model.setReplyDelays(agent -> random.nextInt(100) == 0 ? 1 : 0);
+    long defaultWatts = getPeakWatts(model);
+
+    while (model.getLoop().isSearching()) {
+      assertThat(model.getLoop().getSlowHomeRule()).isEqualTo(SlowHomeRule.IGNORE);
+      model.runIteration();
+    }
+    model.runUntilConverged();
+
+    assertThat(model.getPollsPerAgent()).isLessThan(12);
+    assertThat(computeGap(model, defaultWatts)).isLessThan(0.003);
+  }
+
+  @Test
+  void manyCohortsAwaitSlowHomesOnceBeforeTheGapIsOnePercent() {
+    assertThat(listRulesUntilOnePercent(createModel(8, 160, 1)))
+        .hasSizeLessThan(20)
+        .containsOnlyOnce(SlowHomeRule.AWAIT);
+  }
+
+  @Test
+  void fewerCohortsReachOnePercentWithoutAwaitingSlowHomes() {
+    assertThat(listRulesUntilOnePercent(createModel(8, 512, 1)))
+        .hasSizeLessThanOrEqualTo(40)
+        .containsOnly(SlowHomeRule.ACCEPT_LATE);
+  }
+
+  /** Runs {@code model} with a fifth of its homes slow. */
+  private static List<SlowHomeRule> listRulesUntilOnePercent(SearchModel model) {
     model.setReplyDelays(agent -> agent % 5 == 0 ? 1 + agent % 12 : 0);
     long defaultWatts = getPeakWatts(model);
     List<Long> peaks = new ArrayList<>();
@@ -71,8 +102,7 @@ class SampledSearchTest {
     long boundWatts = getCertificate(model).lowerBoundWatts();
     double targetWatts = boundWatts + 0.01 * (double) (defaultWatts - boundWatts);
     int iterationCount = 1 + (int) peaks.stream().filter(peak -> peak > targetWatts).count();
-    assertThat(iterationCount).isLessThan(20);
-    assertThat(rules.subList(0, iterationCount)).containsOnlyOnce(SlowHomeRule.AWAIT);
+    return rules.subList(0, iterationCount);
   }
 
   @Test
@@ -166,9 +196,6 @@ class SampledSearchTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a large site moves only together with four other homes",
-      withExceptions = AssertionError.class)
   void smallZonesWithLargeSitesMeetTightLimits() {
     int zoneCount = 100;
     int zoneSize = 20;

@@ -35,10 +35,27 @@ class SearchQualityTest {
     LongStream.of(3, 11).forEach(SearchQualityTest::assertLimitIsMet);
   }
 
+  /** These are the hardest of seeds 1-100. Each has needed over 200 iterations with some gains. */
   @Test
-  @ExpectedToFail(value = "4 of 100 seeds miss the limit", withExceptions = AssertionError.class)
   void aFeasibleLimitIsMetWithSixLargeSites() {
-    LongStream.rangeClosed(1, 100).forEach(SearchQualityTest::assertLimitIsMet);
+    LongStream.of(7, 24, 28, 32, 47, 66).forEach(SearchQualityTest::assertLimitIsMet);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the retries end before the limit is met",
+      withExceptions = AssertionError.class)
+  void aSmallRosterMeetsACapAtThePeakOfAnEarlierSearch() {
+    for (long seed = 1; seed <= 10; seed++) {
+      List<PlanSet> homes = generateHomes(seed).subList(0, 240);
+      long peakWatts =
+          Aggregate.getPeakWatts(solvePlans(homes, Limits.NONE, seed).getCommittedTotal());
+      Limits limits = createLimits(0, SLOT_COUNT, (double) peakWatts);
+
+      SearchModel model = solvePlans(homes, limits, seed);
+
+      assertThat(limits.findViolations(model.getCommittedTotal())).as("seed %s", seed).isEmpty();
+    }
   }
 
   @Test

@@ -1,14 +1,13 @@
 package org.treeplan.testkit.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.treeplan.protocol.run.Assessment.STEP_WATTS;
 import static org.treeplan.testkit.simulation.EventQueue.SECOND;
 import static org.treeplan.testkit.simulation.SimulatedDate.PEAK;
 import static org.treeplan.testkit.simulation.SimulatedDate.SLOT_COUNT;
 
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -25,7 +24,6 @@ import org.treeplan.core.optimize.SearchSettings;
 import org.treeplan.protocol.ledger.LedgerState;
 import org.treeplan.protocol.message.Call;
 import org.treeplan.protocol.message.Message;
-import org.treeplan.protocol.message.Order;
 import org.treeplan.protocol.message.RoleResult;
 import org.treeplan.protocol.message.RoundNotice;
 import org.treeplan.protocol.run.Assessment;
@@ -47,9 +45,8 @@ class ConditionalRunTest {
   private static final long FEASIBLE_WATTS = 10_000;
   private static final long INFEASIBLE_WATTS = 300_000;
 
-  private final SimulatedDate date =
+  private SimulatedDate date =
       SimulatedDate.createEnrolled(WorkloadRun.generateHomes(HOME_COUNT), LATE_COUNT);
-  private final LedgerState state = date.simulation.getLog().getCommittedState();
 
   @Test
   void aDryRunPredictsAReductionAndChangesNothing() {
@@ -61,7 +58,7 @@ class ConditionalRunTest {
 
     date.executeRun(createReduction(Condition.NEVER, FEASIBLE_WATTS));
 
-    Assessment assessment = getCancelledAssessment();
+    Assessment assessment = date.getLastAssessment();
     assertThat(assessment.meetsLimits()).isTrue();
     assertThat(assessment.minReductionWatts()).isGreaterThanOrEqualTo(FEASIBLE_WATTS);
     assertThat(assessment.reboundWatts()).isPositive();
@@ -93,39 +90,48 @@ class ConditionalRunTest {
     RunTruth result = date.cluster.getLatestRun();
     date.raisePlans(IntStream.range(100, 200), 200);
     List<int[]> instructions = listInstructions();
-    int seenCount = date.cluster.getRounds().getRecordedTotals().size();
     crashAtWithheldRound(victim);
 
     date.executeRun(createReduction(Condition.LIMITS_MET, INFEASIBLE_WATTS));
 
-    Assessment assessment = getCancelledAssessment();
+    Assessment assessment = date.getLastAssessment();
     assertThat(assessment.shortfalls()).extracting(Shortfall::nodeIndex).contains(Grid.NO_NODE);
     assertThat(assessment.infeasibleNodes()).containsExactly(Grid.NO_NODE);
-    assertThat(state.listResults(List.of(result.getRequest().date())).get(0).id())
+    assertThat(getState().listResults(List.of(result.getRequest().date())).get(0).id())
         .isEqualTo(result.getId());
     assertThat(listInstructions()).containsExactlyElementsOf(instructions);
-    assertThat(date.cluster.getRounds().getRecordedTotals()).hasSize(seenCount);
+    assertThat(assessment.waitingCount()).isZero();
   }
 
   @Test
-  void aDryFirstRunLeavesEveryDefaultPlanNovel() {
+  void aDryFirstRunOfStandInsKeepsNoHomeOutOfTheResult() {
+    date = createStandIns();
     date.executeRun(createRequest(PEAK, Condition.NEVER));
-    date.executeRun(createRequest(SimulatedDate.createPeakWithLimit(1_000), Condition.LIMITS_MET));
-    assertThat(date.cluster.getRounds().getRecordedTotals()).isEmpty();
-    Assessment assessment =
-        state.findAssessment(date.cluster.getRounds().getAbandonedRuns().get(0).getId()).get();
+    Assessment assessment = date.getLastAssessment();
+    date.submitPlans(IntStream.range(0, LATE_COUNT), date::getPlans);
 
     date.executeRun(createRequest(PEAK, Condition.ALWAYS));
 
-    assertThat(date.getLatestRound().standardProfileCount()).isEqualTo(LATE_COUNT);
+    assertThat(date.getLatestRound().standardProfileCount()).isZero();
     assertThat(assessment.peakWatts())
         .isLessThan(assessment.peakBeforeWatts())
         .isBetween(date.getPeakWatts() * 19 / 20, date.getPeakWatts() * 21 / 20);
   }
 
   @ParameterizedTest
+  @EnumSource(names = {"NEVER", "LIMITS_MET"})
+  void enrolledHomesHaveNoConditionalFirstRun(Condition condition) {
+    date.simulation.getEvents().runFor(5 * SECOND);
+    RunRequest request = createRequest(PEAK, condition);
+
+    assertThatThrownBy(() -> getState().validateRun(request, request.startAtMillis()))
+        .hasMessageContaining("need a result");
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"root", "leader"})
   void aFirstRunBeginsWithARoundThatMeetsItsLimitAfterACrashOf(String victim) {
+    date = createStandIns();
     long limitWatts = computeDefaultPeakWatts() * 4 / 5;
     crashAtWithheldRound(victim);
 
@@ -135,87 +141,19 @@ class ConditionalRunTest {
     RunTruth run = date.cluster.getLatestRun();
     assertThat(Arrays.copyOf(run.getRounds().get(0).round().total(), SLOT_COUNT))
         .satisfies(watts -> assertThat(Arrays.stream(watts)).allMatch(slot -> slot <= limitWatts));
-    assertThat(state.findAssessment(run.getId()).orElseThrow().peakBeforeWatts())
+    assertThat(getState().findAssessment(run.getId()).orElseThrow().peakBeforeWatts())
         .isGreaterThan(limitWatts);
     assertThat(date.getLatestRound().standardProfileCount()).isBetween(LATE_COUNT, LATE_COUNT + 1);
     date.simulation.getEvents().runFor(10 * SECOND);
     date.cluster.checkFinalState();
   }
 
-  /** Two dates differ by 300 W in one waiting home, which no rounded update shows. */
-  @ParameterizedTest
-  @EnumSource(names = {"NEVER", "LIMITS_MET"})
-  void neitherPricesNorVerdictsFollowOneHomeOfAWithheldUpdate(Condition condition) {
-    assertThat(observeDiscardedRun(condition, 0))
-        .isNotEmpty()
-        .isEqualTo(observeDiscardedRun(condition, 300));
+  private static SimulatedDate createStandIns() {
+    return new SimulatedDate(WorkloadRun.generateHomes(HOME_COUNT), LATE_COUNT);
   }
 
-  @Test
-  void recordsAnExactTotalThatMissesALimitWhichItsRoundingMeets() {
-    SimulatedDate fixed = createRevisedDate(300);
-    int seenCount = fixed.cluster.getRounds().getRecordedTotals().size();
-
-    fixed.executeRun(createCappedRequest(fixed, Condition.LIMITS_MET, 140_100));
-
-    assertThat(fixed.cluster.getRounds().getAbandonedRuns()).hasSize(1);
-    assertThat(fixed.cluster.getRounds().getRecordedTotals()).hasSize(seenCount + 1);
-  }
-
-  /**
-   * Returns 100 homes of 1 kW. 40 have doubled that, and one has {@code extraWatts} more in slot 0.
-   */
-  private static SimulatedDate createRevisedDate(int extraWatts) {
-    int[] watts = SimulatedDate.addLoad(new int[SLOT_COUNT], 0, SLOT_COUNT, 1000);
-    SimulatedDate fixed =
-        SimulatedDate.createEnrolled(Collections.nCopies(100, SimulatedDate.createPlans(watts)));
-    fixed.executeRun(PEAK);
-    fixed.submitPlans(
-        IntStream.range(0, 40),
-        agent ->
-            SimulatedDate.createPlans(
-                SimulatedDate.addLoad(
-                    SimulatedDate.addLoad(
-                        SimulatedDate.addLoad(watts, 0, SLOT_COUNT - 1, 1000),
-                        SLOT_COUNT - 1,
-                        1,
-                        500),
-                    0,
-                    1,
-                    agent == 0 ? extraWatts : 0)));
-    return fixed;
-  }
-
-  private static RunRequest createCappedRequest(
-      SimulatedDate fixed, Condition condition, long watts) {
-    Objective objective = SimulatedDate.createPeakWithLimit(watts);
-    return fixed.createRequest(objective, 300, true).withTerms(RunTerms.create(condition, "test"));
-  }
-
-  private static List<String> observeDiscardedRun(Condition condition, int extraWatts) {
-    SimulatedDate fixed = createRevisedDate(extraWatts);
-    List<String> observed = new ArrayList<>();
-    fixed.simulation.addObserver(
-        new Observer() {
-          @Override
-          public void onSend(int from, int to, Message message, byte[] bytes) {
-            if (message instanceof Message.Forwarded forwarded
-                && forwarded.call() instanceof Call.RoleResponse response
-                && response.result() instanceof RoleResult.Decision decision) {
-              decision
-                  .order()
-                  .flatMap(Order::signal)
-                  .ifPresent(signal -> observed.add(Arrays.toString(signal.prices())));
-              decision
-                  .assessment()
-                  .ifPresent(
-                      figures -> observed.add(figures.meetsLimits() + " " + figures.shortfalls()));
-            }
-          }
-        });
-    fixed.executeRun(
-        createCappedRequest(fixed, condition, condition == Condition.NEVER ? 140_100 : 139_000));
-    return observed;
+  private LedgerState getState() {
+    return date.simulation.getLog().getCommittedState();
   }
 
   private long computeDefaultPeakWatts() {
@@ -269,11 +207,6 @@ class ConditionalRunTest {
         slot -> reduction.containsSlot(slot) ? total[slot] - watts : Objective.MAX_CURVE_VALUE);
     return date.createRequest(PEAK.withLimits(new Limits(new long[0], upperWatts)), 300, true)
         .withTerms(RunTerms.create(condition, "test").withCaps(Optional.of(reduction), List.of()));
-  }
-
-  private Assessment getCancelledAssessment() {
-    List<RunTruth> cancelled = date.cluster.getRounds().getAbandonedRuns();
-    return state.findAssessment(cancelled.get(cancelled.size() - 1).getId()).orElseThrow();
   }
 
   private List<int[]> listInstructions() {

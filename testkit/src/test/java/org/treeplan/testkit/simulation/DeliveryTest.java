@@ -1,6 +1,7 @@
 package org.treeplan.testkit.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.treeplan.testkit.simulation.EventQueue.SECOND;
 
 import java.time.Duration;
@@ -12,6 +13,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.optimize.SearchSettings;
 import org.treeplan.core.plan.Aggregate;
@@ -201,6 +204,41 @@ class DeliveryTest {
     assertThat(Aggregate.getMovedCount(run.latestRound().orElseThrow().total()))
         .isEqualTo(HOME_COUNT);
     assertThat(countCurrentHomes()).isEqualTo(HOME_COUNT - 1);
+  }
+
+  /**
+   * The readings are the plan, with {@code addedWatts} in slot 0 and {@code removedWatts} less in
+   * 1.
+   */
+  @ParameterizedTest
+  @CsvSource({"700, 0, 16, ENERGY", "700, 700, 16, LOAD", "0, 0, 8, COVERAGE"})
+  void theCoverageCheckDetectsEachKindOfUncountedReadings(
+      int addedWatts, int removedWatts, int homeCount, String difference) {
+    collectReadings();
+    for (int home = 1; home <= homeCount; home++) {
+      int[] watts = Arrays.copyOf(result.getCountedPlan(home).getWatts(), SLOT_COUNT);
+      watts[0] += addedWatts;
+      watts[1] -= removedWatts;
+      submitReadings(home, watts);
+    }
+
+    assertThatThrownBy(() -> deliveries.checkCoverage(getLatestDelivery()))
+        .isInstanceOf(Violation.class)
+        .hasMessageContaining(difference);
+
+    collectReadings();
+    deliveries.checkCoverage(getLatestDelivery());
+    assertThat(countCurrentHomes()).isEqualTo(homeCount);
+  }
+
+  @Test
+  void theCoverageCheckDetectsAnUnreportedHome() {
+    collectReadings();
+    submitNoisyReadings(IntStream.of(1));
+
+    assertThatThrownBy(() -> deliveries.checkCoverage(getLatestDelivery()))
+        .isInstanceOf(Violation.class)
+        .hasMessageContaining("reports 0 waiting homes");
   }
 
   /** Each home's readings have one gap. */

@@ -69,6 +69,11 @@ class DisclosureMutationTest {
     date.executeRun(createPrices(0));
 
     assertAudit(isMutated);
+    if (isMutated) {
+      assertThatThrownBy(audit::verifyOpenableSums)
+          .as("a total that repeats the updates of the first, except for one home")
+          .hasMessageContaining("leave the energy of agents [0]");
+    }
   }
 
   /** All homes move, the leader fails with that total, and all but one repeat the move. */

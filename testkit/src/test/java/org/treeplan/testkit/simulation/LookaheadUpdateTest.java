@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -16,6 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.run.RunRequest;
+import org.treeplan.protocol.run.TreeSettings;
 import org.treeplan.testkit.privacy.PrivacyAudit;
 
 /** Revisions of homes whose candidates charge at different times of the night. */
@@ -42,32 +44,56 @@ class LookaheadUpdateTest {
     assertThat(audit.verifyOpenableSums()).isNotEmpty();
   }
 
-  /** An opt-out that takes a charge back from after midnight changes the energy of the day. */
+  /**
+   * An opt-out that takes a charge back from after midnight changes the energy of the day, so a
+   * split needs 64 such homes. Every home that the rule permits is counted, also by a later
+   * amendment, and the others are reported.
+   */
   @ParameterizedTest
-  @CsvSource({"1, 33", "20, 52", "64, 32"})
+  @CsvSource({"1, 70, 33", "20, 70, 52", "64, 70, 32", "40, 60, 100", "52, 78, 84"})
   void anOptOutThatChangesTheEnergyNeedsAsManyOthersAsAnyUpdate(
-      int nightCount, int maxWaitingCount) {
+      int nightCount, int dayCount, int maxWaitingCount) {
     List<PlanSet> homes =
         IntStream.range(0, HOME_COUNT).mapToObj(LookaheadUpdateTest::createEveningHome).toList();
     SimulatedDate date = SimulatedDate.createEnrolled(homes);
     PrivacyAudit audit = PrivacyAudit.observeCluster(date.cluster);
     date.executeRun(createRequest(date));
+    IntPredicate isMoved =
+        agent -> !Arrays.equals(date.getCountedWatts(agent), homes.get(agent).getWatts(0));
     Map<Boolean, List<Integer>> movedByIsNight =
         IntStream.range(0, HOME_COUNT)
-            .filter(
-                agent -> !Arrays.equals(date.getCountedWatts(agent), homes.get(agent).getWatts(0)))
+            .filter(isMoved)
             .boxed()
             .collect(Collectors.partitioningBy(LookaheadUpdateTest::chargesAtNight));
-
-    date.setOptedOut(
+    int[] optOuts =
         Stream.concat(
                 movedByIsNight.get(true).subList(0, nightCount).stream(),
-                movedByIsNight.get(false).subList(0, 70).stream())
-            .mapToInt(Integer::intValue),
-        true);
+                movedByIsNight.get(false).subList(0, dayCount).stream())
+            .mapToInt(Integer::intValue)
+            .toArray();
+
+    date.setOptedOut(IntStream.of(optOuts), true);
     date.executeRun(createRequest(date));
 
-    assertThat(date.getStatus().waitingCount()).isLessThanOrEqualTo(maxWaitingCount);
+    assertThat(date.getStatus().waitingCount())
+        .isLessThanOrEqualTo(maxWaitingCount)
+        .isEqualTo(IntStream.of(optOuts).filter(isMoved).count());
+
+    date.setOptedOut(IntStream.range(0, HOME_COUNT), true);
+    date.executeRun(createRequest(date));
+
+    assertThat(date.getStatus().waitingCount())
+        .isEqualTo(IntStream.range(0, HOME_COUNT).filter(isMoved).count());
+    assertThat(
+            IntStream.range(0, HOME_COUNT)
+                .filter(isMoved)
+                .boxed()
+                .collect(
+                    Collectors.partitioningBy(
+                        LookaheadUpdateTest::chargesAtNight, Collectors.counting()))
+                .values())
+        .as("waiting homes of each kind, once all have opted out")
+        .allMatch(count -> count < 2 * TreeSettings.DEFAULT_MIN_MOVERS);
     assertThat(audit.verifyOpenableSums()).isNotEmpty();
   }
 

@@ -4,39 +4,43 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.treeplan.testkit.simulation.SimulatedDate.PEAK;
 import static org.treeplan.testkit.simulation.SimulatedDate.SLOT_COUNT;
 
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.treeplan.core.cost.Limits;
+import org.treeplan.core.cost.Objective;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.core.search.StopReason;
+import org.treeplan.protocol.ledger.LedgerState;
+import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunTerms;
+import org.treeplan.protocol.run.RunTerms.Condition;
+import org.treeplan.protocol.run.TreeSettings;
 import org.treeplan.testkit.privacy.PrivacyAudit;
 
 /** Amendments in a row, under the privacy audit. */
+@Execution(ExecutionMode.CONCURRENT)
 class RollingAmendmentTest {
-  private static final int AMENDMENT_COUNT = 6;
-  private static final int HOME_COUNT = 150;
-  private static final int REVISED_COUNT = 40;
+  private static final int MIN_MOVERS = TreeSettings.DEFAULT_MIN_MOVERS;
+  private static final int REQUEST_SLOT = 72;
 
-  private final SimulatedDate date =
-      SimulatedDate.createEnrolled(WorkloadRun.generateHomes(HOME_COUNT));
   private final Random random = new Random(1);
 
   @Test
   void eachCountsItsRevisionsWithOneSeenTotalAndNoMove() {
+    SimulatedDate date = SimulatedDate.createEnrolled(WorkloadRun.generateHomes(150));
     PrivacyAudit audit = PrivacyAudit.observeCluster(date.cluster);
     date.executeRun(PEAK);
-    for (int slot = 1; slot <= AMENDMENT_COUNT; slot++) {
-      int firstSlot = slot;
+    for (int slot = 1; slot <= 6; slot++) {
       int seenCount = date.cluster.getRounds().getRecordedTotals().size();
-      date.submitPlans(
-          IntStream.of(random.ints(0, HOME_COUNT).distinct().limit(REVISED_COUNT).toArray()),
-          agent -> addLoad(date.getPlans(agent), firstSlot));
+      submitRevisions(date, slot, 40);
 
-      date.executeRun(
-          date.createRequest(PEAK, 120, true)
-              .withFrozenSlotCount(slot)
-              .withTerms(RunTerms.createRolling()));
+      date.executeRun(createRequest(date, PEAK, slot, Condition.ALWAYS));
 
       assertThat(date.countWaitingAgents()).as("waiting at slot %d", slot).isZero();
       assertThat(date.cluster.getRounds().getRecordedTotals()).hasSize(seenCount + 1);
@@ -45,6 +49,76 @@ class RollingAmendmentTest {
     }
     audit.verifyOpenableSums();
     date.cluster.checkFinalState();
+  }
+
+  /** A fifth of the homes revise per hour. */
+  @Test
+  void aWholeDayKeepsTheDisclosureRuleAndLeavesFewHomesWaiting() {
+    SimulatedDate date = SimulatedDate.createEnrolled(WorkloadRun.generateHomes(80));
+    PrivacyAudit audit = PrivacyAudit.observeCluster(date.cluster);
+    // Under the peak, the checkers would solve a linear program for each run.
+    Objective objective = Objective.of("variance");
+    date.executeRun(objective);
+    for (int slot = 0; slot < SLOT_COUNT; slot++) {
+      submitRevisions(date, slot, 4);
+
+      date.executeRun(createRequest(date, objective, slot, Condition.ALWAYS));
+
+      assertThat(date.countWaitingAgents())
+          .as("waiting at slot %d", slot)
+          .isLessThan(2 * MIN_MOVERS);
+    }
+    assertThat(date.cluster.getRounds().getRecordedTotals()).hasSizeBetween(8, 16);
+    audit.verifyOpenableSums();
+    date.cluster.checkFinalState();
+  }
+
+  @Test
+  void aCapMovesNoMoreHomesThanAssessedAndAnInfeasibleOneIsProvedEarly() {
+    int homeCount = 1500;
+    var date = new SimulatedDate(WorkloadRun.generateHomes(homeCount), 0);
+    date.executeRun(PEAK);
+    List<int[]> before = IntStream.range(0, homeCount).mapToObj(date::getCountedWatts).toList();
+
+    date.executeRun(createRequest(date, createCap(date, 0.99), REQUEST_SLOT, Condition.LIMITS_MET));
+
+    LedgerState state = date.simulation.getLog().getCommittedState();
+    assertThat(
+            IntStream.range(0, homeCount)
+                .filter(agent -> !Arrays.equals(before.get(agent), date.getCountedWatts(agent))))
+        .hasSizeBetween(
+            MIN_MOVERS, state.findAssessment(date.getStatus().id()).orElseThrow().movedCount());
+
+    Objective infeasible = createCap(date, 0.8);
+    for (int slot = REQUEST_SLOT + 1; slot < REQUEST_SLOT + 3; slot++) {
+      submitRevisions(date, slot, 40);
+      date.executeRun(createRequest(date, infeasible, slot, Condition.ALWAYS));
+      assertThat(date.getStopReport().reason()).isEqualTo(StopReason.LIMIT_INFEASIBLE);
+    }
+    assertThat(date.getLatestRound().iteration()).isLessThanOrEqualTo(15);
+  }
+
+  /** Limits 20:00 to 22:00 to {@code share} of the result. */
+  private static Objective createCap(SimulatedDate date, double share) {
+    long[] total = date.getLatestRound().total();
+    long[] upperWatts = new long[SLOT_COUNT];
+    Arrays.fill(upperWatts, Objective.MAX_CURVE_VALUE);
+    IntStream.range(80, 88).forEach(slot -> upperWatts[slot] = (long) (share * total[slot]));
+    return PEAK.withLimits(new Limits(new long[0], upperWatts));
+  }
+
+  private static RunRequest createRequest(
+      SimulatedDate date, Objective objective, int firstSlot, Condition condition) {
+    return date.createRequest(objective, 120, true)
+        .withFrozenSlotCount(firstSlot)
+        .withTerms(new RunTerms(condition, "", /* isRolling= */ true, Optional.empty(), List.of()));
+  }
+
+  private void submitRevisions(SimulatedDate date, int firstSlot, int count) {
+    int homeCount = date.simulation.getShape().agentCount();
+    date.submitPlans(
+        IntStream.of(random.ints(0, homeCount).distinct().limit(count).toArray()),
+        agent -> addLoad(date.getPlans(agent), firstSlot));
   }
 
   private PlanSet addLoad(PlanSet plans, int firstSlot) {

@@ -63,16 +63,42 @@ class ScenarioTest {
     "RANDOM_ENROLLED, 610090",
     "RANDOM_ENROLLED, 810106",
     "RANDOM_DATE, 4200",
-    "RANDOM_GRID, 720327"
+    "RANDOM_GRID, 720327",
+    "RANDOM_GRID, 1102101",
+    "RANDOM_GRID, 1115409"
   })
   void invariantsHoldInSeedsThatOnceFailed(Name name, long seed) {
     assertFinalRun(name, seed);
   }
 
   @Test
-  @ExpectedToFail("a delivery total and earlier ones leave one home's load; the cause is unknown")
   void aDeliveryRunIsolatesNoHome() {
     assertFinalRun(Name.RANDOM_GRID, 930452);
+  }
+
+  @Test
+  void theClosingAttendanceSurvivesAnUpdateInFlight() {
+    assertFinalRun(Name.RANDOM_ENROLLED, 3402703);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the coordinator passes on a pool without the pad that a faulty holder has emptied",
+      withExceptions = Violation.class)
+  void aPoolHasThePadOfAFaultyHolder() {
+    assertFinalRun(Name.RANDOM_ENROLLED, 3402473);
+  }
+
+  @Test
+  @ExpectedToFail(value = "the cause is unknown", withExceptions = Violation.class)
+  void aSelectionNamesTheCountedPlan() {
+    assertFinalRun(Name.RANDOM_DATE, 3603597);
+  }
+
+  @Test
+  @ExpectedToFail(value = "the cause is unknown", withExceptions = Violation.class)
+  void everyAvailableHomeGetsToMove() {
+    assertFinalRun(Name.RANDOM_ENROLLED, 3602136);
   }
 
   private static void assertFinalRun(Name name, long seed) {

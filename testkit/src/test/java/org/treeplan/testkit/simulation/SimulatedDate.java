@@ -16,6 +16,7 @@ import org.treeplan.core.plan.Aggregate;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.core.search.StopReport;
 import org.treeplan.protocol.run.Amendment;
+import org.treeplan.protocol.run.Assessment;
 import org.treeplan.protocol.run.Round;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunStatus;
@@ -99,6 +100,13 @@ final class SimulatedDate {
   static Objective createPeakWithLimit(long upperWatts) {
     long[] watts = new long[SLOT_COUNT];
     Arrays.fill(watts, upperWatts);
+    return PEAK.withLimits(new Limits(new long[0], watts));
+  }
+
+  static Objective createPeakWithCap(int slot, long upperWatts) {
+    long[] watts = new long[SLOT_COUNT];
+    Arrays.fill(watts, Objective.MAX_CURVE_VALUE);
+    watts[slot] = upperWatts;
     return PEAK.withLimits(new Limits(new long[0], watts));
   }
 
@@ -193,6 +201,13 @@ final class SimulatedDate {
 
   RunStatus getStatus() {
     return simulation.getLog().getCommittedState().getRun(cluster.getLatestRun().getId());
+  }
+
+  /** Returns the assessment of the latest discarded run. */
+  Assessment getLastAssessment() {
+    var runs = cluster.getRounds().getAbandonedRuns();
+    String id = runs.get(runs.size() - 1).getId();
+    return simulation.getLog().getCommittedState().findAssessment(id).orElseThrow();
   }
 
   StopReport getStopReport() {

@@ -3,26 +3,31 @@ package org.treeplan.testkit.simulation.check;
 import static org.treeplan.testkit.simulation.Violation.require;
 
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.treeplan.protocol.message.Call;
+import org.treeplan.protocol.message.CohortPoll;
 import org.treeplan.protocol.message.Command;
+import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.Reply;
 import org.treeplan.protocol.message.RoleResult;
 import org.treeplan.protocol.message.RoundNotice;
+import org.treeplan.protocol.runtime.Peers;
 import org.treeplan.testkit.simulation.Observer;
 import org.treeplan.testkit.simulation.Simulation;
 import org.treeplan.testkit.simulation.Violation.Invariant;
 
 /**
- * Checks that a conditional run shows the operator only totals that satisfy its condition, and that
- * no host keeps a round of one that is cancelled.
+ * Checks that a conditional run reveals only totals that satisfy its condition, that it records
+ * every withheld update before a search follows it and no other total, and that no host keeps a
+ * round of one that is cancelled.
  */
 final class ConditionChecker implements Observer {
   private final Simulation simulation;
   private final RoundChecker rounds;
-  private final Set<Long> dryRunKeys = new HashSet<>();
+  private final Set<Long> conditionalKeys = new HashSet<>();
 
   ConditionChecker(Simulation simulation, RoundChecker rounds) {
     this.simulation = simulation;
@@ -31,16 +36,15 @@ final class ConditionChecker implements Observer {
 
   @Override
   public void onSend(int from, int to, Message message, byte[] bytes) {
-    if (message instanceof Message.Forwarded forwarded
-        && forwarded.call() instanceof Call.RoleResponse response) {
-      boolean revealsFigure =
-          response.result() instanceof RoleResult.RevealedRound
-              || (response.result() instanceof RoleResult.Decision decision
-                  && decision.round().flatMap(RoundNotice::certificate).isPresent());
-      require(
-          !(revealsFigure && dryRunKeys.contains(response.run())),
-          Invariant.PRIVATE,
-          () -> "the root of dry run " + response.run() + " reveals a total or a bound");
+    if (message instanceof Message.RelayPoll poll
+        && poll.poll().kind() == IterationKind.MOVE
+        && conditionalKeys.contains(poll.poll().getRun())) {
+      checkRecordedUpdates(rounds.getRun(poll.poll().getRun()), poll);
+    } else if (Peers.isHost(from)
+        && message instanceof Message.Forwarded forwarded
+        && forwarded.call() instanceof Call.RoleResponse response
+        && conditionalKeys.contains(response.run())) {
+      checkResult(rounds.getRun(response.run()), response.result());
     }
   }
 
@@ -48,21 +52,84 @@ final class ConditionChecker implements Observer {
   @Override
   public void onCommit(Command command, Reply reply, byte[] entry) {
     simulation.getLog().getCommittedState().listUnfinishedSpecs().stream()
-        .filter(spec -> spec.request().terms().isDryRun())
-        .forEach(spec -> dryRunKeys.add(spec.key()));
-    if (reply instanceof Reply.Done && command instanceof Command.RecordTokens record) {
-      require(
-          !dryRunKeys.contains(record.run()),
-          Invariant.PRIVATE,
-          () -> "dry run " + record.run() + " has a seen total");
-    } else if (reply instanceof Reply.Done && command instanceof Command.CommitRound commit) {
+        .filter(spec -> spec.request().terms().isConditional())
+        .forEach(spec -> conditionalKeys.add(spec.key()));
+    if (!(reply instanceof Reply.Done)) {
+      return;
+    }
+    if (command instanceof Command.RecordTokens record && conditionalKeys.contains(record.run())) {
+      checkNewestTotal(rounds.getRun(record.run()));
+    } else if (command instanceof Command.CommitRound commit
+        && conditionalKeys.contains(commit.run())) {
       RunTruth run = rounds.getRun(commit.run());
       require(
-          !run.getRequest().terms().isConditional()
-              || run.getSpec().listShortfalls(run.getLatestRound().listZoneTotals()).isEmpty(),
+          satisfiesCondition(run, run.getLatestRound().listZoneTotals()),
           Invariant.REPORTED,
           () -> "run " + run.getId() + " commits a round that does not satisfy its condition");
     }
+  }
+
+  private static void checkResult(RunTruth run, RoleResult result) {
+    require(
+        !(result instanceof RoleResult.RevealedRound revealed)
+            || satisfiesCondition(run, revealed.round().listZoneTotals()),
+        Invariant.PRIVATE,
+        () -> "the root of run " + run.getId() + " reveals a total that fails its condition");
+    require(
+        !(run.getRequest().terms().isDryRun()
+            && result instanceof RoleResult.Decision decision
+            && decision.round().flatMap(RoundNotice::certificate).isPresent()),
+        Invariant.PRIVATE,
+        () -> "the root of dry run " + run.getId() + " reveals a bound");
+  }
+
+  private void checkNewestTotal(RunTruth run) {
+    List<TotalTruth> totals = listRecordedTotals(run);
+    TotalTruth newest = totals.get(totals.size() - 1);
+    require(
+        !run.getRequest().isDryAmendment(),
+        Invariant.REPORTED,
+        () -> newest.describe() + " is seen, but its run is a dry amendment");
+    List<TotalTruth> earlier = totals.subList(0, totals.size() - 1);
+    require(
+        satisfiesCondition(run, newest.computeZoneTotals())
+            || IntStream.range(0, run.getAgentCount())
+                .anyMatch(agent -> hasNewUpdate(run, earlier, agent, newest.plans()[agent])),
+        Invariant.REPORTED,
+        () -> newest.describe() + " is seen, but fails the run's condition and has no new update");
+  }
+
+  /** Once a total satisfies the condition, the run is an ordinary one. */
+  private void checkRecordedUpdates(RunTruth run, Message.RelayPoll poll) {
+    List<TotalTruth> totals = listRecordedTotals(run);
+    for (CohortPoll cohort : poll.cohorts()) {
+      for (int row = 0; row < cohort.agents().length; row++) {
+        int agent = cohort.agents()[row];
+        require(
+            !run.getRounds().isEmpty()
+                || !hasNewUpdate(
+                    run, totals, agent, run.resolveToken(agent, cohort.tokens().get(row)))
+                || totals.stream()
+                    .anyMatch(total -> satisfiesCondition(run, total.computeZoneTotals())),
+            Invariant.PRIVATE,
+            () -> "run " + run.getId() + " prices an unrecorded update of agent " + agent);
+      }
+    }
+  }
+
+  private List<TotalTruth> listRecordedTotals(RunTruth run) {
+    return rounds.getRecordedTotals().stream().filter(total -> total.run().equals(run)).toList();
+  }
+
+  private static boolean hasNewUpdate(
+      RunTruth run, List<TotalTruth> totals, int agent, CountedPlan plan) {
+    return plan.isUpdatedSince(run.getCountedPlan(agent))
+        && totals.stream().allMatch(total -> plan.isUpdatedSince(total.plans()[agent]));
+  }
+
+  private static boolean satisfiesCondition(RunTruth run, List<long[]> zoneTotals) {
+    return !run.getRequest().terms().isDryRun()
+        && run.getSpec().listShortfalls(zoneTotals).isEmpty();
   }
 
   void checkCancelled(RunTruth run) {

@@ -5,6 +5,7 @@ import static org.treeplan.testkit.simulation.Violation.require;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -31,6 +32,17 @@ import org.treeplan.testkit.simulation.Violation.Invariant;
  */
 public final class DeliveryChecker {
   private record Key(int agent, String date) {}
+
+  /** How a home's readings differ from its counted load. Only equal kinds complete a split. */
+  private enum Difference {
+    ENERGY,
+    /** Some slots differ, and their sum does not. */
+    LOAD,
+    /** No slot differs, so {@code min_movers} such homes need no split. */
+    COVERAGE
+  }
+
+  private record Group(int zone, Difference difference) {}
 
   private final Simulation simulation;
   private final LedgerState state;
@@ -72,23 +84,39 @@ public final class DeliveryChecker {
   }
 
   /**
-   * Requires that the fault-free, final {@code run} has left out fewer healthy homes of each zone
-   * than a random split needs.
+   * Requires that the fault-free, final {@code run} reports each healthy home whose readings it
+   * lacks, and that no zone has enough such homes of one {@link Difference} for another update.
    */
   public void checkCoverage(RunTruth run) {
-    int[] counts = new int[run.getGrid().grid().getZoneCount()];
+    Map<Group, Integer> counts = new LinkedHashMap<>();
     IntStream.range(0, run.getAgentCount())
-        .filter(agent -> isHealthy(run, agent) && hasUncountedEnergy(run, agent))
-        .forEach(agent -> counts[run.getGrid().getZone(agent)]++);
-    for (int zone = 0; zone < counts.length; zone++) {
-      int count = counts[zone];
-      require(
-          count < 2 * Math.max(run.getSpec().getMinMovers(zone), WaitingChecker.MIN_SPLIT_SIZE),
-          Invariant.LIVE,
-          () ->
-              "run %s lacks the readings of %s healthy homes of one zone"
-                  .formatted(run.getId(), count));
-    }
+        .filter(agent -> isHealthy(run, agent))
+        .forEach(
+            agent ->
+                findDifference(run, agent)
+                    .map(difference -> new Group(run.getGrid().getZone(agent), difference))
+                    .ifPresent(group -> counts.merge(group, 1, Integer::sum)));
+    counts.forEach(
+        (group, count) -> {
+          int minMovers = run.getSpec().getMinMovers(group.zone());
+          require(
+              count
+                  < (group.difference() == Difference.COVERAGE
+                      ? minMovers
+                      : 2 * Math.max(minMovers, WaitingChecker.MIN_SPLIT_SIZE)),
+              Invariant.LIVE,
+              () ->
+                  "run %s lacks the readings of %s healthy homes of %s"
+                      .formatted(run.getId(), count, group));
+        });
+    int uncountedCount = counts.values().stream().mapToInt(Integer::intValue).sum();
+    int waitingCount = getStatus(run).waitingCount();
+    require(
+        waitingCount >= uncountedCount,
+        Invariant.REPORTED,
+        () ->
+            "run %s reports %s waiting homes, but lacks the readings of %s"
+                .formatted(run.getId(), waitingCount, uncountedCount));
   }
 
   private boolean isHealthy(RunTruth run, int agent) {
@@ -104,16 +132,26 @@ public final class DeliveryChecker {
         && simulation.getAgentFaults().getDelayNanos(agent) != AgentFaults.OFFLINE;
   }
 
-  /** A split needs changes of the energy, so other readings can wait in any number. */
-  private boolean hasUncountedEnergy(RunTruth run, int agent) {
-    int[] planned = getResult(run).getCountedPlan(agent).getWatts();
-    return simulation
-        .getHost(agent)
-        .getDisk()
-        .findReadings(agent, run.getRequest().date())
-        .map(latest -> IntStream.of(latest.fillGaps(planned)).sum())
-        .filter(energy -> energy != IntStream.of(run.getCountedPlan(agent).getWatts()).sum())
-        .isPresent();
+  /** Empty if the latest readings of {@code agent} are counted, or are its standard profile. */
+  private Optional<Difference> findDifference(RunTruth run, int agent) {
+    Optional<MeterReadings> latest =
+        simulation.getHost(agent).getDisk().findReadings(agent, run.getRequest().date());
+    if (latest.isEmpty()) {
+      return Optional.empty();
+    }
+    CountedPlan counted = run.getCountedPlan(agent);
+    int[] watts = latest.get().fillGaps(getResult(run).getCountedPlan(agent).getWatts());
+    if (Arrays.equals(watts, counted.getWatts())) {
+      return Optional.of(Difference.COVERAGE)
+          .filter(
+              unused ->
+                  counted.isJoined()
+                      && !Arrays.equals(toAggregate(watts, latest), toAggregate(counted)));
+    }
+    // Leaving the standard profile discloses the energy, even if that stays the same.
+    boolean keepsEnergy =
+        counted.isJoined() && IntStream.of(watts).sum() == IntStream.of(counted.getWatts()).sum();
+    return Optional.of(keepsEnergy ? Difference.LOAD : Difference.ENERGY);
   }
 
   void recordRestore() {

@@ -64,12 +64,9 @@ public final class LimitChecker {
                     space.canMeet(limits) ? "meets" : "misses"));
   }
 
-  /**
-   * Returns whether {@code zoneTotals} have a worse slot than round 0 under a limit that round 0
-   * violates.
-   */
-  static boolean raisesWorstShortfall(RunTruth run, List<long[]> zoneTotals) {
-    List<long[]> initialTotals = listZoneTotals(run, run.getRounds().get(0).round());
+  /** Returns whether {@code zoneTotals} have a worse slot under a limit that the round violates. */
+  static boolean raisesWorstShortfall(RunTruth run, int roundNumber, List<long[]> zoneTotals) {
+    List<long[]> initialTotals = listZoneTotals(run, run.getRounds().get(roundNumber).round());
     return !run.getRequest().search().isClassic()
         && listLimits(run).stream()
             .anyMatch(

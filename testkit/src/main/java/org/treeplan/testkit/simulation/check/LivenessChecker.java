@@ -7,6 +7,7 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -22,7 +23,6 @@ import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.Poll;
 import org.treeplan.protocol.message.RoleTask;
-import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.runtime.AgentFaults;
 import org.treeplan.protocol.runtime.Peers;
 import org.treeplan.protocol.topology.Topology;
@@ -47,6 +47,7 @@ public final class LivenessChecker implements Observer {
 
   private final Set<RunTruth> polledRuns = new HashSet<>();
   private final Map<Long, Poll> pollsByRun = new HashMap<>();
+  private final IdentityHashMap<Poll, Topology> topologiesByPoll = new IdentityHashMap<>();
 
   public LivenessChecker(Simulation simulation, RoundChecker rounds) {
     this.simulation = simulation;
@@ -66,13 +67,14 @@ public final class LivenessChecker implements Observer {
       if (newest.iteration() != relay.poll().iteration()) {
         return;
       }
+      topologiesByPoll.clear();
     } else if (message instanceof Message.Forwarded forwarded
         && Peers.isHost(to)
         && forwarded.call() instanceof Call.RoleRequest request
         && request.task() instanceof RoleTask.CheckList list) {
       Poll poll = Objects.requireNonNull(pollsByRun.get(request.run()));
       if (poll.kind() == IterationKind.MOVE && poll.iteration() == list.scope().iteration()) {
-        Topology topology = rounds.getTopology(poll);
+        Topology topology = topologiesByPoll.computeIfAbsent(poll, rounds::getTopology);
         BitSet listed = getListedAgents(rounds.getRun(request.run()));
         Arrays.stream(list.memberIndexes())
             .forEach(position -> listed.set(topology.getMember(list.scope().cohort(), position)));
@@ -171,7 +173,7 @@ public final class LivenessChecker implements Observer {
                     .allMatch(stored::contains)))
         && simulation.getSubmittedAtMillis(agent)
             <= Math.max(
-                run.findSpec().map(RunSpec::openedAtMillis).orElse(0L),
+                run.getOpenedAtMillis(),
                 simulation.getLog().getCommittedState().getRun(run.getId()).finalizedAtMillis()
                     - MIN_LEAD_MILLIS);
   }

@@ -3,7 +3,9 @@ package org.treeplan.testkit.simulation.check;
 import static org.treeplan.testkit.simulation.Violation.require;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
@@ -200,11 +202,18 @@ public final class ReplyDecoder implements Observer {
             polled.cohort().lookaheadMode() == LookaheadMode.DAY_ONLY
                 ? run.getRequest().getDaySlotCount()
                 : freeze.endSlot());
-    for (PlanSet plans :
-        simulation
-            .getPopulation()
-            .getSubmittedPlans()
-            .getVersions(agent, run.getRequest().date())) {
+    List<PlanSet> versions =
+        new ArrayList<>(
+            simulation
+                .getPopulation()
+                .getSubmittedPlans()
+                .getVersions(agent, run.getRequest().date()));
+    int daySlotCount = run.getRequest().getDaySlotCount();
+    if (compared.endSlot() > daySlotCount) {
+      // A short plan matches any night, so a long one with the same day comes first.
+      versions.sort(Comparator.comparing(plans -> plans.getSlotCount() <= daySlotCount));
+    }
+    for (PlanSet plans : versions) {
       for (int index = 0; index < plans.getPlanCount(); index++) {
         if (RunTruth.agreeInUnfrozenSlots(plans.getWatts(index), watts, compared)) {
           CountedPlan next =
@@ -216,9 +225,9 @@ public final class ReplyDecoder implements Observer {
           if (Arrays.equals(
               next.toAggregate(), slotCount, sum.length, sum, slotCount, sum.length)) {
             require(
-                plans.getSlotCount() > run.getRequest().getDaySlotCount()
+                plans.getSlotCount() > daySlotCount
                     || !previous.isJoined()
-                    || previous.isLong(run.getRequest().getDaySlotCount())
+                    || previous.isLong(daySlotCount)
                     || !new PlanParts(run.getRequest()).differIn(Part.LOOKAHEAD, previous, next),
                 Invariant.EXACT,
                 () ->

@@ -38,6 +38,7 @@ public final class RunTruth {
   private final TokenMap plansByToken;
   private final String id;
   private final int number;
+  private final long openedAtMillis;
   private final RunGrid grid;
   private final @Nullable RunTruth base;
   private final List<CommittedRound> rounds = new ArrayList<>();
@@ -58,12 +59,18 @@ public final class RunTruth {
     this.base = base.orElse(null);
     id = status.id();
     number = status.number();
+    openedAtMillis = simulation.getWallClockMillis();
     grid = status.runGrid();
     request = status.request();
     profiles = new CountedPlan[status.agentCount()];
     tokens =
         base.map(run -> run.tokens).orElse(TokenTable.create(0)).copyPrefix(status.agentCount());
     base.ifPresent(run -> dayOnlyZones = run.dayOnlyZones);
+  }
+
+  /** Returns the true time of the opening, without the skew of the leader's clock. */
+  long getOpenedAtMillis() {
+    return openedAtMillis;
   }
 
   /** Returns whether two curves are equal in all unfrozen slots that both have. */

@@ -57,8 +57,14 @@ final class WaitingChecker implements Observer {
     final Map<Integer, Update> opened = new HashMap<>();
     int epoch;
 
+    /** The round from which this epoch's root has continued. */
+    int baseRoundNumber;
+
     /** The updates between two rounds with new tokens, or reversions, fit or fail together. */
     int attempt;
+
+    /** By attempt, the committed round to which the root has returned from it. */
+    final Map<Integer, TotalTruth> revertedTo = new HashMap<>();
   }
 
   private final Simulation simulation;
@@ -95,6 +101,8 @@ final class WaitingChecker implements Observer {
       if (epoch > updates.epoch) {
         // A new root must open the updates again, if they are still novel.
         updates.epoch = epoch;
+        updates.baseRoundNumber =
+            Math.max(0, rounds.getRun(poll.poll().getRun()).getRounds().size() - 1);
         updates.opened.clear();
       }
       // A leader that resumes from a pause still polls with the tokens of its own epoch.
@@ -110,7 +118,14 @@ final class WaitingChecker implements Observer {
                 .round()
                 .filter(round -> round.source() != RoundNotice.Source.LAST_ROUND)
                 .isPresent())) {
-      getUpdates(rounds.getRun(response.run())).attempt++;
+      RunTruth run = rounds.getRun(response.run());
+      Updates updates = getUpdates(run);
+      if (decision.revertedZones().length > 0
+          && !updates.opened.isEmpty()
+          && !run.getRounds().isEmpty()) {
+        updates.revertedTo.put(updates.attempt, run.createTotal("the last round", run.getTokens()));
+      }
+      updates.attempt++;
     }
   }
 
@@ -118,7 +133,7 @@ final class WaitingChecker implements Observer {
     return updatesByRun.computeIfAbsent(run, unused -> new Updates());
   }
 
-  private static void recordOpenedUpdates(Updates updates, CohortPoll cohort) {
+  private void recordOpenedUpdates(Updates updates, CohortPoll cohort) {
     for (int row = 0; row < cohort.agents().length && !updates.sent.isEmpty(); row++) {
       int agent = cohort.agents()[row];
       Update sent = updates.sent.get(agent);
@@ -129,8 +144,11 @@ final class WaitingChecker implements Observer {
                 agent,
                 new Update(updates.attempt, sent.token(), sent.plan(), sent.announcementId()));
         // The difference of two such sums could leave the root with another home's change.
+        // A faulty device's damaged announcement looks like its revision, and reopens only its own.
         require(
-            earlier == null || earlier.announcementId() != sent.announcementId(),
+            earlier == null
+                || earlier.announcementId() != sent.announcementId()
+                || simulation.getDeviceFaults().isFaulty(agent),
             Invariant.PRIVATE,
             () ->
                 "the root of epoch %s opens the same plans of agent %s in two updates"
@@ -379,8 +397,10 @@ final class WaitingChecker implements Observer {
   }
 
   /**
-   * The last update may stay out only if adding it to the final round raises the cost, or the worst
-   * shortfall above that of round 0. One that has lost a member cannot be judged.
+   * The last update may stay out only if adding it raises the cost, or the worst shortfall above
+   * that of the round from which the root has continued, or of an amendment's first round, whose
+   * plans set its own. It is added to the round at which the root has reverted it, since no root
+   * opens it twice, or else to the final one. One that has lost a member cannot be judged.
    */
   private void checkLastUpdate(RunTruth run, Set<Integer> waiting) {
     int attempt =
@@ -393,13 +413,19 @@ final class WaitingChecker implements Observer {
         || members.keySet().stream().anyMatch(agent -> findOpenedUpdate(run, agent).isEmpty())) {
       return;
     }
-    TotalTruth total = run.createTotal("the final round", run.getTokens());
+    TotalTruth total =
+        getUpdates(run)
+            .revertedTo
+            .getOrDefault(attempt, run.createTotal("the final round", run.getTokens()));
     Cost cost = RoundChecker.computeCost(run, total.computeZoneTotals());
     members.forEach((agent, update) -> total.plans()[agent] = update.plan());
     List<long[]> zoneTotals = total.computeZoneTotals();
     require(
         RoundChecker.computeCost(run, zoneTotals).compareTo(cost) >= 0
-            || LimitChecker.raisesWorstShortfall(run, zoneTotals),
+            || LimitChecker.raisesWorstShortfall(run, getUpdates(run).baseRoundNumber, zoneTotals)
+            || (run.findBase().isPresent()
+                && run.getRounds().size() > 1
+                && LimitChecker.raisesWorstShortfall(run, 1, zoneTotals)),
         Invariant.LIVE,
         () ->
             "run %s leaves out the update of agents %s, which lowers its cost"

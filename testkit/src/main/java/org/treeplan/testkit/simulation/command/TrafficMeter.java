@@ -86,7 +86,9 @@ final class TrafficMeter implements Observer {
   }
 
   private static String getRole(RoleTask task) {
-    if (task instanceof RoleTask.CheckList || task instanceof RoleTask.ReleaseMasks) {
+    if (task instanceof RoleTask.AgreeKeys
+        || task instanceof RoleTask.CheckList
+        || task instanceof RoleTask.ReleaseMasks) {
       return "holder";
     }
     return task instanceof RoleTask.Collect ? "collector" : "root";

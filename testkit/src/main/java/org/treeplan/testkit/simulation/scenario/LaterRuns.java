@@ -108,7 +108,13 @@ final class LaterRuns {
     boolean hasCurrentResult =
         simulation.getLog().getCommittedState().listResults(List.of(request.date())).stream()
             .anyMatch(result -> result.agentCount() == enrolledAgentCount);
-    int draw = hasCurrentResult ? new SplittableRandom(request.nonce()).nextInt(8) : -1;
+    boolean permitsCondition =
+        simulation.getShape().enrolledCount() == 0
+            || simulation.getLog().getCommittedState().isAmendment(request);
+    int draw =
+        hasCurrentResult && permitsCondition
+            ? new SplittableRandom(request.nonce()).nextInt(8)
+            : -1;
     RunTerms.Condition condition =
         switch (draw) {
           case 0 -> RunTerms.Condition.NEVER;

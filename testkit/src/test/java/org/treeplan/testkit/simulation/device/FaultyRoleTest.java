@@ -4,24 +4,32 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.treeplan.core.optimize.Certificate;
 import org.treeplan.core.plan.Aggregate;
+import org.treeplan.core.search.StopReason;
+import org.treeplan.core.search.StopReport;
 import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.RoleResult;
 import org.treeplan.protocol.message.RoleTask;
 import org.treeplan.protocol.message.RoundNotice;
+import org.treeplan.protocol.message.SealedContent;
+import org.treeplan.protocol.privacy.PartCounts;
+import org.treeplan.protocol.privacy.SumSize;
 import org.treeplan.protocol.run.Round;
 import org.treeplan.protocol.run.RunStatus;
 import org.treeplan.testkit.simulation.DeviceFaultTable;
 import org.treeplan.testkit.simulation.EventQueue;
+import org.treeplan.testkit.simulation.SimulatedCryptography;
 import org.treeplan.testkit.simulation.scenario.StepObserver;
 
 /** Devices whose output in a role is wrong, but passes the coordinator's checks. */
@@ -77,6 +85,18 @@ class FaultyRoleTest {
 
     assertThat(completeRun().health().faultyAgents()).containsExactly(collector[0]);
     assertThat(roots).hasSize(1);
+  }
+
+  /** The holder that leads its pool must not be named for the count that it passes on. */
+  @Test
+  void aHolderThatForwardsADamagedCountIsTheOnlySuspect() {
+    steps.addTrigger(
+        1,
+        step -> step.type() == RoleTask.ReleaseMasks.class && step.cohort() == COHORT,
+        step -> faults.damageOutput(step.agent(), FaultyRoleTest::damageLookaheadCount));
+    homes.simulation.addObserver(steps);
+
+    assertThat(homes.executeRun().health().faultyAgents()).hasSizeLessThan(2);
   }
 
   @Test
@@ -149,6 +169,47 @@ class FaultyRoleTest {
     assertThat(completeRun().health().faultyAgents()).containsExactly(root[0]);
   }
 
+  @Test
+  void aRootThatDamagesItsStopReasonIsExcluded() {
+    int[] root = {-1};
+    steps.addTrigger(
+        1,
+        step -> step.type() == RoleTask.Decide.class,
+        step -> {
+          root[0] = step.agent();
+          faults.damageOutput(step.agent(), FaultyRoleTest::claimInfeasibility);
+        });
+
+    RunStatus run = completeRun();
+
+    assertThat(homes.cluster.getLatestRun().getRounds())
+        .noneMatch(
+            committed ->
+                committed
+                    .round()
+                    .stopReport()
+                    .filter(report -> report.reason() == StopReason.LIMIT_INFEASIBLE)
+                    .isPresent());
+    assertThat(run.health().faultyAgents()).containsExactly(root[0]);
+  }
+
+  /** The coordinator then asks for a total that has other tokens than the ledger has recorded. */
+  @ParameterizedTest
+  @EnumSource(names = {"LAST_ROUND", "KEPT"})
+  void aRootWhoseNoticeIsDamagedRevealsNoUnrecordedTotal(RoundNotice.Source source) {
+    int[] root = {-1};
+    steps.addTrigger(
+        1,
+        step -> step.type() == RoleTask.Decide.class && step.poll().kind() == IterationKind.MOVE,
+        step -> {
+          root[0] = step.agent();
+          faults.damageOutput(step.agent(), message -> replaceSource(message, source));
+        });
+    homes.simulation.addObserver(steps);
+
+    assertThat(homes.executeRun().health().faultyAgents()).containsExactly(root[0]);
+  }
+
   private RunStatus completeRun() {
     startRun();
     homes.cluster.awaitFinalRuns();
@@ -184,10 +245,45 @@ class FaultyRoleTest {
         .orElse(message);
   }
 
+  private static Message damageLookaheadCount(Message message) {
+    return DeviceOutputs.findResult(message, RoleResult.SealedOutput.class)
+        .map(
+            output ->
+                SimulatedCryptography.rewriteContent(
+                    output.ciphertext(),
+                    content -> {
+                      if (!(content instanceof SealedContent.ForwardedMasks forwarded)) {
+                        return content;
+                      }
+                      SumSize added = SumSize.EMPTY.withParts(new PartCounts(0, 0, 0, 1, 0));
+                      return new SealedContent.ForwardedMasks(
+                          forwarded.masks(),
+                          SumSize.fromWords(forwarded.counts()).add(added).toWords(),
+                          forwarded.countChecksum());
+                    }))
+        .map(
+            ciphertext ->
+                (Message) RecordField.replaceField(message, ".call.result.ciphertext", ciphertext))
+        .orElse(message);
+  }
+
   private static Message addAccusation(Message message, int accused) {
     return DeviceOutputs.findResponse(message).isPresent()
         ? (Message) RecordField.replaceField(message, ".call.faultyAgents", new int[] {accused})
         : message;
+  }
+
+  /** Also clears {@code keepsTokens}, so the kept tokens stay those of the last round. */
+  private static Message replaceSource(Message message, RoundNotice.Source source) {
+    var decision = DeviceOutputs.findResult(message, RoleResult.Decision.class);
+    if (decision.isEmpty()) {
+      return message;
+    }
+    Object damaged = RecordField.replaceField(message, ".call.result.keepsTokens", false);
+    return (Message)
+        (decision.get().round().isEmpty()
+            ? damaged
+            : RecordField.replaceField(damaged, ".call.result.round.source", source));
   }
 
   private static Message flipNoticeBoundBit(Message message, int bit) {
@@ -205,6 +301,16 @@ class FaultyRoleTest {
                 (Message)
                     RecordField.replaceField(
                         message, ".call.result.round.certificate", Optional.of(bound)))
+        .orElse(message);
+  }
+
+  private static Message claimInfeasibility(Message message) {
+    return DeviceOutputs.findResult(message, RoleResult.RevealedRound.class)
+        .map(revealed -> Optional.of(new StopReport(StopReason.LIMIT_INFEASIBLE, List.of())))
+        .map(
+            report ->
+                (Message)
+                    RecordField.replaceField(message, ".call.result.round.stopReport", report))
         .orElse(message);
   }
 

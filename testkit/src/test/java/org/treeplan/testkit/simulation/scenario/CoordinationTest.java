@@ -55,6 +55,32 @@ class CoordinationTest {
   }
 
   @Test
+  void newHoldersGetTheirKeysDuringThePoll() {
+    List<Integer> keyCounts = new ArrayList<>();
+    observeTasks(
+        task -> {
+          if (task instanceof RoleTask.CheckList list) {
+            keyCounts.add(list.newKeys().getSize());
+          }
+        });
+    // One lost reply keeps the first poll open until every holder has acknowledged its keys.
+    int[] replyCount = {0};
+    simulation
+        .getNetwork()
+        .addFilter(
+            (from, to, message) ->
+                message instanceof Message.MemberAnswer answer
+                    && answer.reply().isPresent()
+                    && replyCount[0]++ == 0,
+            60 * SECOND);
+
+    executeRun(/* cohortSize= */ 400);
+
+    assertThat(cluster.getLatestRun().getRounds().get(0).round().standardProfileCount()).isZero();
+    assertThat(keyCounts).isNotEmpty().containsOnly(0);
+  }
+
+  @Test
   void aHolderGetsTimeForItsKeysBeforeTheyAreSentAgain() {
     List<Scope> scopes = new ArrayList<>();
     observeTasks(
@@ -71,7 +97,9 @@ class CoordinationTest {
         .addFilter(
             (from, to, message) -> {
               if (findResult(message).filter(RoleResult.ListChecked.class::isInstance).isEmpty()) {
-                return false;
+                return findResult(message)
+                    .filter(RoleResult.KeysAccepted.class::isInstance)
+                    .isPresent();
               }
               firstNanos[0] = firstNanos[0] == 0 ? getNanos() : firstNanos[0];
               return getNanos() - firstNanos[0] < SECOND;
