@@ -55,6 +55,19 @@
               <outputDescriptorFile>${project.build.outputDirectory}/org/treeplan/migration/positional.binpb</outputDescriptorFile>
             </configuration>
           </execution>
+          <execution>
+            <id>format7</id>
+            <goals>
+              <goal>generate</goal>
+            </goals>
+            <configuration>
+              <sourceDirectories>
+                <sourceDirectory>${project.basedir}/src/main/proto-format7</sourceDirectory>
+              </sourceDirectories>
+              <outputDirectory>${project.build.outputDirectory}/org/treeplan/migration</outputDirectory>
+              <outputDescriptorFile>${project.build.outputDirectory}/org/treeplan/migration/format7.binpb</outputDescriptorFile>
+            </configuration>
+          </execution>
         </executions>
       </plugin>
     </plugins>

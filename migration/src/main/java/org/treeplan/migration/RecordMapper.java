@@ -9,12 +9,12 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import org.treeplan.core.grid.Grid;
-import org.treeplan.core.grid.SlotLimits;
-import org.treeplan.protocol.grid.GridDefinition;
-import org.treeplan.protocol.grid.NodeInputs;
-import org.treeplan.protocol.registry.AgentTable;
-import org.treeplan.protocol.registry.ApiCredential;
+import org.treeplan.migration.frozen.format7.AgentTable;
+import org.treeplan.migration.frozen.format7.ApiCredential;
+import org.treeplan.migration.frozen.format7.Grid;
+import org.treeplan.migration.frozen.format7.GridDefinition;
+import org.treeplan.migration.frozen.format7.NodeInputs;
+import org.treeplan.migration.frozen.format7.SlotLimits;
 
 /**
  * Copies between a frozen record and its current counterpart, by the names of their components and

@@ -50,7 +50,7 @@ public final class RoundConverter {
         KnownRound.class,
         Map.of(
             "request",
-            RunConverter.convertRequest(round.request()),
+            Format7Converter.convertRequest(RunConverter.convertRequest(round.request())),
             "confirmation",
             confirmation,
             "tokens",

@@ -6,30 +6,32 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import org.treeplan.core.optimize.Certificate;
-import org.treeplan.core.search.LimitProof;
-import org.treeplan.core.search.StopReport;
+import org.treeplan.migration.frozen.format7.Amendment;
+import org.treeplan.migration.frozen.format7.AttendanceCounts;
+import org.treeplan.migration.frozen.format7.AttendanceTable;
+import org.treeplan.migration.frozen.format7.Certificate;
+import org.treeplan.migration.frozen.format7.Command;
+import org.treeplan.migration.frozen.format7.Conversion;
+import org.treeplan.migration.frozen.format7.LedgerImport;
+import org.treeplan.migration.frozen.format7.LimitProof;
+import org.treeplan.migration.frozen.format7.NodeCoverage;
+import org.treeplan.migration.frozen.format7.Roster;
+import org.treeplan.migration.frozen.format7.Round;
+import org.treeplan.migration.frozen.format7.RunArchive;
+import org.treeplan.migration.frozen.format7.RunGrid;
+import org.treeplan.migration.frozen.format7.RunRequest;
+import org.treeplan.migration.frozen.format7.RunSpec;
+import org.treeplan.migration.frozen.format7.RunState;
+import org.treeplan.migration.frozen.format7.RunTerms;
+import org.treeplan.migration.frozen.format7.StopReport;
+import org.treeplan.migration.frozen.format7.TokenTable;
+import org.treeplan.migration.frozen.format7.TreeHealth;
+import org.treeplan.migration.frozen.format7.ZoneTotals;
 import org.treeplan.migration.frozen.ledger.StoredRun;
 import org.treeplan.migration.frozen.run.RunPhase;
 import org.treeplan.migration.frozen.run.RunStatus;
-import org.treeplan.protocol.attendance.AttendanceCounts;
-import org.treeplan.protocol.attendance.AttendanceTable;
-import org.treeplan.protocol.ledger.LedgerImport;
-import org.treeplan.protocol.message.Command;
-import org.treeplan.protocol.run.Amendment;
-import org.treeplan.protocol.run.Conversion;
-import org.treeplan.protocol.run.NodeCoverage;
-import org.treeplan.protocol.run.Round;
-import org.treeplan.protocol.run.RunGrid;
-import org.treeplan.protocol.run.RunRequest;
-import org.treeplan.protocol.run.RunSpec;
-import org.treeplan.protocol.run.RunState;
-import org.treeplan.protocol.run.RunTerms;
-import org.treeplan.protocol.run.TreeHealth;
-import org.treeplan.protocol.run.ZoneTotals;
-import org.treeplan.protocol.topology.Roster;
 
-/** Converts a run that is final, abandoned or without a round. */
+/** Converts a run of ledger format 3 to 6 that is final, abandoned or without a round. */
 final class RunConverter {
   private final StoredRun stored;
   private final RunStatus status;
@@ -80,7 +82,9 @@ final class RunConverter {
     List<Round> rounds = stored.listRounds().stream().map(this::convertRound).toList();
     var archive = new TokenArchive(stored.getSpec().roster().getAgentCount());
     var history = new LedgerImport.TokenHistory();
-    stored.replayTokens((tokens, round) -> history.addRound(archive.addRound(round, tokens)));
+    stored.replayTokens(
+        (tokens, round) ->
+            history.addRound(mapRecord(archive.addRound(round, tokens), TokenTable.class)));
     return new LedgerImport.Run(
         convertSpec(nowMillis),
         RunState.valueOf(status.phase().name()),
@@ -112,7 +116,10 @@ final class RunConverter {
             : ZoneTotals.NONE,
         !status.request().countsUnderPrices() && !stored.hasOnlyLongPlans(),
         stored.hasSelections()
-            ? Optional.of(archive.createArchive(status.request(), stored.listEarlierTokens()))
+            ? Optional.of(
+                mapRecord(
+                    archive.createArchive(status.request(), stored.listEarlierTokens()),
+                    RunArchive.class))
             : Optional.empty());
   }
 

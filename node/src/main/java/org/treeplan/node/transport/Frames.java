@@ -12,7 +12,7 @@ final class Frames {
   static final int MAX_MESSAGE_BYTES = 64 << 20;
 
   /** Incremented with every incompatible change to the framing. Messages evolve without it. */
-  static final int VERSION = 6;
+  static final int VERSION = 7;
 
   /**
    * The first frame in each direction: a 16-bit magic number and the version. A {@link PeerInfo}

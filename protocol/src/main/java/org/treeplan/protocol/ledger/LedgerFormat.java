@@ -61,7 +61,7 @@ public final class LedgerFormat {
 
   static final Codec<Reply> REPLY = Codec.of(Reply.class);
 
-  public static final byte VERSION = 7;
+  public static final byte VERSION = 8;
 
   // A replica that ignored a field of a newer release would diverge from the others.
   private static final Codec<Command> COMMAND = Codec.createStrict(Command.class);
@@ -84,6 +84,10 @@ public final class LedgerFormat {
   public static Command decodeCommand(byte[] entry) {
     requireVersion(entry[0]);
     return COMMAND.decode(entry, 1, entry.length);
+  }
+
+  static RunRecord.Snapshot decodeRun(byte[] block) {
+    return RUN.decode(block);
   }
 
   static ReplicatedLog.Snapshot captureSnapshot(
@@ -141,7 +145,7 @@ public final class LedgerFormat {
     writeTable(output, HISTORY, head.histories());
   }
 
-  private static Head readHead(DataInputStream input) throws IOException {
+  static Head readHead(DataInputStream input) throws IOException {
     Head head = readBlock(input, HEAD);
     return head.withTables(
         head.registry()

@@ -1,146 +1,47 @@
 package org.treeplan.protocol.ledger;
 
+import java.io.ByteArrayInputStream;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
-import java.util.Optional;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.treeplan.protocol.attendance.AttendanceTable;
-import org.treeplan.protocol.grid.GridDefinition;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.registry.Registry;
-import org.treeplan.protocol.run.Conversion;
-import org.treeplan.protocol.run.Round;
-import org.treeplan.protocol.run.RunSpec;
-import org.treeplan.protocol.run.RunState;
-import org.treeplan.protocol.run.ZoneTotals;
-import org.treeplan.protocol.token.TokenTable;
 
-/** Fills a {@link LedgerState} with the converted data of an earlier format. */
+/** Fills a {@link LedgerState} with the blocks of an earlier format, whose fields are a subset. */
 public final class LedgerImport {
-  /** All of the state but its runs. */
-  public record Head(
-      Registry.Snapshot registry,
-      List<Command.PutSetting> settings,
-      boolean isRestored,
-      GridDefinition grid,
-      WriteOutcomes.Snapshot writeOutcomes,
-      ClockReadings clocks) {}
-
-  /**
-   * A run that is final, abandoned or joining.
-   *
-   * @param tokens those of each of {@code rounds}, or only the latest
-   * @param beginsHistory whether it is joining, and no total of its date has been seen
-   * @param conversion present unless it is joining
-   */
-  public record Run(
-      RunSpec spec,
-      RunState state,
-      List<Round> rounds,
-      TokenHistory tokens,
-      int epoch,
-      long homeSeedShare,
-      long startedAtMillis,
-      long finalizedAtMillis,
-      AttendanceTable attendance,
-      boolean isCancelled,
-      boolean beginsHistory,
-      Optional<Conversion> conversion,
-      Stream<List<Command.Backup>> backups) {}
-
-  /** The tokens of consecutive rounds, of which it keeps only the differences. */
-  public static final class TokenHistory {
-    private final List<BitSet> changedAgents = new ArrayList<>();
-    private final List<TokenTable> replacedTokens = new ArrayList<>();
-    private TokenTable latest = TokenTable.create(0);
-
-    public void addRound(TokenTable tokens) {
-      int[] changed =
-          IntStream.range(0, latest.getSize())
-              .filter(index -> !latest.get(index).equals(tokens.get(index)))
-              .toArray();
-      changedAgents.add(IntStream.of(changed).collect(BitSet::new, BitSet::set, BitSet::or));
-      replacedTokens.add(latest.select(changed).withoutTags());
-      latest = tokens;
-    }
-
-    private RoundLog createLog(List<Round> rounds) {
-      boolean hasEarlierTokens = changedAgents.size() == rounds.size();
-      RoundLog log = new RoundLog(new ArrayList<>());
-      for (int index = 0; index < rounds.size(); index++) {
-        Round round = rounds.get(index);
-        log.entries()
-            .add(
-                hasEarlierTokens
-                    ? new RoundLog.Entry(
-                        round, index, changedAgents.get(index), replacedTokens.get(index))
-                    : RoundLog.Entry.withoutTokens(round, index));
-      }
-      if (!hasEarlierTokens) {
-        log.discardEarlierRounds();
-      }
-      return log;
-    }
-  }
+  /** {@code snapshot} is an encoded {@link RunRecord.Snapshot}. */
+  public record Run(byte[] snapshot, Stream<List<Command.Backup>> backups) {}
 
   private LedgerImport() {}
 
-  /** Replaces the content of {@code state}. */
-  public static void importState(LedgerState state, Head head, Stream<Run> runs) {
+  /** Replaces the content of {@code state}. {@code encodedHead} includes the head's tables. */
+  public static void importState(
+      LedgerState state,
+      byte[] encodedHead,
+      Stream<List<Command.Backup>> expiredBackups,
+      Stream<Run> runs) {
+    LedgerFormat.Head head = decodeHead(encodedHead);
     Registry registry = new Registry(head.registry());
+    BackupTable expired = state.createBackupTable();
+    expiredBackups.forEachOrdered(expired::addBackups);
     List<RunRecord> records = new ArrayList<>();
-    List<RunCatalog.StoredHistory> histories = new ArrayList<>();
     runs.forEachOrdered(
         run -> {
-          long key = run.spec().key();
           BackupTable backups = state.createBackupTable();
           run.backups().forEachOrdered(backups::addBackups);
-          records.add(new RunRecord(createSnapshot(run), backups, registry));
-          if (run.beginsHistory()) {
-            histories.add(new RunCatalog.StoredHistory(key, SeenHistory.createEmpty(key)));
-          }
+          records.add(new RunRecord(LedgerFormat.decodeRun(run.snapshot()), backups, registry));
         });
-    state.replaceContent(
-        new LedgerFormat.Loaded(
-            new LedgerFormat.Head(
-                head.registry(),
-                head.settings(),
-                head.isRestored(),
-                head.grid(),
-                head.writeOutcomes(),
-                head.clocks(),
-                histories,
-                0),
-            registry,
-            state.createBackupTable(),
-            records));
+    state.replaceContent(new LedgerFormat.Loaded(head, registry, expired, records));
   }
 
-  private static RunRecord.Snapshot createSnapshot(Run run) {
-    return new RunRecord.Snapshot(
-        run.spec(),
-        run.state(),
-        run.tokens().createLog(run.rounds()),
-        run.tokens().latest,
-        new RunRecord.Claim(run.epoch(), -1, 0),
-        new byte[0],
-        run.startedAtMillis(),
-        run.finalizedAtMillis(),
-        run.finalizedAtMillis(),
-        run.homeSeedShare(),
-        0,
-        run.attendance(),
-        ZoneTotals.NONE,
-        List.of(),
-        run.spec().key(),
-        Optional.empty(),
-        false,
-        run.isCancelled(),
-        run.conversion(),
-        Optional.empty(),
-        new BitSet(),
-        new long[0]);
+  private static LedgerFormat.Head decodeHead(byte[] bytes) {
+    try {
+      return LedgerFormat.readHead(new DataInputStream(new ByteArrayInputStream(bytes)));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }

@@ -1,0 +1,121 @@
+package org.treeplan.migration.frozen.format7;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.treeplan.core.plan.Aggregate;
+
+/** Maps the result of the final run {@code base} to the roster and the zones of its amendment. */
+record Inheritance(RunRecord base, Roster roster, RunGrid grid, int[] baseIndexes) {
+  static Inheritance create(RunRecord base, Roster roster, RunGrid grid) {
+    return new Inheritance(base, roster, grid, findBaseIndexes(base, roster));
+  }
+
+  /** Returns, for each agent of {@code roster}, its roster index in {@code base} or -1. */
+  private static int[] findBaseIndexes(RunRecord base, Roster roster) {
+    return roster.streamAgents().map(base.getSpec().createRosterIndex()::findIndex).toArray();
+  }
+
+  /** Returns {@code request} with the horizon and the standard profiles of {@code base}. */
+  static RunRequest createRequest(RunRecord base, RunRequest request) {
+    RunRequest baseRequest = base.getRequest();
+    long baseKey = base.getSpec().key();
+    SearchSettings search = request.search();
+    // The comfort phase would move homes that the amendment does not need.
+    return request
+        .withSearch(
+            new SearchSettings(
+                search.objective(),
+                search.maxIterations(),
+                false,
+                search.method(),
+                search.burdenWeight()),
+            request.startAtMillis())
+        .withAmendment(new Amendment(baseKey, baseRequest.getFirstRun(baseKey)))
+        .withLookaheadIncluded(baseRequest.includesLookahead())
+        .withProfileShape(baseRequest.profileShape());
+  }
+
+  /** Returns the base's own table if the roster is unchanged. */
+  TokenTable mapTokens() {
+    TokenTable baseTokens = base.getTokens();
+    if (baseIndexes.length == baseTokens.getSize()
+        && Arrays.stream(baseIndexes).allMatch(index -> index >= 0)) {
+      return baseTokens;
+    }
+    TokenTable tokens = TokenTable.create(baseIndexes.length);
+    streamKeptIndexes().forEach(index -> tokens.set(index, baseTokens.get(baseIndexes[index])));
+    return tokens.withoutTags();
+  }
+
+  /** A zone counts the lookahead if any zone that it merges did. */
+  BitSet mapLookaheadZones() {
+    BitSet zones = new BitSet();
+    mapZones()
+        .forEach(
+            (baseZone, zone) ->
+                zones.set(zone, zones.get(zone) || base.getSpec().lookaheadZones().get(baseZone)));
+    return zones;
+  }
+
+  List<StandardProfiles.AddedAgents> listAddedAgents(int frozenSlotCount) {
+    RosterIndex index = new RosterIndex(roster, Integer.MAX_VALUE);
+    BitSet numbers =
+        IntStream.range(0, baseIndexes.length)
+            .filter(agent -> baseIndexes[agent] < 0)
+            .map(index::getAgentNumber)
+            .collect(BitSet::new, BitSet::set, BitSet::or);
+    List<StandardProfiles.AddedAgents> added = new ArrayList<>(base.getProfiles().getAddedAgents());
+    if (frozenSlotCount > 0 && !numbers.isEmpty()) {
+      added.add(new StandardProfiles.AddedAgents(frozenSlotCount, numbers));
+    }
+    return List.copyOf(added);
+  }
+
+  /** Adds the base's sums of plans to {@code profileTotals}, which has one total per zone. */
+  List<long[]> addPlanTotals(List<long[]> profileTotals) {
+    List<long[]> plans =
+        base.getProfiles()
+            .subtractProfiles(base.getSpec(), base.getTokens(), base.getLatestTotals());
+    mapZones()
+        .forEach((baseZone, zone) -> Aggregate.add(profileTotals.get(zone), plans.get(baseZone)));
+    return profileTotals;
+  }
+
+  /** Gives the final {@code amendment} the backups of the agents whose tokens it has left alone. */
+  static void moveBackups(RunRecord base, RunRecord amendment) {
+    RosterIndex baseRoster = base.getSpec().createRosterIndex();
+    RosterIndex roster = amendment.getSpec().createRosterIndex();
+    amendment
+        .getBackupTable()
+        .inheritBackups(
+            base.getBackupTable(),
+            number -> {
+              int baseIndex = baseRoster.findIndex(number);
+              int index = roster.findIndex(number);
+              return baseIndex < 0
+                  || index < 0
+                  || !base.getTokens().get(baseIndex).equals(amendment.getTokens().get(index));
+            });
+  }
+
+  /** Returns the zone of each zone of the base that has agents in the roster. */
+  private Map<Integer, Integer> mapZones() {
+    int[] zones = new int[base.getSpec().getGrid().getZoneCount()];
+    Arrays.fill(zones, -1);
+    streamKeptIndexes()
+        .forEach(index -> zones[base.getSpec().getZone(baseIndexes[index])] = grid.getZone(index));
+    return IntStream.range(0, zones.length)
+        .filter(baseZone -> zones[baseZone] >= 0)
+        .boxed()
+        .collect(Collectors.toMap(baseZone -> baseZone, baseZone -> zones[baseZone]));
+  }
+
+  private IntStream streamKeptIndexes() {
+    return IntStream.range(0, baseIndexes.length).filter(index -> baseIndexes[index] >= 0);
+  }
+}

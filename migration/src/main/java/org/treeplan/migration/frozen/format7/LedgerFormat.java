@@ -1,0 +1,188 @@
+package org.treeplan.migration.frozen.format7;
+
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Supplier;
+import org.treeplan.protocol.ledger.AppendBuffer;
+import org.treeplan.protocol.runtime.ReplicatedLog;
+import org.treeplan.protocol.schema.Codec;
+import org.treeplan.protocol.schema.MalformedDataException;
+import org.treeplan.protocol.schema.WireWriter;
+
+/**
+ * The stored form of log entries and snapshots. Integers are big-endian, and blocks use {@link
+ * Codec}. The migration module reads earlier versions.
+ *
+ * <pre>
+ * entry:    | version (1 byte) | Command |
+ * snapshot: | version (1 byte) | length, Head without tables | 4 tables | backups | run count | run | ...
+ * table:    | row count | length, row | ...    hosts, pending and closed invitations, histories
+ * run:      | length, run without backups | backups |
+ * backups:  | shard count | {@link BackupShard} | ...
+ * </pre>
+ */
+public final class LedgerFormat {
+
+  record Head(
+      Registry.Snapshot registry,
+      List<Command.PutSetting> settings,
+      boolean isRestored,
+      GridDefinition grid,
+      WriteOutcomes.Snapshot writeOutcomes,
+      ClockReadings clocks,
+      List<RunCatalog.StoredHistory> histories,
+      long restoredAtMillis) {
+    Head withTables(
+        Registry.Snapshot otherRegistry, List<RunCatalog.StoredHistory> otherHistories) {
+      return new Head(
+          otherRegistry,
+          settings,
+          isRestored,
+          grid,
+          writeOutcomes,
+          clocks,
+          otherHistories,
+          restoredAtMillis);
+    }
+  }
+
+  /** A snapshot as it was read, with the registry that its runs refer to. */
+  record Loaded(Head head, Registry registry, BackupTable expiredBackups, List<RunRecord> runs) {}
+
+  public static final byte VERSION = 7;
+
+  // A replica that ignored a field of a newer release would diverge from the others.
+  private static final Codec<Command> COMMAND = StoredSchema.createCodec(Command.class);
+  private static final Codec<Head> HEAD = StoredSchema.createCodec(Head.class);
+  private static final Codec<RunRecord.Snapshot> RUN =
+      StoredSchema.createCodec(RunRecord.Snapshot.class);
+
+  private static final Codec<Registry.HostEntry> HOST =
+      StoredSchema.createCodec(Registry.HostEntry.class);
+  private static final Codec<Invitation> INVITATION = StoredSchema.createCodec(Invitation.class);
+  private static final Codec<RunCatalog.StoredHistory> HISTORY =
+      StoredSchema.createCodec(RunCatalog.StoredHistory.class);
+
+  private LedgerFormat() {}
+
+  public static Command decodeCommand(byte[] entry) {
+    requireVersion(entry[0]);
+    return COMMAND.decode(entry, 1, entry.length);
+  }
+
+  static byte[] encodeRun(RunRecord.Snapshot run) {
+    return RUN.encode(run);
+  }
+
+  static ReplicatedLog.Snapshot captureSnapshot(
+      Head head, BackupTable expiredBackups, Collection<RunRecord> records) {
+    ReplicatedLog.Snapshot expired = expiredBackups.captureBlocks();
+    List<RunRecord.Snapshot> runs = records.stream().map(RunRecord::createSnapshot).toList();
+    List<ReplicatedLog.Snapshot> backups =
+        records.stream().map(run -> run.getBackupTable().captureBlocks()).toList();
+    return stream -> {
+      DataOutputStream output = new DataOutputStream(stream);
+      output.writeByte(VERSION);
+      writeHead(output, head);
+      expired.writeTo(output);
+      output.writeInt(runs.size());
+      var writer = new WireWriter();
+      for (int index = 0; index < runs.size(); index++) {
+        writeBlock(output, writer, RUN, runs.get(index));
+        backups.get(index).writeTo(output);
+      }
+      output.flush();
+    };
+  }
+
+  static Loaded readSnapshot(InputStream stream, Supplier<AppendBuffer> bufferFactory)
+      throws IOException {
+    DataInputStream input = new DataInputStream(stream);
+
+    requireVersion(input.readByte());
+    Head head = readHead(input);
+    Registry registry = new Registry(head.registry());
+    var expired = new BackupTable(bufferFactory);
+    expired.readBlocks(input);
+    List<RunRecord> runs = new ArrayList<>();
+    for (int remaining = input.readInt(); remaining > 0; remaining--) {
+      RunRecord.Snapshot run = readBlock(input, RUN);
+      BackupTable backups = new BackupTable(bufferFactory);
+
+      backups.readBlocks(input);
+      runs.add(new RunRecord(run, backups, registry));
+    }
+    return new Loaded(head, registry, expired, runs);
+  }
+
+  /** The tables are written by row, so that no array has the size of the state. */
+  static void writeHead(DataOutputStream output, Head head) throws IOException {
+    Registry.Snapshot registry = head.registry();
+    writeBlock(
+        output,
+        new WireWriter(),
+        HEAD,
+        head.withTables(registry.withTables(List.of(), List.of(), List.of()), List.of()));
+    writeTable(output, HOST, registry.hosts());
+    writeTable(output, INVITATION, registry.pendingInvitations());
+    writeTable(output, INVITATION, registry.closedInvitations());
+    writeTable(output, HISTORY, head.histories());
+  }
+
+  private static Head readHead(DataInputStream input) throws IOException {
+    Head head = readBlock(input, HEAD);
+    return head.withTables(
+        head.registry()
+            .withTables(
+                readTable(input, HOST), readTable(input, INVITATION), readTable(input, INVITATION)),
+        readTable(input, HISTORY));
+  }
+
+  private static <T> void writeTable(DataOutputStream output, Codec<T> codec, List<T> rows)
+      throws IOException {
+    output.writeInt(rows.size());
+    var writer = new WireWriter();
+    for (T row : rows) {
+      writeBlock(output, writer, codec, row);
+    }
+  }
+
+  private static <T> List<T> readTable(DataInputStream input, Codec<T> codec) throws IOException {
+    List<T> rows = new ArrayList<>();
+    for (int remaining = input.readInt(); remaining > 0; remaining--) {
+      rows.add(readBlock(input, codec));
+    }
+    return rows;
+  }
+
+  /** Reads a length and a block. */
+  private static <T> T readBlock(DataInputStream input, Codec<T> codec) throws IOException {
+    int length = input.readInt();
+    byte[] block = input.readNBytes(length);
+    // A message that is truncated between two fields would decode without an error.
+    if (block.length < length) {
+      throw new MalformedDataException(
+          "snapshot block has " + block.length + " bytes, expected " + length);
+    }
+    return codec.decode(block);
+  }
+
+  private static <T> void writeBlock(
+      DataOutputStream output, WireWriter writer, Codec<T> codec, T value) throws IOException {
+    codec.write(writer, value);
+    output.writeInt(writer.getLength());
+    output.write(writer.getArray(), 0, writer.getLength());
+  }
+
+  private static void requireVersion(byte version) {
+    if (version != VERSION) {
+      throw new MalformedDataException(
+          "ledger format version is " + version + ", expected " + VERSION);
+    }
+  }
+}

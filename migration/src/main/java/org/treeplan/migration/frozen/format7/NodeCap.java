@@ -1,0 +1,29 @@
+package org.treeplan.migration.frozen.format7;
+
+import java.util.Arrays;
+
+/**
+ * An upper limit on the total of a grid node's homes, in addition to the node's own limits.
+ *
+ * @param upperWatts from {@code firstSlot} on
+ */
+public record NodeCap(String nodeId, int firstSlot, long[] upperWatts) {
+  public int getEndSlot() {
+    return firstSlot + upperWatts.length;
+  }
+
+  /** Returns {@code node}, with lower import limits if it is the capped one. */
+  public Grid.Node applyTo(Grid.Node node) {
+    if (!node.id().equals(nodeId)) {
+      return node;
+    }
+    SlotLimits slots = node.slots();
+    long[] importWatts = new long[Math.max(getEndSlot(), slots.importWatts().length)];
+    Arrays.setAll(importWatts, node::getImportLimitWatts);
+    for (int slot = firstSlot; slot < getEndSlot(); slot++) {
+      long cappedWatts = upperWatts[slot - firstSlot] + node.getOtherLoadWatts(slot);
+      importWatts[slot] = Math.min(importWatts[slot], cappedWatts);
+    }
+    return node.withSlots(slots.withImportWatts(importWatts));
+  }
+}

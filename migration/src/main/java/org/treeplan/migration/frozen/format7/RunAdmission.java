@@ -1,0 +1,240 @@
+package org.treeplan.migration.frozen.format7;
+
+import static org.treeplan.protocol.runtime.RefusedException.Reason.CONFLICT;
+import static org.treeplan.protocol.runtime.RefusedException.Reason.INVALID;
+
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.Optional;
+import org.treeplan.protocol.runtime.RefusedException;
+
+/** Decides whether a request may open a run, and which result and roster that run continues. */
+record RunAdmission(
+    RunCatalog runs,
+    Registry registry,
+    int firstEnrolledHost,
+    GridDefinition grid,
+    long nowMillis) {
+  /** Each conditional run tells whether an unseen total meets limits of the operator's choice. */
+  static final int MAX_CANCELLED_RUN_COUNT = 100;
+
+  RunAdmission withGrid(GridDefinition other) {
+    return new RunAdmission(runs, registry, firstEnrolledHost, other, nowMillis);
+  }
+
+  DateOrder getDateOrder() {
+    return new DateOrder(runs, firstEnrolledHost);
+  }
+
+  /** Throws {@link RefusedException} unless {@code requested} may open a run. */
+  void validateRequest(RunRequest requested) {
+    RunRequest request = inheritFloors(requested);
+    Optional<RunRecord> replaced = runs.findByNonce(request.nonce());
+    CONFLICT.require(
+        replaced.filter(run -> run.getPhase() != RunPhase.JOINING).isEmpty(),
+        "the run for %s has started",
+        request.date());
+    INVALID.require(
+        request.cutoffMillis() > nowMillis,
+        "cutoff %s is not after the ledger's time, %s",
+        Instant.ofEpochMilli(request.cutoffMillis()),
+        Instant.ofEpochMilli(nowMillis));
+    CONFLICT.require(
+        replaced.isPresent()
+            || runs.countUnfinished(RunKind.PLANNING) < RunCatalog.MAX_UNFINISHED_RUNS,
+        "%d runs are unfinished, which is the limit; wait until one is final",
+        RunCatalog.MAX_UNFINISHED_RUNS);
+    try {
+      request.search().objective().validate(request.getSlotCount());
+    } catch (IllegalArgumentException e) {
+      throw new RefusedException(INVALID, String.valueOf(e.getMessage()));
+    }
+    Optional<RunRecord> base = findBase(request);
+    if (base.isPresent()) {
+      validateAmendment(base.get(), request);
+    } else {
+      findEnrolledResult(request.date()).ifPresent(result -> validateReplacement(result, request));
+    }
+    requireNoOtherRun(request);
+    CONFLICT.require(
+        !request.terms().isConditional()
+            || runs.streamByDate(request.date()).filter(RunRecord::isCancelled).count()
+                < MAX_CANCELLED_RUN_COUNT,
+        "%s has had %d dry or rejected runs, which is the limit",
+        request.date(),
+        MAX_CANCELLED_RUN_COUNT);
+    grid.inputs().requireSlotsOf(request);
+    requireCappedNodes(request);
+    createPolicy(createRoster(request), request.tree()).validate();
+    INVALID.require(
+        !request.search().isClassic() || grid.nodes().isEmpty(),
+        "the grid has %d nodes, but classic mode cannot enforce their limits; use the private search",
+        grid.nodes().size());
+  }
+
+  /** Throws {@link RefusedException} if {@code grid} lacks a node that a current run caps. */
+  void validateGrid() {
+    runs.streamByKind(RunKind.PLANNING)
+        .filter(run -> !run.getRequest().terms().nodeCaps().isEmpty())
+        .filter(
+            run ->
+                run.getPhase().isActive()
+                    || runs.findResult(run.getRequest().date()).equals(Optional.of(run)))
+        .forEach(run -> requireCappedNodes(run.getRequest()));
+  }
+
+  /** An amendment has no total for a node outside {@code grid}, so it would ignore its cap. */
+  private void requireCappedNodes(RunRequest request) {
+    for (NodeCap cap : request.terms().nodeCaps()) {
+      long endMillis = request.getSlotStartMillis(cap.getEndSlot());
+      CONFLICT.require(
+          endMillis <= nowMillis
+              || grid.nodes().stream().anyMatch(entry -> entry.node().id().equals(cap.nodeId())),
+          "the grid lacks node %s, which a reduction caps until %s; keep the node until then, or first lift all caps with 'treeplan run --date %s --no-limits'",
+          cap.nodeId(),
+          Instant.ofEpochMilli(endMillis),
+          request.date());
+    }
+  }
+
+  /** Only runs of stand-ins that start from nothing may overlap, each with its own seen totals. */
+  private void requireNoOtherRun(RunRequest request) {
+    boolean isExclusive =
+        (request.amendment().isPresent() && runs.findResult(request.date()).isPresent())
+            || request.getFrozenSlotCount() > 0
+            || includesEnrolledHomes(request);
+    runs.streamByDate(request.date())
+        .filter(run -> run.getPhase().isActive() && run.getRequest().nonce() != request.nonce())
+        .forEach(
+            other ->
+                CONFLICT.require(
+                    !isExclusive && !includesEnrolledHomes(other.getSpec()),
+                    "run %s is unfinished; amend its result once it is final",
+                    other.getSpec().id()));
+  }
+
+  private void validateAmendment(RunRecord base, RunRequest request) {
+    RunSpec spec = base.getSpec();
+    int slotCount =
+        request.withLookaheadIncluded(spec.request().includesLookahead()).getSlotCount();
+    CONFLICT.require(
+        base.hasSelections(),
+        "run %s cannot be continued: its selections are past retention; set fresh to replace its result",
+        spec.id());
+    CONFLICT.require(
+        spec.request().getSlotCount() == slotCount,
+        "run %s cannot be continued: it has %d slots including its lookahead_hours, not %d; set fresh to replace its result",
+        spec.id(),
+        spec.request().getSlotCount(),
+        slotCount);
+  }
+
+  /** A new round 0 changes every slot of {@code result}, which enrolled homes follow. */
+  private void validateReplacement(RunRecord result, RunRequest request) {
+    String id = result.getSpec().id();
+    CONFLICT.require(
+        request.amendment().isEmpty(),
+        "run %s cannot be continued: an earlier release has stored it; set fresh to replace its result",
+        id);
+    boolean isInForce = nowMillis < result.getEndMillis();
+    String remedy = isInForce && !result.isConverted() ? "; amend it instead" : "";
+    CONFLICT.require(
+        includesEnrolledHomes(request),
+        "a fresh run that leaves out the enrolled homes cannot replace run %s, which counts their plans%s",
+        id,
+        remedy);
+    String message =
+        "a fresh run cannot replace run %s, because it would change the enrolled homes' %s"
+            + remedy;
+    RunRequest replaced = result.getRequest();
+    CONFLICT.require(
+        !isInForce || request.cutoffMillis() <= replaced.dayStartMillis(),
+        message,
+        id,
+        "slots that begin before its cutoff");
+    CONFLICT.require(replaced.getFrozenSlotCount() == 0, message, id, "frozen slots");
+    CONFLICT.require(
+        !(isInForce
+            && replaced.includesLookahead()
+            && getDateOrder().isLookaheadFrozen(request.date())),
+        message,
+        id,
+        "load after midnight, which the next day's run counts");
+  }
+
+  /**
+   * Returns {@code request} with the frozen slots of the result that it follows, and with that
+   * result's {@code minMovers} if it is higher. Homes whose floor is above a lower value would be
+   * the only ones that do not move again.
+   */
+  RunRequest inheritFloors(RunRequest request) {
+    RunRequest floored =
+        runs.findResult(request.date())
+            .filter(result -> request.amendment().isPresent())
+            .map(result -> result.getRequest().getFrozenSlotCount())
+            .filter(count -> count > request.getFrozenSlotCount() && count < request.getSlotCount())
+            .map(request::withFrozenSlotCount)
+            .orElse(request);
+    return findEnrolledTree(request.date())
+        .filter(unused -> request.amendment().isPresent() || includesEnrolledHomes(request))
+        .filter(tree -> tree.minMovers() > request.tree().minMovers())
+        .map(floored::withTree)
+        .orElse(floored);
+  }
+
+  /** Returns the result that {@code request} amends. */
+  Optional<RunRecord> findBase(RunRequest request) {
+    return runs.findResult(request.date())
+        .filter(
+            run ->
+                request.amendment().isPresent() && !run.isConverted() && !hasUndecidedHorizon(run));
+  }
+
+  /** Returns the result of {@code date}, if it counts plans of enrolled homes. */
+  Optional<RunRecord> findEnrolledResult(String date) {
+    return runs.findResult(date)
+        .filter(result -> result.countsPlans() && findEnrolledTree(date).isPresent());
+  }
+
+  /** Returns the strictest tree under which a final run of {@code date} counts enrolled homes. */
+  private Optional<TreeSettings> findEnrolledTree(String date) {
+    return runs.streamByDate(date)
+        .filter(run -> run.getPhase() == RunPhase.FINAL && run.countsPlans())
+        .map(RunRecord::getSpec)
+        .filter(this::includesEnrolledHomes)
+        .map(spec -> spec.request().tree())
+        .max(Comparator.comparingInt(TreeSettings::minMovers));
+  }
+
+  /** The first plans of a date decide whether it has a lookahead, which an amendment cannot add. */
+  private static boolean hasUndecidedHorizon(RunRecord result) {
+    RunRequest request = result.getRequest();
+    return !result.countsPlans()
+        && request.withLookaheadIncluded(true).getSlotCount() > request.getSlotCount();
+  }
+
+  Roster createRoster(RunRequest request) {
+    return findBase(request)
+        .map(base -> ContinuedRoster.create(base, request, registry))
+        .orElseGet(registry::createRoster);
+  }
+
+  GridPlanner createGridPlanner(Roster roster, TreeSettings tree, Optional<RunRequest> request) {
+    return new GridPlanner(
+        request.map(grid::resolveInputs).orElse(grid),
+        createPolicy(roster, tree),
+        new RegisteredHomes(registry, request));
+  }
+
+  boolean includesEnrolledHomes(RunSpec spec) {
+    return createPolicy(spec.roster(), spec.request().tree()).includesEnrolledHomes();
+  }
+
+  private boolean includesEnrolledHomes(RunRequest request) {
+    return createPolicy(registry.createRoster(), request.tree()).includesEnrolledHomes();
+  }
+
+  private RosterPolicy createPolicy(Roster roster, TreeSettings tree) {
+    return new RosterPolicy(new RosterIndex(roster, firstEnrolledHost), tree);
+  }
+}

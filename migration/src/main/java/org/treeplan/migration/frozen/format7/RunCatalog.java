@@ -1,0 +1,361 @@
+package org.treeplan.migration.frozen.format7;
+
+import static org.treeplan.protocol.runtime.RefusedException.Reason.NOT_FOUND;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.treeplan.protocol.ledger.AppendBuffer;
+import org.treeplan.protocol.runtime.RefusedException;
+
+/**
+ * All runs in the order of opening, and their seen histories: lookup and retention. The lookups by
+ * date, id and filter find planning runs, unless they take a {@link RunKind}.
+ */
+final class RunCatalog {
+  /** {@code key} is that of the run which began {@code history}. */
+  record StoredHistory(long key, SeenHistory history) {}
+
+  static final int MAX_UNFINISHED_RUNS = 4;
+
+  private static final long ROUND_RETENTION_MILLIS = Duration.ofDays(7).toMillis();
+  private static final long SELECTION_RETENTION_MILLIS = Duration.ofDays(35).toMillis();
+  private static final long DAILY_LEAD_MILLIS = Duration.ofHours(25).toMillis();
+  private static final long MIN_BUDGET_BYTES = 256L << 20;
+
+  /** Holds one run a day for the retention periods. */
+  private static final long BUDGET_BYTES_PER_AGENT = 1280;
+
+  private final Map<Long, RunRecord> runsByKey = new LinkedHashMap<>();
+  private final Map<String, List<RunRecord>> runsByDate = new HashMap<>();
+
+  /** The number of the newest run, which is never deleted. */
+  private int openedCount;
+
+  /** A run without an entry has an incomplete history. */
+  private final Map<Long, SeenHistory> historiesByKey = new TreeMap<>();
+
+  private final Supplier<AppendBuffer> bufferFactory;
+  private final BackupTable expiredTable;
+
+  /** Whether no run has opened since a restore, which may have lost a run for the same date. */
+  private boolean isRestored;
+
+  /** The time of the latest restore, or 0. */
+  private long restoredAtMillis;
+
+  RunCatalog(
+      Supplier<AppendBuffer> bufferFactory,
+      BackupTable expiredTable,
+      boolean isRestored,
+      long restoredAtMillis) {
+    this.expiredTable = expiredTable;
+    this.restoredAtMillis = restoredAtMillis;
+    this.bufferFactory = bufferFactory;
+    this.isRestored = isRestored;
+  }
+
+  boolean isRestored() {
+    return isRestored;
+  }
+
+  long getRestoredAtMillis() {
+    return restoredAtMillis;
+  }
+
+  /**
+   * Returns whether a restore may have lost a run of a date that has none. Daily runs open at most
+   * a day ahead. For a later date, the ledger relies on the homes that have answered in the lost
+   * run.
+   */
+  boolean mayHaveLostRun(RunRequest request) {
+    return isRestored
+        || (restoredAtMillis > 0
+            && request.dayStartMillis() <= restoredAtMillis + DAILY_LEAD_MILLIS);
+  }
+
+  void markRestored(long nowMillis) {
+    restoredAtMillis = Math.max(restoredAtMillis, nowMillis);
+    isRestored = true;
+    historiesByKey.replaceAll((key, history) -> history.toIncomplete());
+    getAll().forEach(run -> run.confirmFinal(0));
+    for (RunRecord run : listUnfinished()) {
+      if (run.getRequest().terms().isDryRun()) {
+        run.cancelRun();
+      } else {
+        run.abandonRun();
+      }
+    }
+  }
+
+  Collection<RunRecord> getAll() {
+    return runsByKey.values();
+  }
+
+  Stream<RunRecord> streamByKind(RunKind kind) {
+    return getAll().stream().filter(run -> run.getKind() == kind);
+  }
+
+  private List<RunRecord> getAllOfDate(String date) {
+    return runsByDate.getOrDefault(date, List.of());
+  }
+
+  void add(RunRecord run) {
+    runsByKey.put(run.getSpec().key(), run);
+    runsByDate.computeIfAbsent(run.getRequest().date(), unused -> new ArrayList<>()).add(run);
+    openedCount = Math.max(openedCount, run.getSpec().number());
+  }
+
+  int getOpenedCount() {
+    return openedCount;
+  }
+
+  RunRecord createRun(
+      RunSpec spec, AttendanceTable attendance, StandardProfiles profiles, long historyKey) {
+    return new RunRecord(spec, attendance, new BackupTable(bufferFactory), profiles, historyKey);
+  }
+
+  SeenHistory getHistory(RunRecord run) {
+    return historiesByKey.getOrDefault(
+        run.getHistoryKey(), SeenHistory.createEmpty(SeenHistory.INCOMPLETE_HISTORY));
+  }
+
+  void putHistory(long key, SeenHistory history) {
+    historiesByKey.put(key, history);
+  }
+
+  List<StoredHistory> listHistories() {
+    return historiesByKey.entrySet().stream()
+        .map(entry -> new StoredHistory(entry.getKey(), entry.getValue()))
+        .toList();
+  }
+
+  void addOpenedRun(RunRecord run) {
+    add(run);
+    isRestored &= run.getRequest().terms().isConditional();
+  }
+
+  /**
+   * Hosts order the runs of a date by key. If the clock is behind an earlier key, the increment
+   * still depends on it, so that a run after a restore does not get the key of a lost one.
+   */
+  long createKey(String date, int number, long nowMillis) {
+    long key = (nowMillis << 20) + number;
+    long latestKey =
+        getAllOfDate(date).stream().mapToLong(run -> run.getSpec().key()).max().orElse(0);
+    return key > latestKey ? key : latestKey + 1 + Math.floorMod(nowMillis, 1L << 30);
+  }
+
+  /** Returns the id of the next run for {@code date}. */
+  String createId(String date) {
+    return date
+        + "-"
+        + (streamByDate(date).mapToInt(RunCatalog::parseIdNumber).max().orElse(0) + 1);
+  }
+
+  private static int parseIdNumber(RunRecord run) {
+    String id = run.getSpec().id();
+    return Integer.parseInt(id.substring(id.lastIndexOf('-') + 1));
+  }
+
+  Stream<RunRecord> streamByDate(String date) {
+    return streamByDate(date, RunKind.PLANNING);
+  }
+
+  Stream<RunRecord> streamByDate(String date, RunKind kind) {
+    return getAllOfDate(date).stream().filter(run -> run.getKind() == kind);
+  }
+
+  long countUnfinished(RunKind kind) {
+    return streamByKind(kind).filter(run -> run.getPhase().isActive()).count();
+  }
+
+  List<RunRecord> listUnfinished() {
+    return getAll().stream().filter(run -> run.getPhase().isActive()).toList();
+  }
+
+  Optional<RunRecord> findByKey(long key) {
+    return Optional.ofNullable(runsByKey.get(key));
+  }
+
+  RunRecord getByKey(long key) {
+    return findByKey(key)
+        .orElseThrow(() -> new RefusedException(NOT_FOUND, "no run has key " + key));
+  }
+
+  RunRecord getById(String id) {
+    return findNewest(run -> run.getSpec().id().equals(id))
+        .orElseThrow(() -> new RefusedException(NOT_FOUND, "no run has id " + id));
+  }
+
+  /** Returns the final run that stands for each date that has one, by ISO date. */
+  NavigableMap<String, RunRecord> getResultsByDate() {
+    NavigableMap<String, RunRecord> results = new TreeMap<>();
+    streamByKind(RunKind.PLANNING)
+        .filter(this::decidesResult)
+        .forEach(run -> results.put(run.getRequest().date(), run));
+    results.values().removeIf(run -> run.getPhase() != RunPhase.FINAL);
+    return results;
+  }
+
+  /**
+   * Returns whether {@code run} is about to be final, or is the result of a date whose plans can
+   * still be running.
+   */
+  boolean acceptsBackups(RunRecord run, long nowMillis) {
+    if (run.getPhase() != RunPhase.FINAL) {
+      return run.isClosed() && run.getKind().selectsPlans();
+    }
+    return nowMillis < run.getBackupExpiryMillis()
+        && findResult(run.getRequest().date()).equals(Optional.of(run));
+  }
+
+  BackupTable getExpiredBackupTable() {
+    return expiredTable;
+  }
+
+  Stream<BackupTable> streamBackupTables() {
+    return Stream.concat(Stream.of(expiredTable), getAll().stream().map(RunRecord::getBackupTable));
+  }
+
+  private ExpiredBackups createExpiredBackups(long nowMillis) {
+    var backups = new ExpiredBackups(expiredTable, new ArrayList<>(), new ArrayList<>());
+    for (RunRecord run : getAll()) {
+      if (run.getBackupTable().getLiveByteCount() > 0) {
+        (acceptsBackups(run, nowMillis) ? backups.currentTables() : backups.expiredTables())
+            .add(0, run.getBackupTable());
+      }
+    }
+    return backups;
+  }
+
+  Optional<RunRecord> findByNonce(long nonce) {
+    return findNewest(run -> run.getRequest().nonce() == nonce && !run.isLostOrReopened());
+  }
+
+  /** Discards old details of final runs, and whole rolling amendments that have been replaced. */
+  void applyRetention(long nowMillis, int agentCount) {
+    createExpiredBackups(nowMillis).adoptBackups();
+    long budgetBytes = Math.max(MIN_BUDGET_BYTES, BUDGET_BYTES_PER_AGENT * agentCount);
+    Set<RunRecord> results = new HashSet<>(getResultsByDate().values());
+    // Most late readings arrive within a week. After that, a delivery run displaces no result.
+    streamByKind(RunKind.DELIVERY)
+        .filter(
+            run -> run.hasSelections() && nowMillis - run.getEndMillis() <= ROUND_RETENTION_MILLIS)
+        .forEach(results::add);
+    Set<Long> amendedKeys = new HashSet<>();
+    Set<Long> retainedHistoryKeys = new HashSet<>();
+    for (RunRecord run : listUnfinished()) {
+      run.getRequest().findBase().ifPresent(amendedKeys::add);
+      retainedHistoryKeys.add(run.getHistoryKey());
+    }
+    // A host reads the backups of a result's base.
+    Set<Long> baseKeys = new HashSet<>(amendedKeys);
+    results.forEach(run -> run.getRequest().findBase().ifPresent(baseKeys::add));
+    // Results come first, so that the many amendments of one date displace no other date.
+    Comparator<RunRecord> priority =
+        Comparator.<RunRecord, Boolean>comparing(results::contains)
+            .thenComparingInt(run -> run.getSpec().number());
+    long retainedBytes = 0;
+    for (RunRecord run :
+        getAll().stream()
+            .filter(other -> !other.getPhase().isActive())
+            .sorted(priority.reversed())
+            .toList()) {
+      long ageMillis = nowMillis - run.getExpiryMillis();
+      boolean isInUse = nowMillis < run.getBackupExpiryMillis() && results.contains(run);
+      boolean isOverBudget = retainedBytes > budgetBytes;
+      retainedBytes += run.estimateBytes();
+      if (!isInUse) {
+        run.getBackupTable().clear();
+      }
+      if (isOverBudget || ageMillis > ROUND_RETENTION_MILLIS) {
+        run.getRoundLog().discardEarlierRounds();
+      }
+      boolean isExpired = (isOverBudget && !isInUse) || ageMillis > SELECTION_RETENTION_MILLIS;
+      if (isExpired && run.hasSelections() && !amendedKeys.contains(run.getSpec().key())) {
+        run.storeAttendanceCounts();
+        run.discardSelections();
+      }
+      boolean needsHistory = isInUse || (!isOverBudget && ageMillis <= ROUND_RETENTION_MILLIS);
+      if (needsHistory
+          && run.getKind() == RunKind.PLANNING
+          && retainedHistoryKeys.add(run.getHistoryKey())) {
+        retainedBytes += getHistory(run).estimateBytes();
+      }
+      if (run.getRequest().terms().isRolling()
+          && run.getPhase() == RunPhase.FINAL
+          && (isOverBudget || ageMillis > ROUND_RETENTION_MILLIS)
+          && !baseKeys.contains(run.getSpec().key())) {
+        findResult(run.getRequest().date())
+            .filter(result -> result.getSpec().number() > run.getSpec().number())
+            .ifPresent(result -> deleteRun(run.getSpec().id(), result));
+      }
+    }
+    historiesByKey.keySet().retainAll(retainedHistoryKeys);
+    new Deliveries(this).deleteReplacedRuns(nowMillis - ROUND_RETENTION_MILLIS);
+  }
+
+  /** Deletes the run {@code id} that {@code result} has replaced, and its earlier openings. */
+  private void deleteRun(String id, RunRecord result) {
+    String date = result.getRequest().date();
+    for (RunRecord run : streamByDate(date).filter(run -> run.getSpec().id().equals(id)).toList()) {
+      deleteRun(run, result);
+    }
+  }
+
+  /** Deletes {@code run}, whose seen totals stay recorded under {@code successor}. */
+  void deleteRun(RunRecord run, RunRecord successor) {
+    successor.adoptKeys(run);
+    runsByKey.remove(run.getSpec().key());
+    Objects.requireNonNull(runsByDate.get(run.getRequest().date())).remove(run);
+  }
+
+  /** Returns the numbers of the agents in any retained roster. */
+  BitSet findListedAgents() {
+    BitSet numbers = new BitSet();
+    getAll().stream()
+        .flatMap(run -> run.getSpec().roster().ranges().stream())
+        .forEach(range -> numbers.set(range.firstAgent(), range.firstAgent() + range.agentCount()));
+    return numbers;
+  }
+
+  /** A run whose id has passed to another one never had a round, so it hides no result. */
+  private boolean decidesResult(RunRecord run) {
+    return run.getPhase() == RunPhase.FINAL
+        || (run.isLostOrReopened() && getById(run.getSpec().id()).equals(run));
+  }
+
+  /** An abandoned run hides earlier results, because it may have replaced them after the backup. */
+  Optional<RunRecord> findResult(String date) {
+    return streamByDate(date)
+        .filter(this::decidesResult)
+        .reduce((older, newer) -> newer)
+        .filter(run -> run.getPhase() == RunPhase.FINAL);
+  }
+
+  Optional<RunRecord> findNewest(String date, Predicate<RunPhase> phaseFilter) {
+    return streamByDate(date)
+        .filter(run -> phaseFilter.test(run.getPhase()))
+        .reduce((older, newer) -> newer);
+  }
+
+  Optional<RunRecord> findNewest(Predicate<RunRecord> filter) {
+    return streamByKind(RunKind.PLANNING).filter(filter).reduce((older, newer) -> newer);
+  }
+}

@@ -1,0 +1,589 @@
+package org.treeplan.migration.frozen.format7;
+
+import static org.treeplan.protocol.runtime.RefusedException.Reason.CONFLICT;
+import static org.treeplan.protocol.runtime.RefusedException.Reason.INVALID;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import org.treeplan.core.plan.Aggregate;
+import org.treeplan.protocol.runtime.LruCache;
+import org.treeplan.protocol.runtime.RefusedException;
+
+/**
+ * The replicated state of one run. A method that throws {@link RefusedException} changes nothing.
+ */
+final class RunRecord {
+  /** The current root: its epoch, its agent number and the nonce of its claim. */
+  record Claim(int epoch, int agent, long nonce) {}
+
+  /** The stored form, whose components are the fields of this class. Backups follow in blocks. */
+  record Snapshot(
+      RunSpec spec,
+      RunState state,
+      RoundLog rounds,
+      TokenTable tokens,
+      Claim claim,
+      byte[] checkpoint,
+      long startedAtMillis,
+      long finalizedAtMillis,
+      long confirmedAtMillis,
+      long homeSeedShare,
+      long limitWatts,
+      AttendanceTable attendance,
+      ZoneTotals inheritedTotals,
+      List<StandardProfiles.AddedAgents> addedAgents,
+      long historyKey,
+      Optional<Command.RecordTokens> recorded,
+      boolean hasFrozenPreviousDate,
+      boolean isCancelled,
+      Optional<Conversion> conversion,
+      Optional<Assessment> assessment,
+      BitSet revisedAgents,
+      long[] deletedKeys) {}
+
+  private final BackupTable backups;
+  private final StandardProfiles profiles;
+
+  /** Names the run's {@link SeenHistory} in the {@link RunCatalog}. */
+  private final long historyKey;
+
+  private RunSpec spec;
+  private @Nullable RosterIndex rosterIndex;
+  private RunState state = RunState.JOINING;
+  private RoundLog rounds = new RoundLog(new ArrayList<>());
+
+  /** Replaced, never modified, so that replies, snapshots and amendments can share it. */
+  private TokenTable tokens;
+
+  private AttendanceTable attendance;
+
+  /** While {@code INHERITING}, each zone's total of the amended result. */
+  private ZoneTotals inheritedTotals = ZoneTotals.NONE;
+
+  /** The tokens of the round that the root may reveal next. */
+  private Optional<Command.RecordTokens> recorded = Optional.empty();
+
+  private Claim claim = new Claim(0, -1, 0);
+  private byte[] checkpoint = {};
+  private long startedAtMillis;
+  private long finalizedAtMillis;
+
+  /** A time after the commit of the final entry, or 0. */
+  private long confirmedAtMillis;
+
+  private long homeSeedShare;
+  private boolean hasFrozenPreviousDate;
+  private boolean isCancelled;
+
+  private Optional<Conversion> conversion = Optional.empty();
+  private Optional<Assessment> assessment = Optional.empty();
+
+  private RevisedAgents revisedAgents = new RevisedAgents(new BitSet());
+
+  /** Of earlier runs of the date that are deleted. Hosts must not take those as lost. */
+  private long[] deletedKeys = {};
+
+  /** The sum of the joined agents' power limits. */
+  private long limitWatts;
+
+  /** By attendance revision, round count, phase and roster size, on which it depends. */
+  private final LruCache<List<?>, RunAttendance> attendanceViews = new LruCache<>(1);
+
+  /** Creates a run that counts every agent at its standard profile. */
+  RunRecord(
+      RunSpec spec,
+      AttendanceTable attendance,
+      BackupTable backups,
+      StandardProfiles profiles,
+      long historyKey) {
+    this.spec = spec;
+    this.attendance = attendance;
+    this.backups = backups;
+    this.profiles = profiles;
+    this.historyKey = historyKey;
+    tokens = TokenTable.create(spec.roster().getAgentCount());
+  }
+
+  RunRecord(Snapshot snapshot, BackupTable backups, Registry registry) {
+    this(
+        snapshot.spec(),
+        snapshot.attendance(),
+        backups,
+        new StandardProfiles(registry, snapshot.addedAgents()),
+        snapshot.historyKey());
+    state = snapshot.state();
+    rounds = snapshot.rounds().copy();
+    tokens = snapshot.tokens();
+    claim = snapshot.claim();
+    checkpoint = snapshot.checkpoint();
+    startedAtMillis = snapshot.startedAtMillis();
+    finalizedAtMillis = snapshot.finalizedAtMillis();
+    confirmedAtMillis = snapshot.confirmedAtMillis();
+    homeSeedShare = snapshot.homeSeedShare();
+    limitWatts = snapshot.limitWatts();
+    inheritedTotals = snapshot.inheritedTotals();
+    recorded = snapshot.recorded();
+    hasFrozenPreviousDate = snapshot.hasFrozenPreviousDate();
+    isCancelled = snapshot.isCancelled();
+    conversion = snapshot.conversion();
+    assessment = snapshot.assessment();
+    revisedAgents = new RevisedAgents(snapshot.revisedAgents());
+    deletedKeys = snapshot.deletedKeys();
+  }
+
+  Snapshot createSnapshot() {
+    return new Snapshot(
+        spec,
+        state,
+        rounds.copy(),
+        tokens,
+        claim,
+        checkpoint,
+        startedAtMillis,
+        finalizedAtMillis,
+        confirmedAtMillis,
+        homeSeedShare,
+        limitWatts,
+        attendance,
+        inheritedTotals,
+        profiles.getAddedAgents(),
+        historyKey,
+        recorded,
+        hasFrozenPreviousDate,
+        isCancelled,
+        conversion,
+        assessment,
+        (BitSet) revisedAgents.indexes().clone(),
+        deletedKeys);
+  }
+
+  /** Makes this newly opened run start from a result. */
+  void inheritResult(Inheritance inheritance) {
+    state = RunState.INHERITING;
+    tokens = inheritance.mapTokens();
+    inheritedTotals = ZoneTotals.of(inheritance.addPlanTotals(profiles.sumUnjoined(spec, tokens)));
+    limitWatts = inheritance.base().limitWatts;
+    attendance =
+        attendance.withInheritedAgents(spec.roster(), tokens, inheritance.base().getAttendance());
+  }
+
+  /** Makes this newly opened delivery run start from the tokens of {@code base}. */
+  void inheritTokens(RunRecord base, List<long[]> totals) {
+    state = RunState.INHERITING;
+    tokens = base.tokens;
+    inheritedTotals = ZoneTotals.of(totals);
+    limitWatts = base.limitWatts;
+  }
+
+  /** Returns whether the latest round counts any agent by its plans. */
+  boolean countsPlans() {
+    return findLatestRound()
+        .filter(round -> round.standardProfileCount() < round.agentCount())
+        .isPresent();
+  }
+
+  StandardProfiles getProfiles() {
+    return profiles;
+  }
+
+  /** Returns this run's key, and those of the deleted runs that it stands for. */
+  LongStream streamKeys() {
+    return LongStream.concat(Arrays.stream(deletedKeys), LongStream.of(spec.key()));
+  }
+
+  void adoptKeys(RunRecord deleted) {
+    deletedKeys = LongStream.concat(Arrays.stream(deletedKeys), deleted.streamKeys()).toArray();
+  }
+
+  long getHistoryKey() {
+    return historyKey;
+  }
+
+  boolean isConverted() {
+    return conversion.isPresent();
+  }
+
+  RunState getState() {
+    return state;
+  }
+
+  RoundLog getRoundLog() {
+    return rounds;
+  }
+
+  TokenTable getTokens() {
+    return tokens;
+  }
+
+  RunSpec getSpec() {
+    return spec;
+  }
+
+  /**
+   * Returns {@link RunSpec#createRosterIndex}, which takes time in proportion to the removed homes.
+   */
+  RosterIndex getRosterIndex() {
+    if (rosterIndex == null) {
+      rosterIndex = spec.createRosterIndex();
+    }
+    return rosterIndex;
+  }
+
+  RunKind getKind() {
+    return getRequest().getKind();
+  }
+
+  RunRequest getRequest() {
+    return spec.request();
+  }
+
+  RunPhase getPhase() {
+    return state.getPhase();
+  }
+
+  void claimEpoch(Command.ClaimEpoch command) {
+    Claim next = new Claim(command.previousEpoch() + 1, command.agent(), command.nonce());
+    if (!next.equals(claim)) {
+      requireEpoch(command.previousEpoch());
+      claim = next;
+      recorded = recorded.filter(tokens -> tokens.deposit().isPresent());
+      homeSeedShare = homeSeedShare == 0 ? command.nonce() : homeSeedShare;
+    }
+  }
+
+  void requireUnfinished() {
+    require(getPhase().isActive(), describeState());
+  }
+
+  private void requireTransitionTo(RunState next) {
+    require(state.canTransitionTo(next), describeState());
+  }
+
+  private void transitionTo(RunState next) {
+    requireTransitionTo(next);
+    state = next;
+  }
+
+  private String describeState() {
+    return getPhase() == RunPhase.JOINING
+        ? "it has no round 0"
+        : "it is " + state.name().toLowerCase(Locale.ROOT);
+  }
+
+  void requireEpoch(int epoch) {
+    requireUnfinished();
+    require(epoch == claim.epoch(), "epoch " + epoch + " is fenced by epoch " + claim.epoch());
+  }
+
+  boolean hasFrozenPreviousDate() {
+    return hasFrozenPreviousDate;
+  }
+
+  void markPreviousDateFrozen() {
+    hasFrozenPreviousDate = true;
+  }
+
+  void setHorizon(BitSet lookaheadZones) {
+    require(state == RunState.JOINING, "round 0 has fixed its horizon");
+    INVALID.require(
+        lookaheadZones.length() <= spec.getGrid().getZoneCount(),
+        "lookaheadZones %s does not match the run's zones",
+        lookaheadZones);
+    spec = spec.withLookaheadZones(lookaheadZones);
+    recorded = Optional.empty();
+  }
+
+  /** Returns whether this is a conditional run without a round, which no home may follow. */
+  boolean isWithheld() {
+    return getRequest().terms().isConditional() && getPhase() == RunPhase.JOINING;
+  }
+
+  void recordAssessment(Assessment reported) {
+    INVALID.require(isWithheld(), "run %s withholds no round", spec.id());
+    RoundValidator.requireShape(spec, reported);
+    assessment = Optional.of(reported);
+  }
+
+  /** Returns whether {@code command} announces a new total, and is no repetition. */
+  boolean recordTokens(Command.RecordTokens command) {
+    INVALID.require(!getRequest().terms().isDryRun(), "dry run %s may reveal no total", spec.id());
+    long newestId = recorded.map(Command.RecordTokens::id).orElse(rounds.getLatestId());
+    if (command.id() == newestId || !isNewRound(command.id(), command.baseId())) {
+      return false;
+    }
+    require(command.id() > newestId, "round id " + command.id() + " precedes " + newestId);
+    RoundValidator.requireValidUpdates(spec, command.updates());
+    recorded = Optional.of(command);
+    return true;
+  }
+
+  private TokenChange applyRecordedTokens(long id) {
+    return TokenChange.apply(
+        tokens,
+        recorded
+            .filter(command -> command.id() == id)
+            .map(Command.RecordTokens::updates)
+            .orElse(List.of()));
+  }
+
+  /** Commits round 0, and gives the missing agents' standard profiles the shape of the joins. */
+  void commitJoins(Command.CommitJoins command, long nowMillis) {
+    if (getPhase() != RunPhase.JOINING) {
+      return;
+    }
+    require(state == RunState.JOINING, "it continues a result");
+    INVALID.require(!isWithheld(), "conditional run %s may not reveal its joins", spec.id());
+    Command.RoundContent joins = command.joins();
+    RoundValidator.requireShape(spec, joins);
+    TokenChange change = applyRecordedTokens(command.id());
+    List<long[]> totals = joins.listZoneTotals();
+    RoundValidator.requireConsistent(spec, totals, joins, change.after(), joins.addedLimitWatts());
+    profiles
+        .fitShape(spec.createRosterIndex(), change.after(), joins.total())
+        .ifPresent(shape -> spec = spec.withRequest(spec.request().withProfileShape(shape)));
+    limitWatts = joins.addedLimitWatts();
+    List<long[]> unjoined = profiles.sumUnjoined(spec, change.after());
+    IntStream.range(0, totals.size())
+        .forEach(zone -> Aggregate.add(totals.get(zone), unjoined.get(zone)));
+    appendRound(RoundLog.Commit.createInitial(command.id()), totals, change, nowMillis);
+  }
+
+  /** Commits the standard profiles or the inherited result as round 0, unless that exists. */
+  void startWithoutRoot(long nowMillis) {
+    if (getPhase() == RunPhase.JOINING) {
+      appendRound(
+          RoundLog.Commit.createInitial(0),
+          getLatestTotals(),
+          TokenChange.apply(tokens, List.of()),
+          nowMillis);
+    }
+  }
+
+  void commitRound(Command.CommitRound command, long nowMillis) {
+    require(state != RunState.JOINING || isWithheld(), describeState());
+    if (!isNewRound(command.id(), command.baseId())) {
+      return;
+    }
+    Command.RoundContent content = command.content();
+    RoundValidator.requireShape(spec, content);
+    TokenChange change = applyRecordedTokens(command.id());
+    List<long[]> totals = content.listZoneTotals();
+    long nextLimitWatts = limitWatts + content.addedLimitWatts();
+    RoundValidator.requireConsistent(
+        spec,
+        profiles.subtractProfiles(spec, change.after(), totals),
+        content,
+        change.after(),
+        nextLimitWatts);
+    if (isWithheld()) {
+      RoundValidator.requireCondition(spec, totals);
+    }
+    // The first round of a conditional first run follows nothing, and is its round 0.
+    boolean followsBase =
+        state != RunState.JOINING
+            && RoundValidator.requireSuccession(spec, state, command, getLatestTotals(), change);
+    command
+        .certificate()
+        .ifPresent(bound -> RoundValidator.requireBoundWithinPeak(spec, totals, bound));
+    if (followsBase) {
+      startWithoutRoot(nowMillis);
+    }
+    limitWatts = nextLimitWatts;
+    checkpoint = command.checkpoint();
+    attendance = attendance.clearRevisions(command.updatedAgents());
+    var commit =
+        new RoundLog.Commit(
+            command.id(), command.iterationCount(), command.certificate(), command.stopReport());
+    appendRound(commit, totals, change, nowMillis);
+  }
+
+  /** Returns false if round {@code id} is the latest, and refuses it unless it can follow that. */
+  private boolean isNewRound(long id, long baseId) {
+    long latestId = rounds.getLatestId();
+    if (id != latestId) {
+      requireTransitionTo(RunState.OPTIMIZING);
+      require(baseId == latestId, "base " + baseId + " is not the latest round, " + latestId);
+    }
+    return id != latestId;
+  }
+
+  private void appendRound(
+      RoundLog.Commit commit, List<long[]> totals, TokenChange change, long nowMillis) {
+    transitionTo(RunState.OPTIMIZING);
+    tokens = change.after();
+    recorded = Optional.empty();
+    inheritedTotals = ZoneTotals.NONE;
+    startedAtMillis = rounds.entries().isEmpty() ? nowMillis : startedAtMillis;
+    rounds.appendRound(spec, commit, totals, change, nowMillis - startedAtMillis);
+  }
+
+  void closeRun(long nowMillis) {
+    if (state == RunState.INHERITING) {
+      startWithoutRoot(nowMillis);
+    }
+    transitionTo(RunState.CLOSED);
+    recorded = Optional.empty();
+  }
+
+  /** Returns whether the latest round is the last one. */
+  boolean isClosed() {
+    return state == RunState.CLOSED || state == RunState.FINAL;
+  }
+
+  boolean isDue(long nowMillis) {
+    return getPhase().isActive() && nowMillis >= spec.getFinalizeAtMillis();
+  }
+
+  void finalizeRun(long nowMillis) {
+    if (isDue(nowMillis)) {
+      startWithoutRoot(nowMillis);
+    }
+    closeRun(nowMillis);
+    transitionTo(RunState.FINAL);
+    rounds.finalizeLatest();
+    checkpoint = new byte[0];
+    tokens = tokens.withoutTags();
+    finalizedAtMillis = nowMillis;
+  }
+
+  boolean awaitsConfirmation() {
+    return getPhase() == RunPhase.FINAL && confirmedAtMillis == 0;
+  }
+
+  void confirmFinal(long nowMillis) {
+    if (awaitsConfirmation()) {
+      confirmedAtMillis = Math.max(1, Math.max(finalizedAtMillis, nowMillis));
+    }
+  }
+
+  /**
+   * Deletes the run's rounds and ends it. It may have continued after the backup, so resuming it
+   * could reuse iteration ids, and with them token pads, or produce a second final result.
+   */
+  void abandonRun() {
+    transitionTo(RunState.ABANDONED);
+    backups.clear();
+    inheritedTotals = ZoneTotals.NONE;
+    recorded = Optional.empty();
+    rounds.entries().clear();
+    checkpoint = new byte[0];
+    discardSelections();
+  }
+
+  /** Abandons a run without a round. No home has followed it, so it hides no result. */
+  void cancelRun() {
+    require(getPhase() == RunPhase.JOINING, describeState());
+    abandonRun();
+    isCancelled = true;
+  }
+
+  boolean isCancelled() {
+    return isCancelled;
+  }
+
+  /** Returns whether a restore has abandoned this run, or its id has passed to another. */
+  boolean isLostOrReopened() {
+    return state == RunState.ABANDONED && !isCancelled;
+  }
+
+  void recordAttendance(AttendanceUpdate update, long nowMillis) {
+    if (getPhase().isActive()) {
+      attendance = attendance.applyUpdate(update, tokens.getSize(), nowMillis);
+    }
+  }
+
+  RunAttendance getAttendance() {
+    return attendanceViews.computeIfAbsent(
+        List.of(attendance.revision(), rounds.entries().size(), getPhase(), tokens.getSize()),
+        unused -> new RunAttendance(spec.roster(), attendance, tokens, finalizedAtMillis));
+  }
+
+  void storeBackups(List<Command.Backup> added) {
+    backups.addBackups(added);
+    revisedAgents.recordBackups(added, this::getRosterIndex);
+  }
+
+  BackupTable getBackupTable() {
+    return backups;
+  }
+
+  boolean hasSelections() {
+    return tokens.getSize() > 0;
+  }
+
+  /**
+   * Returns when the result stops being in use: the end of the delivery day, or finalization if
+   * later.
+   */
+  long getExpiryMillis() {
+    return Math.max(finalizedAtMillis, getEndMillis());
+  }
+
+  /** A plan can go on through the next day, which has up to 25 hours, even without a lookahead. */
+  long getBackupExpiryMillis() {
+    RunRequest request = spec.request();
+    long dayEndMillis = request.getSlotStartMillis(request.getDaySlotCount());
+    return Math.max(
+        finalizedAtMillis + Duration.ofHours(1).toMillis(),
+        dayEndMillis + Duration.ofHours(25).toMillis());
+  }
+
+  /** Returns the end of the last slot, which may be in the lookahead. */
+  long getEndMillis() {
+    RunRequest request = spec.request();
+    return request.getSlotStartMillis(request.getSlotCount());
+  }
+
+  long estimateBytes() {
+    return rounds.estimateBytes() + 2L * Long.BYTES * tokens.getSize() + attendance.estimateBytes();
+  }
+
+  /**
+   * Keeps the figures and warnings of this final run for the time after {@link #discardSelections}.
+   */
+  void storeAttendanceCounts() {
+    RunAttendance view = getAttendance();
+    if (view.countAgents(AgentStatus.SELECTED) < view.getSize()) {
+      attendance = attendance.withCounts(view.createCounts(spec.runGrid()));
+    }
+  }
+
+  void discardSelections() {
+    revisedAgents = new RevisedAgents(new BitSet());
+    tokens = TokenTable.create(0);
+    claim = new Claim(claim.epoch(), -1, 0);
+    homeSeedShare = 0;
+    attendance = attendance.withoutAgents();
+    conversion = conversion.map(Conversion::withoutArchive);
+    spec = spec.withoutAgents();
+    rosterIndex = null;
+  }
+
+  Optional<Round> findLatestRound() {
+    return rounds.findLatest().map(RoundLog.Entry::round);
+  }
+
+  /** Returns one total per zone, like the other methods that return a list of totals. */
+  List<long[]> getLatestTotals() {
+    return findLatestRound()
+        .map(Round::listZoneTotals)
+        .orElseGet(
+            () ->
+                state == RunState.INHERITING
+                    ? inheritedTotals.splitTotal(
+                        new long[Aggregate.getWidth(getRequest().getSlotCount())])
+                    : profiles.sumUnjoined(spec, tokens));
+  }
+
+  void require(boolean condition, String cause) {
+    CONFLICT.require(condition, "run %s: %s", spec.id(), cause);
+  }
+}
