@@ -14,6 +14,7 @@ import org.treeplan.node.devices.DayTasks.ExplicitPeriod;
 import org.treeplan.node.devices.Device;
 import org.treeplan.node.devices.Dispatch;
 import org.treeplan.node.plans.Overlap;
+import org.treeplan.node.plans.PlanVersion;
 import org.treeplan.node.plans.StepSeries;
 
 /**
@@ -45,10 +46,10 @@ record DeviceDeliveries(HomeSchedule schedule, AgentConfig agent, DeliveryDay da
 
   private Optional<DayPlan> findExplicitPlan(int dayOffset) {
     DeliveryDay adjacent = schedule.createDay(day.date().plusDays(dayOffset));
-    return schedule
-        .findVersion(agent, adjacent)
-        .filter(version -> !version.isImported() && !version.isGenerated())
-        .flatMap(unused -> schedule.findPlan(agent, adjacent));
+    boolean isExplicit =
+        schedule.store().hasSubmittedPlans(agent.number(), adjacent.date().toString())
+            && schedule.findVersion(agent, adjacent).filter(PlanVersion::isImported).isEmpty();
+    return isExplicit ? schedule.findPlan(agent, adjacent) : Optional.empty();
   }
 
   private Optional<ExplicitPeriod> findPeriod(

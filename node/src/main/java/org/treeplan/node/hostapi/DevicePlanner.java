@@ -71,10 +71,7 @@ record DevicePlanner(
 
   /** Returns whether the member has submitted the current plans of {@code date}. */
   private boolean hasExplicitPlans(AgentConfig agent, LocalDate date) {
-    return schedule
-        .findVersion(agent, schedule.createDay(date))
-        .filter(version -> !version.isGenerated())
-        .isPresent();
+    return schedule.store().hasSubmittedPlans(agent.number(), date.toString());
   }
 
   /**

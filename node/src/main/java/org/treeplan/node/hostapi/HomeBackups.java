@@ -84,11 +84,14 @@ final class HomeBackups {
       throws IOException {
     String date = day.date().toString();
     ServedPlan record = schedule.getServedPlan(agent, day);
-    if (backup.numberMillis() <= record.backupMillis()) {
-      return;
-    }
     PlanVersion restored = backup.toVersion();
     PlanCurve instruction = restored.getCurve(0, day.slotSeconds());
+    boolean repairsDamage =
+        schedule.findVersion(agent, day).isEmpty()
+            && record.curve().map(instruction::equals).orElse(true);
+    if (backup.numberMillis() <= record.backupMillis() && !repairsDamage) {
+      return;
+    }
     Optional<PlanVersion> own =
         schedule.findVersion(agent, day).filter(current -> !current.isRestored());
     // A request to this process follows whatever the disk has lost, by any clock.
@@ -102,25 +105,35 @@ final class HomeBackups {
                             Optional.of(kept.getTerms().requestMillis())
                                 .filter(millis -> millis > backup.terms().requestMillis())));
     boolean isOwnLater = laterMillis.isPresent();
-    // The member's own plans take precedence over generated ones, however late those are.
-    boolean isSuperseded =
-        own.filter(PlanVersion::isGenerated).isPresent() && !restored.isGenerated();
+    // Submitted plans take precedence over generated ones, however late those are. Plans that
+    // this disk has generated lack the backup's devices and record, so they are generated again.
     Optional<PlanVersion> revision =
-        own.filter(unused -> !isSuperseded)
+        own.filter(kept -> !kept.isGenerated())
             .filter(
                 kept ->
-                    kept.getTerms().planRequestMillis()
-                        >= findFirstLaterMillis(agent, date, backup));
+                    restored.isGenerated()
+                        || kept.getTerms().planRequestMillis()
+                            >= findFirstLaterMillis(agent, date, backup));
+    Optional<Long> generatedMillis =
+        own.filter(PlanVersion::isGenerated)
+            .map(kept -> kept.getTerms().source().submittedMillis())
+            .filter(millis -> millis > backup.numberMillis())
+            .map(millis -> Math.min(millis, getStartTime().toEpochMilli()));
     // Another disk was in use until the backup, even if this one has a request that it lacked.
     int second =
-        findFirstOwnSecond(day, laterMillis.map(millis -> Math.max(millis, backup.numberMillis())));
+        findFirstOwnSecond(
+            day,
+            generatedMillis
+                .or(() -> laterMillis)
+                .map(millis -> Math.max(millis, backup.numberMillis())));
     PlanVersion version =
         own.filter(kept -> revision.isPresent() || hasSameSubmission(kept, restored))
             .map(kept -> continueBackup(agent, day, kept, restored, isOwnLater, second))
             .or(
                 () ->
                     own.filter(unused -> isOwnLater)
-                        .filter(kept -> !isSuperseded || !kept.getTerms().endsWithPlanRequest())
+                        .filter(
+                            kept -> !kept.isGenerated() || !kept.getTerms().endsWithPlanRequest())
                         .map(kept -> applyOptOut(restored, kept.getTerms())))
             .orElse(restored);
     includeNight(agent, day, backup, revision);
@@ -155,7 +168,7 @@ final class HomeBackups {
                   isOwnLater && !version.isRestored() && record.follows(own.orElseThrow())
                       ? record.planIndex()
                       : -1)
-              .withBackupMillis(backup.numberMillis()));
+              .withBackupMillis(Math.max(record.backupMillis(), backup.numberMillis())));
     }
     editor.changeVersions(agent, day, latest -> latest);
     editor.updateCarryOver(agent, day);
@@ -183,7 +196,11 @@ final class HomeBackups {
         day,
         requestMillis
             .map(millis -> Instant.ofEpochMilli(Math.min(millis, now.toEpochMilli())))
-            .orElseGet(() -> now.minusNanos(System.nanoTime() - startNanos)));
+            .orElseGet(this::getStartTime));
+  }
+
+  private Instant getStartTime() {
+    return schedule.getNow().minusNanos(System.nanoTime() - startNanos);
   }
 
   /**
@@ -210,10 +227,7 @@ final class HomeBackups {
                   backedUp
                       .source()
                       .withRestoredIndex(Optional.empty())
-                      .withTaskDigest(
-                          isOwnLater
-                              ? terms.source().taskDigest()
-                              : backedUp.source().taskDigest()),
+                      .withTaskDigest(own.isGenerated() ? backedUp.source().taskDigest() : 0),
                   terms.continuation());
     }
     if (!isOwnLater || isUnrevokedOptOut(own.getTerms(), backedUp)) {

@@ -226,6 +226,8 @@ public final class HomePlans implements PlanSource, HomeStates {
         }
       } catch (IOException | RefusedException e) {
         LOG.error("Cannot plan the devices of agent number {}: {}", number, e.toString());
+      } catch (RuntimeException e) {
+        LOG.error("Cannot plan the devices of agent number {}", number, e);
       }
     }
   }

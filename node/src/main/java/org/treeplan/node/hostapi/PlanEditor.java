@@ -297,10 +297,20 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
             || latest.stream().anyMatch(version -> version.getTerms().source().digest() == digest),
         "%s has ended, and elapsed slots never change",
         day.date());
+    boolean isGenerated = options.taskDigest() != 0;
     OptOut optOut =
         store.hasPersistentOptOut(agent.number(), day.date().toString())
             ? OptOut.PERSISTENT
             : OptOut.NONE;
+    // Generated plans are no request, so they keep the number and the opt-out of the latest one.
+    VersionTerms request =
+        isGenerated
+            ? latest.stream()
+                .filter(version -> !version.isReserved())
+                .map(PlanVersion::getTerms)
+                .findFirst()
+                .orElse(VersionTerms.NONE.withRequest(0, optOut))
+            : VersionTerms.NONE.withPlanRequest(requestMillis, optOut);
     List<PlanVersion> sources =
         latest.stream()
             .filter(version -> !version.isImported())
@@ -318,7 +328,6 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
     Optional<PlanVersion> known =
         same.filter(version -> version.isRestored() || keepsMeaning(version, options.overlap()));
     Optional<DayPlan> previous = schedule.findPreviousPlan(agent, day);
-    boolean isGenerated = options.taskDigest() != 0;
     CarryOver carryOver =
         known
             .flatMap(version -> version.getTerms().carryOver())
@@ -357,10 +366,10 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
             new VersionTerms(
                 source,
                 VersionTerms.Continuation.NONE,
-                requestMillis,
-                requestMillis,
+                request.requestMillis(),
+                request.planRequestMillis(),
                 0,
-                optOut,
+                request.optOut(),
                 Optional.of(carryOver)));
     Optional<PlanVersion> counted =
         previous
@@ -378,7 +387,8 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
           .withTerms(
               terms ->
                   terms
-                      .withPlanRequest(requestMillis, optOut)
+                      .withPlanRequest(request.planRequestMillis(), request.optOut())
+                      .withRequest(request.requestMillis(), request.optOut())
                       .withSource(
                           terms.source().withTaskDigest(options.taskDigest()),
                           terms.continuation()));
@@ -557,12 +567,17 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
         .findFirst();
   }
 
-  /** Exceeds the numbers of this and the adjacent dates' requests, whatever the clock says. */
+  /**
+   * Exceeds the numbers of this and the adjacent dates' requests and plans, whatever the clock
+   * says.
+   */
   private long createRequestMillis(AgentConfig agent, DeliveryDay day) {
     return LongStream.rangeClosed(-1, 1)
         .mapToObj(
             offset -> store.listLatest(agent.number(), day.date().plusDays(offset).toString()))
-        .mapToLong(latest -> PlanStore.getRequestMillis(latest) + 1)
+        .flatMap(List::stream)
+        .map(PlanVersion::getTerms)
+        .mapToLong(terms -> Math.max(terms.requestMillis(), terms.source().submittedMillis()) + 1)
         .reduce(schedule.getNow().toEpochMilli(), Math::max);
   }
 

@@ -149,6 +149,16 @@ final class DateStore {
     return latest;
   }
 
+  /** Returns whether the agent's latest version is damaged, and may have held a request. */
+  synchronized boolean hasDamagedRequest(int agent) {
+    return listLatest(agent).isEmpty()
+        && damagedSegments.stream()
+            .filter(damaged -> damaged.mayHoldAgent(agent))
+            .reduce((older, newer) -> newer)
+            .filter(damaged -> !damaged.isDerived())
+            .isPresent();
+  }
+
   /** Returns the plans of the agent's versions, newest first. */
   synchronized List<PlanSet> listPlans(int agent) {
     return createView(getEntries(agent));
@@ -196,7 +206,10 @@ final class DateStore {
               ++lastSequence,
               Optional.of(firstAgent)
                   .filter(
-                      agent -> versions.stream().map(Map.Entry::getKey).allMatch(agent::equals)));
+                      agent -> versions.stream().map(Map.Entry::getKey).allMatch(agent::equals)),
+              versions.stream()
+                  .map(Map.Entry::getValue)
+                  .allMatch(version -> version.isGenerated() && !version.isOptedOut()));
       unconfirmedSegments.add(segment);
     }
     Path file = getFile(segment);
@@ -352,10 +365,12 @@ final class DateStore {
   }
 
   private void addEntry(Map<Integer, List<VersionEntry>> index, int agent, VersionEntry added) {
+    PlanVersion version = added.getVersion();
+    // A backup has only one of the submitted candidates.
     damagedSegments.stream()
         .filter(damaged -> damaged.agent().equals(Optional.of(agent)))
+        .filter(damaged -> version.isGenerated() || !version.isRestored())
         .forEach(damaged -> damagedFiles.remove(getFile(damaged)));
-    PlanVersion version = added.getVersion();
     var retained = new ArrayList<>(List.of(added));
     List<VersionEntry> earlier = index.getOrDefault(agent, List.of());
     for (VersionEntry entry : earlier) {

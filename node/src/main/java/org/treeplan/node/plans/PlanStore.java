@@ -173,6 +173,14 @@ public final class PlanStore implements PlanSource {
     return store == null ? List.of() : store.listLatest(agent);
   }
 
+  /** Returns whether the current plans are not generated ones, or are damaged and may not be. */
+  public boolean hasSubmittedPlans(int agent, String date) {
+    DateStore store = dates.get(date);
+    return findCurrent(agent, date)
+        .map(version -> !version.isGenerated())
+        .orElseGet(() -> store != null && store.hasDamagedRequest(agent));
+  }
+
   /** Returns whether the agent's last submission has other plans than {@code plans}. */
   public boolean hasNewerPlans(int agent, String date, PlanSet plans) {
     return findLatest(agent, date)

@@ -8,10 +8,12 @@ import java.util.regex.Pattern;
 
 /**
  * A segment is named {@code SEQUENCE-AGENT.segment}, or {@code SEQUENCE.segment} if agents share
- * it, so the name of a damaged file tells whose latest submission may be lost.
+ * it, so the name of a damaged file tells whose latest submission may be lost. One that has only
+ * generated plans, which can be generated again, ends with {@code .derived.segment}.
  */
-record SegmentName(long sequence, Optional<Integer> agent) {
-  private static final Pattern PATTERN = Pattern.compile("(\\d{12})(?:-(\\d{1,9}))?\\.segment");
+record SegmentName(long sequence, Optional<Integer> agent, boolean isDerived) {
+  private static final Pattern PATTERN =
+      Pattern.compile("(\\d{12})(?:-(\\d{1,9}))?(\\.derived)?\\.segment");
 
   static Optional<SegmentName> parseName(Path file) {
     return Optional.of(PATTERN.matcher(String.valueOf(file.getFileName())))
@@ -20,7 +22,8 @@ record SegmentName(long sequence, Optional<Integer> agent) {
             name ->
                 new SegmentName(
                     Long.parseLong(name.group(1)),
-                    Optional.ofNullable(name.group(2)).map(Integer::valueOf)));
+                    Optional.ofNullable(name.group(2)).map(Integer::valueOf),
+                    name.group(3) != null));
   }
 
   boolean mayHoldAgent(int number) {
@@ -29,6 +32,10 @@ record SegmentName(long sequence, Optional<Integer> agent) {
 
   String formatName() {
     return String.format(
-        Locale.ROOT, "%012d%s.segment", sequence, agent.map(number -> "-" + number).orElse(""));
+        Locale.ROOT,
+        "%012d%s%s.segment",
+        sequence,
+        agent.map(number -> "-" + number).orElse(""),
+        isDerived ? ".derived" : "");
   }
 }

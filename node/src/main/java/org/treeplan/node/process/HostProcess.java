@@ -1,10 +1,8 @@
 package org.treeplan.node.process;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Optional;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.treeplan.node.config.Endpoint;
@@ -25,6 +23,9 @@ import org.treeplan.node.transport.EventLoopScheduler;
 public final class HostProcess {
   private static final Logger LOG = LoggerFactory.getLogger(HostProcess.class);
   private static final long MAINTENANCE_INTERVAL_MINUTES = 10;
+
+  /** A disk whose syncs stall must still serve the stored instructions. */
+  private static final Duration FIRST_PLANNING_TIMEOUT = Duration.ofSeconds(10);
 
   private final ProcessSettings settings;
   private final HostRuntime host;
@@ -49,6 +50,8 @@ public final class HostProcess {
                   new EventLoopScheduler(),
                   importer,
                   /* locksDirectory= */ true);
+          var hostProcess = new HostProcess(settings, host);
+          hostProcess.startMaintenance(process, host.getApi());
           Optional<MqttConfig> mqtt = MqttConfig.readIfPresent(settings.configDirectory());
           if (mqtt.isPresent()) {
             process.addService(
@@ -72,7 +75,7 @@ public final class HostProcess {
                     () -> host.getApi().getInstructions().getCurrentTime().toInstant(),
                     settings.dataDirectory()));
           }
-          new HostProcess(settings, host).startApi(process, host.getApi());
+          hostProcess.startApi(process, host.getApi());
         });
   }
 
@@ -84,20 +87,16 @@ public final class HostProcess {
     }
   }
 
-  private void startApi(NodeProcess process, HostApi api) {
-    ScheduledExecutorService maintenance =
-        Executors.newSingleThreadScheduledExecutor(task -> new Thread(task, "maintenance"));
-    process.<AutoCloseable>addService(maintenance::shutdown);
-    var unused =
-        maintenance.scheduleWithFixedDelay(
-            () -> runMaintenance(api),
-            MAINTENANCE_INTERVAL_MINUTES,
-            MAINTENANCE_INTERVAL_MINUTES,
-            TimeUnit.MINUTES);
+  /** Returns after the first planning pass, so that no answer precedes the plans of the start. */
+  private void startMaintenance(NodeProcess process, HostApi api) {
+    var timer = process.addService(new MaintenanceTimer());
+    timer.runOnce(api::checkTime, FIRST_PLANNING_TIMEOUT);
+    timer.scheduleTask(() -> runMaintenance(api), Duration.ofMinutes(MAINTENANCE_INTERVAL_MINUTES));
+    timer.scheduleTask(api::checkTime, Duration.ofSeconds(1));
+    timer.scheduleTask(HeapBudget.createEnforcer(), Duration.ofSeconds(1));
+  }
 
-    var unusedCheck = maintenance.scheduleWithFixedDelay(api::checkTime, 0, 1, TimeUnit.SECONDS);
-    var unusedHeapCheck =
-        maintenance.scheduleWithFixedDelay(HeapBudget.createEnforcer(), 0, 1, TimeUnit.SECONDS);
+  private void startApi(NodeProcess process, HostApi api) {
     Endpoint address = settings.apiAddress().orElse(config.apiAddress());
     process.startHttpServer(
         address.toSocketAddress(),

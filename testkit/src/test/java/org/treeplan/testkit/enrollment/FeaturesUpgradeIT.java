@@ -36,7 +36,10 @@ class FeaturesUpgradeIT {
 
   @Test
   void storedDataOpensAndOpenRunContinues() throws Exception {
-    deployment.replayLogs();
+    // The open run moves the next date's dispatches as soon as the hosts reach the ledger.
+    deployment.startHosts();
+    deployment.assertResponses(path -> path.endsWith("/devices"));
+    deployment.replayLogsAtReplicas();
     deployment.assertResponses(path -> true);
 
     String run = deployment.openDate + "-1";

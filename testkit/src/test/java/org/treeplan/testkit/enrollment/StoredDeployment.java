@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -110,10 +111,21 @@ final class StoredDeployment implements AutoCloseable {
 
   /** Starts the processes, whose replicas have no snapshot and thus replay their whole logs. */
   void replayLogs() throws Exception {
+    assertNoSnapshots();
+    startProcesses();
+  }
+
+  /** Like {@link #replayLogs}, if the hosts are already running. */
+  void replayLogsAtReplicas() throws Exception {
+    assertNoSnapshots();
+    startReplicas();
+    processes.waitUntil(() -> ledger.getJson("/health").isObject());
+  }
+
+  private void assertNoSnapshots() throws IOException {
     for (String replica : replicas) {
       assertThat(hasSnapshot(replica)).isFalse();
     }
-    startProcesses();
   }
 
   /** Replaces each replica's data by the fixture's backup archive. */
@@ -216,6 +228,9 @@ final class StoredDeployment implements AutoCloseable {
           ((ObjectNode) body).remove("has_newer_plans");
         }
         JsonNode actual = clients.get(expected.get("server").asText()).getJson(path);
+        if (path.endsWith("/devices") && hasMoveOfOpenRun(expected.get("server").asText())) {
+          Stream.of(actual, body).forEach(this::removeDispatchesOfOpenDate);
+        }
         assertContains(softly, path, actual, body);
       }
     }
@@ -235,6 +250,19 @@ final class StoredDeployment implements AutoCloseable {
   @Override
   public void close() throws IOException {
     processes.close();
+  }
+
+  private boolean hasMoveOfOpenRun(String home) throws Exception {
+    return getFromHome(home, "instruction", openDate).path("round").asInt() > 0;
+  }
+
+  private void removeDispatchesOfOpenDate(JsonNode devices) {
+    devices
+        .findValues("planned_dispatches")
+        .forEach(
+            dispatches ->
+                ((ArrayNode) dispatches)
+                    .removeIf(dispatch -> dispatch.get("start").asText().compareTo(openDate) > 0));
   }
 
   private boolean isOptedOut(String selectionPath) {
