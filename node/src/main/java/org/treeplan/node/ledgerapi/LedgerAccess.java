@@ -1,8 +1,10 @@
 package org.treeplan.node.ledgerapi;
 
 import io.javalin.http.Context;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -18,6 +20,8 @@ import org.treeplan.protocol.runtime.RefusedException;
  * revoked credential takes effect at once, and a replica that is catching up responds 503, not 401.
  */
 public final class LedgerAccess {
+  private static final QueryScheduler SCHEDULER = new QueryScheduler();
+
   private final Ledger ledger;
 
   public LedgerAccess(Ledger ledger) {
@@ -31,33 +35,41 @@ public final class LedgerAccess {
   public <T> CompletableFuture<T> readState(
       Context context, Role role, Function<LedgerState, T> reader) {
     String token = Requests.getBearerToken(context);
-    return readState(token, role, reader);
+    return readState(token, role, Requests.getExecutor(context), reader);
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // thenCompose unwraps both nested futures.
   private <T> CompletableFuture<T> readState(
-      String token, Role role, Function<LedgerState, T> reader) {
+      String token, Role role, Executor executor, Function<LedgerState, T> reader) {
+    LedgerState state = ledger.getLocalState();
+    Supplier<CompletableFuture<T>> query =
+        () -> {
+          // The credential can have been revoked while the query waited.
+          requireCredential(state, token, role);
+          return state.findUnconfirmedRun().isEmpty()
+              ? CompletableFuture.completedFuture(reader.apply(state))
+              : CompletableFuture.supplyAsync(ledger::confirmFinalRun)
+                  .thenCompose(confirmation -> confirmation)
+                  .thenCompose(confirmed -> readState(token, role, executor, reader));
+        };
     return ledger
-        .<CompletableFuture<T>>read(
-            state -> {
-              ApiCredential credential = Requests.requirePrincipal(findCredential(state, token));
-              if (!credential.role().includes(role)) {
-                throw new RefusedException(
-                    RefusedException.Reason.FORBIDDEN,
-                    "credential '%s' %s"
-                        .formatted(
-                            credential.name(),
-                            credential.role() == Role.GRID
-                                ? "reads only runs and the totals of its nodes"
-                                : "is read-only"));
-              }
-              return state.findUnconfirmedRun().isEmpty()
-                  ? CompletableFuture.completedFuture(reader.apply(state))
-                  : CompletableFuture.supplyAsync(ledger::confirmFinalRun)
-                      .thenCompose(confirmation -> confirmation)
-                      .thenCompose(confirmed -> readState(token, role, reader));
-            })
+        .read(latest -> requireCredential(latest, token, role))
+        .thenCompose(
+            credential ->
+                SCHEDULER.submitQuery(List.of(ledger, credential.name()), state, executor, query))
         .thenCompose(result -> result);
+  }
+
+  private static ApiCredential requireCredential(LedgerState state, String token, Role role) {
+    ApiCredential credential = Requests.requirePrincipal(findCredential(state, token));
+    RefusedException.Reason.FORBIDDEN.require(
+        credential.role().includes(role),
+        "credential '%s' %s",
+        credential.name(),
+        credential.role() == Role.GRID
+            ? "reads only runs and the totals of its nodes"
+            : "is read-only");
+    return credential;
   }
 
   /** Runs {@code action}, which may read the request body, on an HTTP thread for an operator. */

@@ -18,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.treeplan.core.cost.Objective;
+import org.treeplan.core.grid.Grid;
 import org.treeplan.core.optimize.Certificate;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.core.search.StopReport;
@@ -122,6 +123,21 @@ final class TestReplica implements ReplicatedLog, AutoCloseable {
 
   RunRequest getRequest(String runId) {
     return ledger.getLocalState().getRun(runId).request();
+  }
+
+  Grid getRunGrid(String runId) {
+    return ledger.getLocalState().getRun(runId).runGrid().grid();
+  }
+
+  /** Enrolls homes that accept small zones, with their indexes as ids. */
+  void enrollHomesWithLowFloor(int count) {
+    List<AgentTable.Row> agents =
+        IntStream.range(0, count)
+            .mapToObj(agent -> new AgentTable.Row("" + agent, new byte[Keys.KEY_BYTES], 10_000))
+            .toList();
+    administerRegistry(
+        new RegistryCommand.AddHost(
+            "large", Optional.empty(), "large", AgentTable.of(agents).withFloor(5)));
   }
 
   List<String> listRunIds(String query) {

@@ -44,6 +44,10 @@ final class RunCatalog {
 
   private static final long ROUND_RETENTION_MILLIS = Duration.ofDays(7).toMillis();
   private static final long SELECTION_RETENTION_MILLIS = Duration.ofDays(35).toMillis();
+
+  /** For so long, a coordinator or a host may still name the key of a run that has reopened. */
+  private static final long OPENING_RETENTION_MILLIS = Duration.ofMinutes(10).toMillis();
+
   private static final long DAILY_LEAD_MILLIS = Duration.ofHours(25).toMillis();
   private static final long MIN_BUDGET_BYTES = 256L << 20;
 
@@ -52,6 +56,9 @@ final class RunCatalog {
 
   private final Map<Long, RunRecord> runsByKey = new LinkedHashMap<>();
   private final Map<String, List<RunRecord>> runsByDate = new HashMap<>();
+
+  /** The newest opening of each planning run. */
+  private final Map<String, RunRecord> runsById = new HashMap<>();
 
   /** The number of the newest run, which is never deleted. */
   private int openedCount;
@@ -127,6 +134,9 @@ final class RunCatalog {
   void add(RunRecord run) {
     runsByKey.put(run.getSpec().key(), run);
     runsByDate.computeIfAbsent(run.getRequest().date(), unused -> new ArrayList<>()).add(run);
+    if (run.getKind() == RunKind.PLANNING) {
+      runsById.put(run.getSpec().id(), run);
+    }
     openedCount = Math.max(openedCount, run.getSpec().number());
   }
 
@@ -242,7 +252,7 @@ final class RunCatalog {
   }
 
   RunRecord getById(String id) {
-    return findNewest(run -> run.getSpec().id().equals(id))
+    return Optional.ofNullable(runsById.get(id))
         .orElseThrow(() -> new RefusedException(NOT_FOUND, "no run has id " + id));
   }
 
@@ -308,6 +318,7 @@ final class RunCatalog {
   /** Discards old details of final runs, and whole rolling amendments that have been replaced. */
   void applyRetention(long nowMillis, int agentCount) {
     createExpiredBackups(nowMillis).adoptBackups();
+    deleteEarlierOpenings(nowMillis - OPENING_RETENTION_MILLIS);
     long budgetBytes = Math.max(MIN_BUDGET_BYTES, BUDGET_BYTES_PER_AGENT * agentCount);
     Set<RunRecord> results = new HashSet<>(getResultsByDate().values());
     // Most late readings arrive within a week. After that, a delivery run displaces no result.
@@ -368,6 +379,23 @@ final class RunCatalog {
     new Deliveries(this).deleteReplacedRuns(nowMillis - ROUND_RETENTION_MILLIS);
   }
 
+  /**
+   * Deletes the runs that were opened again before {@code endMillis}. One that another run of its
+   * date has followed in between stays, because {@link #computeRevision} counts it.
+   */
+  private void deleteEarlierOpenings(long endMillis) {
+    for (String date : runsByDate.keySet()) {
+      List<RunRecord> runs = streamByDate(date).toList();
+      for (int index = 1; index < runs.size(); index++) {
+        RunSpec next = runs.get(index).getSpec();
+        if (next.id().equals(runs.get(index - 1).getSpec().id())
+            && next.windowStartMillis() < endMillis) {
+          deleteRun(runs.get(index - 1), runs.get(index));
+        }
+      }
+    }
+  }
+
   /** Deletes the run {@code id} that {@code result} has replaced, and its earlier openings. */
   private void deleteRun(String id, RunRecord result) {
     String date = result.getRequest().date();
@@ -380,6 +408,7 @@ final class RunCatalog {
   void deleteRun(RunRecord run, RunRecord successor) {
     successor.adoptKeys(run);
     runsByKey.remove(run.getSpec().key());
+    runsById.remove(run.getSpec().id(), run);
     Objects.requireNonNull(runsByDate.get(run.getRequest().date())).remove(run);
   }
 

@@ -15,6 +15,8 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
+import org.treeplan.core.grid.Grid;
+import org.treeplan.core.grid.SlotLimits;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.protocol.attendance.AgentStatus;
 import org.treeplan.protocol.attendance.AttendanceTable;
@@ -35,6 +37,7 @@ import org.treeplan.protocol.run.RunState;
 import org.treeplan.protocol.run.RunStatus;
 import org.treeplan.protocol.run.TreeHealth;
 import org.treeplan.protocol.run.ZoneTotals;
+import org.treeplan.protocol.runtime.Interner;
 import org.treeplan.protocol.runtime.LruCache;
 import org.treeplan.protocol.runtime.RefusedException;
 import org.treeplan.protocol.token.Token;
@@ -72,6 +75,9 @@ final class RunRecord {
       Optional<Assessment> assessment,
       BitSet revisedAgents,
       long[] deletedKeys) {}
+
+  /** The runs of a date have mostly the same curves, which can take megabytes. */
+  private static final Interner<Grid.Node> NODES = new Interner<>();
 
   private final BackupTable backups;
   private final StandardProfiles profiles;
@@ -128,7 +134,7 @@ final class RunRecord {
       BackupTable backups,
       StandardProfiles profiles,
       long historyKey) {
-    this.spec = spec;
+    this.spec = spec.mapNodes(NODES::intern);
     this.attendance = attendance;
     this.backups = backups;
     this.profiles = profiles;
@@ -161,6 +167,9 @@ final class RunRecord {
     assessment = snapshot.assessment();
     revisedAgents = new RevisedAgents(snapshot.revisedAgents());
     deletedKeys = snapshot.deletedKeys();
+    if (state == RunState.ABANDONED) {
+      discardCurves();
+    }
   }
 
   Snapshot createSnapshot() {
@@ -537,6 +546,11 @@ final class RunRecord {
     rounds.entries().clear();
     checkpoint = new byte[0];
     discardSelections();
+    discardCurves();
+  }
+
+  private void discardCurves() {
+    spec = spec.mapNodes(node -> NODES.intern(node.withSlots(SlotLimits.NONE)));
   }
 
   /** Abandons a run without a round. No home has followed it, so it hides no result. */

@@ -4,6 +4,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
 import org.treeplan.core.grid.Grid;
 import org.treeplan.protocol.timing.Timeouts;
 import org.treeplan.protocol.topology.Roster;
@@ -116,6 +117,12 @@ public record RunSpec(
   /** Returns this without the parts that grow with the roster. */
   public RunSpec withoutAgents() {
     return copyWith(request, new Roster(List.of()), runGrid.withoutAgents());
+  }
+
+  /** Replaces each enforced node by the result of {@code mapper}. */
+  public RunSpec mapNodes(UnaryOperator<Grid.Node> mapper) {
+    var grid = new Grid(getGrid().nodes().stream().map(mapper).toList(), getGrid().zoneNodes());
+    return copyWith(request, roster, runGrid.withGrid(grid));
   }
 
   /** Returns when the ledger finalizes the run: early enough to survive a leader election. */

@@ -68,8 +68,8 @@ class LedgerStateTest {
 
   @Test
   void failsOnAnEntryWithAFieldOfANewerRelease() {
-    // Version 7, then a PutSetting whose field 9 is 1.
-    byte[] entry = {7, 0x1a, 2, 0x48, 1};
+    // The version, then a PutSetting whose field 9 is 1.
+    byte[] entry = {LedgerFormat.VERSION, 0x1a, 2, 0x48, 1};
     assertThatThrownBy(() -> state.apply(entry, nowMillis))
         .hasMessageContainingAll("unknown field 9", "newer release");
   }

@@ -133,7 +133,7 @@ public record Grid(List<Node> nodes, List<Integer> zoneNodes) {
     return totals;
   }
 
-  /** Like {@link #findViolations(List, int)}, for the slots before {@code endSlot}. */
+  /** Returns the violations from {@code firstSlot} to before {@code endSlot}. */
   public List<Violation> findViolations(List<long[]> zoneTotals, int firstSlot, int endSlot) {
     List<long[]> totals = computeNodeTotals(zoneTotals);
     List<Violation> violations = new ArrayList<>();
