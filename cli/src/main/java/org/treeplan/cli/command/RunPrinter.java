@@ -183,7 +183,9 @@ record RunPrinter(StatusPrinter printer) {
     if (!run.lowerLimitWatts().isEmpty() || !run.upperLimitWatts().isEmpty()) {
       printer.printRow(
           "Limits",
-          ResultSummary.describeViolations(run.limitViolations())
+          (run.limitViolations().isEmpty() && run.hasFrozenViolations()
+                  ? "met in every unfrozen slot"
+                  : ResultSummary.describeViolations(run.limitViolations()))
               + describeWaitingHomes(run.offsetCount()));
     }
     GridText.summarizeLimits(run).ifPresent(summary -> printer.printRow("Node limits", summary));

@@ -151,14 +151,19 @@ record InputRoutes(
                         + " has no schedule to revert to; set other inputs instead"));
   }
 
-  /** Refuses a date whose runs have all started, since no run would use the change. */
+  /**
+   * Refuses a date whose runs have all started, since no run would use the change. A conditional
+   * run may be discarded, so it takes no inputs.
+   */
   private List<RunRequest> listJoiningRuns(LedgerState state, LocalDate date) {
     List<RunStatus> runs =
         state.listRuns().stream()
             .filter(
                 run ->
                     run.request().date().equals(date.toString())
-                        && run.phase() != RunPhase.ABANDONED)
+                        && run.phase() != RunPhase.ABANDONED
+                        && !(run.phase() == RunPhase.JOINING
+                            && run.request().terms().isConditional()))
             .toList();
     List<RunRequest> joining =
         runs.stream()

@@ -13,8 +13,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
-import org.treeplan.core.cost.Limits;
-import org.treeplan.core.cost.Objective;
 import org.treeplan.protocol.run.Assessment;
 import org.treeplan.protocol.run.NodeCap;
 import org.treeplan.protocol.run.Round;
@@ -28,10 +26,16 @@ record Reductions(RunStatus result, RunRequest request) {
   RunRequest applyReduction(OpenRunBody.Reduction asked) {
     RunTerms.Reduction reduction = findSlots(asked);
     Round round = result.latestRound().orElseThrow();
-    List<NodeCap> caps = new ArrayList<>(request.terms().nodeCaps());
-    reduction.nodeId().ifPresent(id -> caps.add(createNodeCap(id, reduction, round)));
-    return (reduction.nodeId().isPresent() ? request : capTotal(reduction, round.total()))
-        .withTerms(request.terms().withCaps(Optional.of(reduction), caps));
+    RunTerms terms = request.terms();
+    List<NodeCap> caps = new ArrayList<>(terms.nodeCaps());
+    if (reduction.nodeId().isPresent()) {
+      NodeCap added = createNodeCap(reduction.nodeId().get(), reduction, round);
+      caps.removeIf(added::implies);
+      caps.add(added);
+    } else {
+      terms = terms.withTotalCaps(computeTotalCaps(reduction, round.total()));
+    }
+    return Caps.applyTotalCaps(request.withTerms(terms.withCaps(Optional.of(reduction), caps)));
   }
 
   private RunTerms.Reduction findSlots(OpenRunBody.Reduction asked) {
@@ -65,21 +69,13 @@ record Reductions(RunStatus result, RunRequest request) {
         / (1000.0 * request.slotSeconds());
   }
 
-  private RunRequest capTotal(RunTerms.Reduction reduction, long[] total) {
-    Objective objective = request.withLookaheadIncluded(true).search().objective();
-    long[] upperWatts = new long[request.withLookaheadIncluded(true).getSlotCount()];
-    Arrays.setAll(
-        upperWatts,
-        slot ->
-            Math.min(
-                objective.limits().getUpperWatts(slot),
-                reduction.containsSlot(slot)
-                    ? total[slot] - reduction.watts()
-                    : Objective.MAX_CURVE_VALUE));
-    return RunRequests.refuseInvalid(
-        () ->
-            request.withObjective(
-                objective.withLimits(new Limits(objective.limits().lowerWatts(), upperWatts))));
+  private long[] computeTotalCaps(RunTerms.Reduction reduction, long[] total) {
+    long[] capWatts = new long[request.getDaySlotCount()];
+    Arrays.setAll(capWatts, request.terms()::getTotalCapWatts);
+    for (int slot = reduction.firstSlot(); slot < reduction.endSlot(); slot++) {
+      capWatts[slot] = Math.min(capWatts[slot], total[slot] - reduction.watts());
+    }
+    return capWatts;
   }
 
   /** Every later root gets the limits, so those of a small node do not give its exact total. */

@@ -21,7 +21,8 @@ record RequestFactory(LedgerState state, ClusterConfig cluster, Instant now) {
             nonce,
             cluster,
             now,
-            new RunTerms(selectCondition(body), openedBy, isRolling, Optional.empty(), List.of()));
+            RunTerms.create(selectCondition(body), openedBy, isRolling),
+            Caps.Lifted.findIn(body));
     Reason.CONFLICT.require(
         (body.reduce == null && !isRolling) || state.isAmendment(request),
         "%s needs a result to amend, but %s has none or the run is fresh",

@@ -21,15 +21,17 @@ import org.treeplan.core.validation.Arguments;
 import org.treeplan.node.config.ClusterConfig;
 import org.treeplan.node.http.Json;
 import org.treeplan.protocol.ledger.LedgerState;
+import org.treeplan.protocol.privacy.RosterPolicy;
+import org.treeplan.protocol.registry.Registry;
 import org.treeplan.protocol.run.Amendment;
 import org.treeplan.protocol.run.JoinPeriod;
-import org.treeplan.protocol.run.NodeCap;
 import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunStatus;
 import org.treeplan.protocol.run.RunTerms;
 import org.treeplan.protocol.runtime.RefusedException;
 import org.treeplan.protocol.runtime.RefusedException.Reason;
+import org.treeplan.protocol.topology.RosterIndex;
 
 /** Validates an {@link OpenRunBody} and completes it with the calendar and the defaults. */
 final class RunRequests {
@@ -54,11 +56,11 @@ final class RunRequests {
       long nonce,
       ClusterConfig cluster,
       Instant now,
-      RunTerms terms) {
+      RunTerms terms,
+      Caps.Lifted lifted) {
     RunRequest converted = refuseInvalid(() -> convertBody(body, nonce, cluster, now));
     RunRequest request =
-        converted.withTerms(
-            terms.withCaps(Optional.empty(), listInheritedCaps(state, body, converted)));
+        Caps.inheritCaps(state, freezeEnrolledHomes(state, converted).withTerms(terms), lifted);
     if (body.gateClosure != null) {
       return request.withGateClosure(body.gateClosure.toInstant().toEpochMilli());
     }
@@ -68,17 +70,22 @@ final class RunRequests {
         : request.withGateDelay(Math.min(windowMillis / 2, MAX_DEFAULT_GATE_DELAY_MILLIS));
   }
 
-  /** Like the limits on the total, the caps of nodes stay in force until they are lifted. */
-  private static List<NodeCap> listInheritedCaps(
-      LedgerState state, OpenRunBody body, RunRequest request) {
-    return state.listRuns(request.date()).stream()
-        .filter(run -> request.amendment().isPresent() && !Boolean.TRUE.equals(body.noLimits))
-        .filter(run -> run.phase() == RunPhase.FINAL)
-        .reduce((older, newer) -> newer)
-        .stream()
-        .flatMap(result -> result.request().terms().nodeCaps().stream())
-        .filter(cap -> cap.getEndSlot() > request.getFrozenSlotCount())
-        .toList();
+  /** A fresh run of stand-ins may plan elapsed slots, but enrolled homes have followed theirs. */
+  private static RunRequest freezeEnrolledHomes(LedgerState state, RunRequest request) {
+    long frozenCount = countFrozenSlots(request, 0);
+    if (request.amendment().isPresent() || frozenCount == 0) {
+      return request;
+    }
+    RosterIndex roster = state.createRosterIndex(state.readRegistry(Registry::createRoster));
+    if (!new RosterPolicy(roster, request.tree()).includesEnrolledHomes()) {
+      return request;
+    }
+    Reason.CONFLICT.require(
+        frozenCount < request.getSlotCount(),
+        "every slot of %s begins before cutoff %s, and no run changes the elapsed slots of enrolled homes",
+        request.date(),
+        Instant.ofEpochMilli(request.cutoffMillis()));
+    return request.withFrozenSlotCount((int) frozenCount);
   }
 
   /** Returns {@code request} with other inputs, or empty if {@code change} changes nothing. */
@@ -90,7 +97,8 @@ final class RunRequests {
     Objective objective =
         inputs.createObjective(previous.weights()).withFrozenSlotCount(previous.frozenSlotCount());
 
-    RunRequest revised = JoinPeriod.prepareReopening(request, now).withObjective(objective);
+    RunRequest revised =
+        Caps.applyTotalCaps(JoinPeriod.prepareReopening(request, now).withObjective(objective));
     DailyInputs revisedInputs =
         DailyInputs.of(revised.withLookaheadIncluded(true).search().objective());
     return Json.format(revisedInputs).equals(Json.format(DailyInputs.of(previous)))
@@ -139,7 +147,7 @@ final class RunRequests {
   private static boolean hasInputs(RunRequest request, DailyInputs inputs, Instant now) {
     try {
       return reviseRequest(request, inputs, now).isEmpty();
-    } catch (IllegalArgumentException e) {
+    } catch (IllegalArgumentException | RefusedException e) {
       // The inputs are for another cost or other slots.
       return false;
     }
@@ -273,27 +281,26 @@ final class RunRequests {
     int leadMinutes =
         Objects.requireNonNullElse(body.leadMinutes, OpenRunBody.DEFAULT_LEAD_MINUTES);
     Arguments.requireRange("lead_minutes", leadMinutes, 0, SECONDS_PER_DAY / 60);
-    return isFresh
-        ? request
-        : request
-            .withAmendment(Amendment.REQUESTED)
-            .withFrozenSlotCount(countFrozenSlots(request, leadMinutes));
+    if (isFresh) {
+      return request;
+    }
+    long frozenCount = countFrozenSlots(request, leadMinutes);
+    if (frozenCount >= request.getSlotCount()) {
+      throw new IllegalArgumentException(
+          "every slot of %s begins before cutoff %s plus lead_minutes %s; set an earlier cutoff, or fresh to plan the elapsed slots of stand-ins"
+              .formatted(
+                  request.date(), Instant.ofEpochMilli(request.cutoffMillis()), leadMinutes));
+    }
+    return request.withAmendment(Amendment.REQUESTED).withFrozenSlotCount((int) frozenCount);
   }
 
   /** Homes follow their earlier instruction until the run is final, which may be at its cutoff. */
-  private static int countFrozenSlots(RunRequest request, int leadMinutes) {
+  private static long countFrozenSlots(RunRequest request, int leadMinutes) {
     long frozenMillis =
         request.cutoffMillis()
             + Duration.ofMinutes(leadMinutes).toMillis()
             - request.dayStartMillis();
-    long count = Math.max(0, -Math.floorDiv(-frozenMillis, 1000L * request.slotSeconds()));
-    if (count >= request.getSlotCount()) {
-      throw new IllegalArgumentException(
-          "every slot of %s begins before cutoff %s plus lead_minutes %s; set an earlier cutoff, or fresh to plan elapsed slots too"
-              .formatted(
-                  request.date(), Instant.ofEpochMilli(request.cutoffMillis()), leadMinutes));
-    }
-    return (int) count;
+    return Math.max(0, -Math.floorDiv(-frozenMillis, 1000L * request.slotSeconds()));
   }
 
   private static Instant selectStartAt(OpenRunBody body, Instant now, Instant cutoff) {

@@ -144,7 +144,8 @@ final class RunScheduler {
                 deriveNonce(date),
                 cluster,
                 openAt,
-                RunTerms.create(RunTerms.Condition.ALWAYS, RunTerms.SCHEDULE))
+                RunTerms.create(RunTerms.Condition.ALWAYS, RunTerms.SCHEDULE),
+                Caps.Lifted.NONE)
             .withFixedStart();
     return schedule.gateClosure() == null && state.isAmendment(request)
         ? request

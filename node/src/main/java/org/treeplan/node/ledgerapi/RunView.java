@@ -38,6 +38,7 @@ import org.treeplan.protocol.run.TreeSettings;
  * @param peakBeforeWatts the peak of the date without optimization; see {@link BaselineView}
  * @param certifiedGap (peak - lower bound) / (baseline peak - lower bound), with the peak cost of
  *     the whole horizon. Null for an amendment, whose round 0 is already optimized
+ * @param limitViolations in the unfrozen slots; a warning names any others
  * @param stopReason why the search has ended; null unless the run is final
  * @param upperLimitWatts empty without a limit, and null in a slot that has none
  * @param replacedBy the later, final run that stands for this date
@@ -175,6 +176,11 @@ public record RunView(
     return limitViolations.isEmpty()
         && nodes.stream().noneMatch(NodeView::exceeded)
         && !hasWarning(GridWarnings.NOT_MET);
+  }
+
+  /** Returns whether the total misses a limit in a slot that the run cannot change. */
+  public boolean hasFrozenViolations() {
+    return hasWarning(RunWarnings.FROZEN_LIMITS_CODE);
   }
 
   boolean hasWarning(String code) {

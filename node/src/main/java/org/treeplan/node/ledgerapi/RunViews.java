@@ -13,6 +13,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.core.cost.Limits;
 import org.treeplan.core.cost.Objective;
@@ -108,8 +109,6 @@ final class RunViews {
     Long peak = latest.map(Round::total).map(request::computeDayPeakWatts).orElse(null);
     Long bound = latest.flatMap(Round::certificate).map(Certificate::lowerBoundWatts).orElse(null);
     Limits limits = request.search().objective().limits();
-    List<Limits.Violation> violations =
-        latest.map(round -> limits.findViolations(round.total())).orElse(List.of());
     RunAttendance attendance = state.getAttendance(run.id());
     // A cancelled run has never been in force.
     Optional<String> replacement =
@@ -193,7 +192,7 @@ final class RunViews {
                 assessment.map(Assessment::peakBeforeWatts).orElse(computeCost(request, baseline)),
                 computeCost(request, latest),
                 bound),
-        violations,
+        run.listTotalViolations(/* isFrozen= */ false),
         run.findStopReport()
             .map(report -> report.reason().name().toLowerCase(Locale.ROOT))
             .orElse(null),
@@ -210,8 +209,10 @@ final class RunViews {
                 run,
                 attendance,
                 replacement,
-                violations,
-                listPeakWarnings(run, defaults, baseline),
+                Stream.concat(
+                        Caps.listWarnings(state, run, access).stream(),
+                        listPeakWarnings(run, defaults, baseline).stream())
+                    .toList(),
                 nodes.stream().filter(node -> access.canList(node.nodeId())).toList(),
                 offsetCount,
                 state.getOmittedHomeCount(run.id()),

@@ -21,6 +21,7 @@ import org.treeplan.protocol.run.RunTerms;
 /** Finds what is wrong with a run, and the operator's next step. The most severe comes first. */
 final class RunWarnings {
   static final String CANCELLED_CODE = "cancelled";
+  static final String FROZEN_LIMITS_CODE = "frozen_limits_not_met";
   static final String WAIT_STEP = "Wait: the search is still running.";
   private static final DateTimeFormatter TIME_FORMAT =
       DateTimeFormatter.ofPattern("HH:mm 'on' yyyy-MM-dd", Locale.ROOT);
@@ -40,8 +41,7 @@ final class RunWarnings {
       RunStatus run,
       RunAttendance attendance,
       Optional<String> replacement,
-      List<Limits.Violation> violations,
-      List<Warning> peakWarnings,
+      List<Warning> resultWarnings,
       List<NodeView> nodes,
       int offsetCount,
       int omittedHomeCount,
@@ -57,13 +57,15 @@ final class RunWarnings {
     RunWarnings finder = new RunWarnings(run, attendance);
     finder.checkResult();
     finder.warnings.addAll(GridWarnings.listWarnings(run, nodes));
+    List<Limits.Violation> violations = run.listTotalViolations(/* isFrozen= */ false);
     finder.checkLimits(
         violations.stream().filter(slot -> slot.totalWatts() > slot.limitWatts()).toList(),
         "above the upper");
     finder.checkLimits(
         violations.stream().filter(slot -> slot.totalWatts() < slot.limitWatts()).toList(),
         "below the lower");
-    finder.warnings.addAll(peakWarnings);
+    finder.checkFrozenLimits(run.listTotalViolations(/* isFrozen= */ true));
+    finder.warnings.addAll(resultWarnings);
     finder.warnings.addAll(UncheckedLimits.listWarnings(run, access));
     finder.checkRoster(omittedHomeCount);
     finder.checkDevices();
@@ -168,37 +170,42 @@ final class RunWarnings {
   }
 
   private void checkLimits(List<Limits.Violation> violations, String side) {
-    if (violations.isEmpty()) {
-      return;
+    if (!violations.isEmpty()) {
+      warnings.add(
+          new Warning(
+              "limits_not_met",
+              "The limits are not met in " + describeViolations(violations, side + " limit"),
+              isSearching(run)
+                  ? WAIT_STEP
+                  : "Tell the grid operator, or get more flexible plans or wider limits and "
+                      + repeatStep,
+              null));
     }
-    long distanceWatts =
-        violations.stream().mapToLong(Limits.Violation::computeDistanceWatts).max().orElseThrow();
+  }
+
+  private void checkFrozenLimits(List<Limits.Violation> violations) {
+    if (!violations.isEmpty()) {
+      warnings.add(
+          new Warning(
+              FROZEN_LIMITS_CODE,
+              "The run cannot change its frozen slots, and does not judge them. The total misses a limit in "
+                  + describeViolations(violations, "outside the limit"),
+              "Tell the grid operator.",
+              null));
+    }
+  }
+
+  private String describeViolations(List<Limits.Violation> violations, String side) {
     BitSet slots = new BitSet();
     violations.forEach(violation -> slots.set(violation.slot()));
-    int frozenCount = slots.get(0, run.request().getFrozenSlotCount()).cardinality();
-    warnings.add(
-        new Warning(
-            "limits_not_met",
-            String.format(
-                Locale.ROOT,
-                "The limits are not met in %s, by up to %,d W %s limit: %s.%s",
-                formatCount(violations.size(), "slot"),
-                distanceWatts,
-                side,
-                SlotRanges.describeSlots(
-                    slots, (start, end) -> SlotRanges.describePeriod(run.request(), start, end)),
-                frozenCount == 0
-                    ? ""
-                    : " The run could not change the first %s, which were frozen."
-                        .formatted(frozenCount)),
-            isSearching(run)
-                ? WAIT_STEP
-                : (run.request().getFrozenLookaheadCount() > 0
-                        ? "The next day's run has frozen the load after midnight. "
-                        : "")
-                    + "Tell the grid operator, or get more flexible plans or wider limits and "
-                    + repeatStep,
-            null));
+    return String.format(
+        Locale.ROOT,
+        "%s, by up to %,d W %s: %s.",
+        formatCount(violations.size(), "slot"),
+        violations.stream().mapToLong(Limits.Violation::computeDistanceWatts).max().orElseThrow(),
+        side,
+        SlotRanges.describeSlots(
+            slots, (start, end) -> SlotRanges.describePeriod(run.request(), start, end)));
   }
 
   private void checkDevices() {

@@ -49,9 +49,9 @@ function describeLimits(run, display) {
     return [["Limits not met", formatCount(violations.length, "slot"), detail, "problem"]];
   }
   const limitedSlots = new Set([run.lower_limit_watts, run.upper_limit_watts]
-    .flatMap((limits) => limits.flatMap((watts, slot) => (watts === null ? [] : [slot]))));
+    .flatMap((limits) => limits.flatMap((watts, slot) => (watts === null || slot < run.frozen_slot_count ? [] : [slot]))));
   return limitedSlots.size === 0
-    ? [] : [["Limits met", formatCount(limitedSlots.size, "slot"), `all that have a limit${describeWaitingHomes(run.offset_count)}`]];
+    ? [] : [["Limits met", formatCount(limitedSlots.size, "slot"), `all ${run.frozen_slot_count > 0 ? "unfrozen ones " : ""}that have a limit${describeWaitingHomes(run.offset_count)}`]];
 }
 
 /** The ledger cannot count the homes that changed, because every polled home's token changes. */

@@ -984,7 +984,7 @@ components:
         certified_gap:
           type: [number, "null"]
           description: (peak - lower bound) / (baseline peak - lower bound), with the peak cost of the day and its lookahead. Null for an amendment.
-        limit_violations: {$ref: "#/components/schemas/Round/properties/limit_violations"}
+        limit_violations: {$ref: "#/components/schemas/Round/properties/limit_violations", description: "Only in the unfrozen slots. The warning `frozen_limits_not_met` names any others."}
         stop_reason:
           type: [string, "null"]
           enum: [optimal, stalled, limits_met, limit_infeasible, budget, deadline, null]
@@ -1088,7 +1088,7 @@ components:
     Warning:
       type: object
       properties:
-        code: {type: string, examples: [offline, waiting, rise_not_counted, limits_not_met, peak_raised, node_limit_not_met, node_not_enforced, limits_not_checked, replica_blocks_recovery]}
+        code: {type: string, examples: [offline, waiting, rise_not_counted, limits_not_met, frozen_limits_not_met, caps_lifted, peak_raised, node_limit_not_met, node_not_enforced, limits_not_checked, replica_blocks_recovery]}
         message: {type: string}
         next_step: {type: string}
         agent_status: {type: [string, "null"], description: The status of the homes that it concerns.}

@@ -101,7 +101,7 @@ class AmendmentRoutesTest {
     assertProblem(
         openRun("17:02", "'reduce': {'watts': 3000, 'node_id': 'feeder', " + EVENING + "}"),
         409,
-        "the grid lacks node feeder");
+        "cannot enforce node feeder");
   }
 
   @ParameterizedTest
@@ -118,6 +118,39 @@ class AmendmentRoutesTest {
       })
   void refusesAnAmendmentWith(String fields, int status, String cause) {
     assertProblem(openRun("17:02", fields), status, cause);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"2027-01-11", DATE})
+  void refusesARunOfEnrolledHomesForThePastDate(String date) {
+    enrollHomes();
+    replica.advanceClock("2027-01-13T11:30:00Z");
+    String body = "{'date': '%s', 'cutoff': '2027-01-13T13:00+01:00'}".formatted(date);
+
+    assertProblem(replica.sendRequest("POST", "/v1/runs", body), 409, "elapsed slots");
+  }
+
+  @Test
+  void aFreshFirstRunFreezesTheElapsedSlotsOfEnrolledHomes() {
+    enrollHomes();
+    replica.advanceClock("2027-01-14T11:50:00Z");
+    String body = "{'date': '2027-01-14', 'cutoff': '2027-01-14T13:00+01:00', 'fresh': true}";
+
+    String id = readSuccess(replica.sendRequest("POST", "/v1/runs", body)).get("id").asText();
+
+    assertThat(replica.getJson("/v1/runs/" + id).get("frozen_slot_count").asInt()).isEqualTo(52);
+  }
+
+  @Test
+  void refusesAReductionAtANodeThatHasBecomeTooSmall() {
+    assertProblem(
+        openRun(
+            "17:02",
+            "'min_movers': 501, 'cohort_size': 2000, 'reduce': {'watts': 1, 'node_id': 'feeder', "
+                + EVENING
+                + "}"),
+        409,
+        "cannot enforce node feeder");
   }
 
   @Test
@@ -174,6 +207,19 @@ class AmendmentRoutesTest {
     replica.commitLatestTotal(Optional.empty(), Optional.empty());
 
     assertThat(replica.getJson("/v1/runs/" + DATE + "-2").get("assessment").isNull()).isTrue();
+  }
+
+  @Test
+  void aLimitThatIsMissedOnlyInFrozenSlotsCountsAsMet() {
+    amendUntil("17:02", "'reduce': {'watts': 1000, 'from': '18:00', 'to': '19:00'}");
+    setClock("19:00");
+
+    JsonNode run = amendUntil("19:02", "'rolling': true");
+
+    assertThat(Json.MAPPER.convertValue(run, RunView.class).meetsLimits()).isTrue();
+    assertThat(run.get("warnings").findValuesAsText("code"))
+        .contains("frozen_limits_not_met")
+        .doesNotContain("limits_not_met");
   }
 
   @Test
@@ -246,6 +292,14 @@ class AmendmentRoutesTest {
     String body = "{'date': '2027-01-12', 'cutoff': '2027-01-21T12:00+01:00'}";
     assertThat(readSuccess(replica.sendRequest("POST", "/v1/runs", body)).get("id").asText())
         .isEqualTo(DATE + "-29");
+  }
+
+  private void enrollHomes() {
+    for (int index = 0; index < 64; index++) {
+      String id = "home-" + index;
+      var agents = AgentTable.of(List.of(new AgentTable.Row(id, new byte[Keys.KEY_BYTES], 9000)));
+      replica.administerRegistry(new RegistryCommand.AddHost(id, Optional.empty(), id, agents));
+    }
   }
 
   private void setSchedule() {

@@ -4,6 +4,7 @@ import static org.treeplan.core.grid.Grid.NO_NODE;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -101,17 +102,71 @@ public final class GridPlanner {
   /**
    * Returns the current grid, as far as the zone totals of {@code base} determine its nodes'
    * totals. A node of {@code base} that has gained or lost a part of a zone is enforced for its
-   * earlier agents, and listed as omitted too.
+   * earlier agents, and listed as omitted too. If new agents are too few for zones at their own
+   * nodes, they join zones of {@code base} rather than end the enforcement of any of its nodes.
    */
   public RunGrid planContinuation(RunSpec base, IntPredicate isRemovedNumber) {
     RosterIndex baseRoster = base.createRosterIndex();
-    Grid baseGrid = base.getGrid();
     int[] baseIndexes = mapAgents(agent -> baseRoster.findIndex(getNumber(agent)));
     int[] baseZones =
         mapAgents(agent -> baseIndexes[agent] < 0 ? -1 : base.getZone(baseIndexes[agent]));
     BitSet displaced = base.runGrid().coverage().displacedAgents();
     IntPredicate wasDisplaced =
         agent -> baseIndexes[agent] >= 0 && displaced.get(baseIndexes[agent]);
+    RunGrid separate = continueZones(base, baseZones, wasDisplaced, isRemovedNumber);
+    Set<String> baseIds = listIds(base.getGrid().nodes());
+    if (countNodes(separate, baseIds) == baseIds.size()
+        || Arrays.stream(baseIndexes).allMatch(index -> index >= 0)) {
+      return separate;
+    }
+    RunGrid joined =
+        continueZones(
+            base,
+            assignNewAgents(base, baseZones),
+            wasDisplaced.or(agent -> baseIndexes[agent] < 0),
+            isRemovedNumber);
+    return countNodes(joined, baseIds) > countNodes(separate, baseIds) ? joined : separate;
+  }
+
+  private static long countNodes(RunGrid grid, Set<String> ids) {
+    return grid.grid().nodes().stream().map(Grid.Node::id).filter(ids::contains).count();
+  }
+
+  /** Returns {@code baseZones} with a zone of {@code base} for each agent that has none. */
+  private int[] assignNewAgents(RunSpec base, int[] baseZones) {
+    int[] zoneNodes = mapZoneNodes(base.getGrid(), tree.nodes());
+    Map<List<Integer>, Integer> zonesByNodeAndFloor = new HashMap<>();
+    return mapAgents(
+        agent ->
+            baseZones[agent] >= 0
+                ? baseZones[agent]
+                : zonesByNodeAndFloor.computeIfAbsent(
+                    List.of(connectedNodes[agent], homes.getFloor(getNumber(agent))),
+                    key -> selectZone(base, zoneNodes, key.get(0), key.get(1))));
+  }
+
+  /**
+   * Prefers a zone whose {@code min_movers} meets {@code floor}, then the one that is nearest to
+   * {@code node}, then the highest limit. An agent refuses any other, and stays at its profile.
+   */
+  private int selectZone(RunSpec base, int[] zoneNodes, int node, int floor) {
+    Comparator<Integer> order =
+        Comparator.<Integer, Boolean>comparing(zone -> base.getMinMovers(zone) >= floor)
+            .thenComparing(zone -> tree.isWithin(node, zoneNodes[zone]))
+            .thenComparing(zone -> tree.findCommonAncestor(node, zoneNodes[zone]))
+            .thenComparing(zone -> tree.getImportLimitWatts(zoneNodes[zone]));
+    return IntStream.range(0, zoneNodes.length).boxed().max(order).orElseThrow();
+  }
+
+  /**
+   * Forms zones that split none of {@code base}.
+   *
+   * @param baseZones for each agent, its zone in {@code base}, or -1 to place it at its own node
+   * @param wasDisplaced whether an agent stays in that zone wherever it is connected
+   */
+  private RunGrid continueZones(
+      RunSpec base, int[] baseZones, IntPredicate wasDisplaced, IntPredicate isRemovedNumber) {
+    Grid baseGrid = base.getGrid();
     var placement =
         new ZonePlacement(
             tree,

@@ -92,8 +92,10 @@ record NodeTree(List<Grid.Node> nodes) {
 
   /** Returns the zone node at which further homes matter least: that with the highest limit. */
   Optional<Integer> selectHost(Stream<Integer> zoneNodes) {
-    return zoneNodes.max(
-        Comparator.comparingLong(
-            node -> node == NO_NODE ? Long.MAX_VALUE : nodes.get(node).importLimitWatts()));
+    return zoneNodes.max(Comparator.comparingLong(this::getImportLimitWatts));
+  }
+
+  long getImportLimitWatts(int node) {
+    return node == NO_NODE ? Long.MAX_VALUE : nodes.get(node).importLimitWatts();
   }
 }

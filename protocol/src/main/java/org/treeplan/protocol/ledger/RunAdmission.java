@@ -5,12 +5,17 @@ import static org.treeplan.protocol.runtime.RefusedException.Reason.INVALID;
 
 import java.time.Instant;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.treeplan.core.grid.Grid;
 import org.treeplan.protocol.grid.GridDefinition;
 import org.treeplan.protocol.grid.GridPlanner;
 import org.treeplan.protocol.privacy.RosterPolicy;
 import org.treeplan.protocol.registry.Registry;
 import org.treeplan.protocol.run.NodeCap;
+import org.treeplan.protocol.run.RunGrid;
 import org.treeplan.protocol.run.RunKind;
 import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.run.RunRequest;
@@ -87,35 +92,44 @@ record RunAdmission(
         request.date(),
         MAX_CANCELLED_RUN_COUNT);
     grid.inputs().requireSlotsOf(request);
-    requireCappedNodes(request);
     createPolicy(createRoster(request), request.tree()).validate();
+    requireCappedNodes(request, base);
     INVALID.require(
         !request.search().isClassic() || grid.nodes().isEmpty(),
         "the grid has %d nodes, but classic mode cannot enforce their limits; use the private search",
         grid.nodes().size());
   }
 
-  /** Throws {@link RefusedException} if {@code grid} lacks a node that a current run caps. */
+  /** Throws {@link RefusedException} if amendments could not keep a current run's caps. */
   void validateGrid() {
     runs.streamByKind(RunKind.PLANNING)
-        .filter(run -> !run.getRequest().terms().nodeCaps().isEmpty())
+        .filter(run -> !run.getRequest().terms().nodeCaps().isEmpty() && run.hasSelections())
         .filter(
             run ->
                 run.getPhase().isActive()
                     || runs.findResult(run.getRequest().date()).equals(Optional.of(run)))
-        .forEach(run -> requireCappedNodes(run.getRequest()));
+        .forEach(run -> requireCappedNodes(run.getRequest(), Optional.of(run)));
   }
 
-  /** An amendment has no total for a node outside {@code grid}, so it would ignore its cap. */
-  private void requireCappedNodes(RunRequest request) {
-    for (NodeCap cap : request.terms().nodeCaps()) {
-      long endMillis = request.getSlotStartMillis(cap.getEndSlot());
+  /** A run has no total for a node that it does not enforce, so it would ignore its cap. */
+  private void requireCappedNodes(RunRequest request, Optional<RunRecord> base) {
+    List<NodeCap> caps =
+        request.terms().nodeCaps().stream()
+            .filter(cap -> request.getSlotStartMillis(cap.getEndSlot()) > nowMillis)
+            .toList();
+    if (caps.isEmpty()) {
+      return;
+    }
+    Set<String> enforcedIds =
+        planGrid(request, createRoster(request, base), base).grid().nodes().stream()
+            .map(Grid.Node::id)
+            .collect(Collectors.toSet());
+    for (NodeCap cap : caps) {
       CONFLICT.require(
-          endMillis <= nowMillis
-              || grid.nodes().stream().anyMatch(entry -> entry.node().id().equals(cap.nodeId())),
-          "the grid lacks node %s, which a reduction caps until %s; keep the node until then, or first lift all caps with 'treeplan run --date %s --no-limits'",
+          enforcedIds.contains(cap.nodeId()),
+          "with this grid and min_movers, an amendment cannot enforce node %s, which a reduction caps until %s; keep the node and the size of its zone until then, or first lift all caps with 'treeplan run --date %s --no-limits'",
           cap.nodeId(),
-          Instant.ofEpochMilli(endMillis),
+          Instant.ofEpochMilli(request.getSlotStartMillis(cap.getEndSlot())),
           request.date());
     }
   }
@@ -237,9 +251,23 @@ record RunAdmission(
   }
 
   Roster createRoster(RunRequest request) {
-    return findBase(request)
-        .map(base -> ContinuedRoster.create(base, request, registry))
+    return createRoster(request, findBase(request));
+  }
+
+  private Roster createRoster(RunRequest request, Optional<RunRecord> base) {
+    return base.map(result -> ContinuedRoster.create(result, request, registry))
         .orElseGet(registry::createRoster);
+  }
+
+  /** Returns the grid of a run that continues {@code base}, or of a first run. */
+  RunGrid planGrid(RunRequest request, Roster roster, Optional<RunRecord> base) {
+    if (grid.nodes().isEmpty()) {
+      return RunGrid.NONE;
+    }
+    GridPlanner planner = createGridPlanner(roster, request.tree(), Optional.of(request));
+    return base.map(result -> planner.planContinuation(result.getSpec(), registry::isRemoved))
+        .orElseGet(planner::planRun)
+        .addCaps(request.terms().nodeCaps());
   }
 
   GridPlanner createGridPlanner(Roster roster, TreeSettings tree, Optional<RunRequest> request) {

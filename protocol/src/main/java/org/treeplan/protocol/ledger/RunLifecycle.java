@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.treeplan.protocol.attendance.AttendanceTable;
-import org.treeplan.protocol.grid.GridPlanner;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.Poll;
 import org.treeplan.protocol.registry.Registry;
@@ -75,7 +74,7 @@ final class RunLifecycle {
     RunRecord base = admission.findBase(request).orElseThrow();
     RunRequest floored = admission.inheritFloors(request);
     Roster roster = admission.createRoster(floored);
-    RunGrid grid = planGrid(floored, roster, Optional.of(base));
+    RunGrid grid = admission.planGrid(floored, roster, Optional.of(base));
     return Shortfall.indexByNodeId(
         grid.grid(),
         Shortfall.listShortfalls(
@@ -137,7 +136,7 @@ final class RunLifecycle {
             .orElse(request)
             .withFrozenLookahead(freezesLookahead(request, roster))
             .withAgentCount(roster.getAgentCount());
-    RunGrid grid = planGrid(resolved, roster, base);
+    RunGrid grid = admission.planGrid(resolved, roster, base);
     Optional<Inheritance> inheritance =
         base.map(result -> Inheritance.create(result, roster, grid));
     int number = runs.getOpenedCount() + 1;
@@ -236,15 +235,5 @@ final class RunLifecycle {
   private int countOmittedHomes(Roster roster) {
     return registry.getAgentCount()
         - (int) roster.streamAgents().filter(number -> !registry.isRemoved(number)).count();
-  }
-
-  private RunGrid planGrid(RunRequest request, Roster roster, Optional<RunRecord> base) {
-    if (admission.grid().nodes().isEmpty()) {
-      return RunGrid.NONE;
-    }
-    GridPlanner planner = admission.createGridPlanner(roster, request.tree(), Optional.of(request));
-    return base.map(result -> planner.planContinuation(result.getSpec(), registry::isRemoved))
-        .orElseGet(planner::planRun)
-        .addCaps(request.terms().nodeCaps());
   }
 }

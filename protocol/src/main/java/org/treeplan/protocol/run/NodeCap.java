@@ -1,6 +1,7 @@
 package org.treeplan.protocol.run;
 
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.treeplan.core.grid.Grid;
 import org.treeplan.core.grid.SlotLimits;
 
@@ -12,6 +13,16 @@ import org.treeplan.core.grid.SlotLimits;
 public record NodeCap(String nodeId, int firstSlot, long[] upperWatts) {
   public int getEndSlot() {
     return firstSlot + upperWatts.length;
+  }
+
+  /** Returns whether every total that meets this cap also meets {@code other}. */
+  public boolean implies(NodeCap other) {
+    return nodeId.equals(other.nodeId)
+        && firstSlot <= other.firstSlot
+        && getEndSlot() >= other.getEndSlot()
+        && IntStream.range(other.firstSlot, other.getEndSlot())
+            .allMatch(
+                slot -> upperWatts[slot - firstSlot] <= other.upperWatts[slot - other.firstSlot]);
   }
 
   /** Returns only the slots of this cap, which waiting homes keep their load out of. */

@@ -2,6 +2,7 @@ package org.treeplan.protocol.run;
 
 import java.util.List;
 import java.util.Optional;
+import org.treeplan.core.cost.Limits;
 import org.treeplan.core.search.StopReason;
 import org.treeplan.core.search.StopReport;
 
@@ -56,6 +57,13 @@ public record RunStatus(
   public List<Shortfall> listShortfalls() {
     return latestRound
         .map(round -> Shortfall.listShortfalls(request, runGrid.grid(), round.listZoneTotals()))
+        .orElse(List.of());
+  }
+
+  /** Returns the frozen or the unfrozen slots in which the latest total is outside its limits. */
+  public List<Limits.Violation> listTotalViolations(boolean isFrozen) {
+    return latestRound
+        .map(round -> Shortfall.listTotalViolations(request, round.total(), isFrozen))
         .orElse(List.of());
   }
 }

@@ -2,6 +2,7 @@ package org.treeplan.protocol.run;
 
 import java.util.List;
 import java.util.Optional;
+import org.treeplan.core.cost.Objective;
 import org.treeplan.core.grid.Grid;
 
 /**
@@ -12,13 +13,16 @@ import org.treeplan.core.grid.Grid;
  *     the limits, whatever the cost
  * @param reduction the request from which some of the run's limits were computed
  * @param nodeCaps of this run's reduction, and those that it keeps from the amended result
+ * @param totalCapWatts the same for the total: the lowest cap in each slot, or empty. The run's
+ *     upper limit includes them, and this record keeps them when an input replaces that limit
  */
 public record RunTerms(
     Condition condition,
     String openedBy,
     boolean isRolling,
     Optional<Reduction> reduction,
-    List<NodeCap> nodeCaps) {
+    List<NodeCap> nodeCaps,
+    long[] totalCapWatts) {
   public static final RunTerms DEFAULT = create(Condition.ALWAYS, "");
 
   /** No credential can have this name. */
@@ -44,15 +48,28 @@ public record RunTerms(
   }
 
   public static RunTerms create(Condition condition, String openedBy) {
-    return new RunTerms(condition, openedBy, false, Optional.empty(), List.of());
+    return create(condition, openedBy, false);
+  }
+
+  public static RunTerms create(Condition condition, String openedBy, boolean isRolling) {
+    return new RunTerms(condition, openedBy, isRolling, Optional.empty(), List.of(), new long[0]);
   }
 
   public static RunTerms createRolling() {
-    return new RunTerms(Condition.ALWAYS, SCHEDULE, true, Optional.empty(), List.of());
+    return create(Condition.ALWAYS, SCHEDULE, true);
   }
 
   public RunTerms withCaps(Optional<Reduction> other, List<NodeCap> caps) {
-    return new RunTerms(condition, openedBy, isRolling, other, caps);
+    return new RunTerms(condition, openedBy, isRolling, other, caps, totalCapWatts);
+  }
+
+  public RunTerms withTotalCaps(long[] watts) {
+    return new RunTerms(condition, openedBy, isRolling, reduction, nodeCaps, watts);
+  }
+
+  /** Returns {@link Objective#MAX_CURVE_VALUE} for a {@code slot} without a cap on the total. */
+  public long getTotalCapWatts(int slot) {
+    return slot < totalCapWatts.length ? totalCapWatts[slot] : Objective.MAX_CURVE_VALUE;
   }
 
   /** Returns the index in {@code grid} of the reduction's node, or {@link Grid#NO_NODE}. */

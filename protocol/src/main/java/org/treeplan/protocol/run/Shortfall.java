@@ -31,8 +31,7 @@ public record Shortfall(int nodeIndex, long watts) {
       RunRequest request, Grid grid, List<long[]> zoneTotals) {
     Freeze freeze = request.getFreeze();
     List<Shortfall> shortfalls = new ArrayList<>();
-    request.search().objective().limits().findViolations(Aggregate.sum(zoneTotals)).stream()
-        .filter(violation -> !freeze.isFrozen(violation.slot()))
+    listTotalViolations(request, Aggregate.sum(zoneTotals), /* isFrozen= */ false).stream()
         .mapToLong(Limits.Violation::computeDistanceWatts)
         .max()
         .ifPresent(watts -> shortfalls.add(new Shortfall(Grid.NO_NODE, watts)));
@@ -42,5 +41,12 @@ public record Shortfall(int nodeIndex, long watts) {
       shortfalls.add(new Shortfall(violation.nodeIndex(), watts));
     }
     return shortfalls;
+  }
+
+  static List<Limits.Violation> listTotalViolations(
+      RunRequest request, long[] total, boolean isFrozen) {
+    return request.search().objective().limits().findViolations(total).stream()
+        .filter(violation -> request.getFreeze().isFrozen(violation.slot()) == isFrozen)
+        .toList();
   }
 }

@@ -6,7 +6,6 @@ import static org.treeplan.testkit.simulation.SimulatedDate.SLOT_COUNT;
 
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -111,7 +110,7 @@ class RollingAmendmentTest {
       SimulatedDate date, Objective objective, int firstSlot, Condition condition) {
     return date.createRequest(objective, 120, true)
         .withFrozenSlotCount(firstSlot)
-        .withTerms(new RunTerms(condition, "", /* isRolling= */ true, Optional.empty(), List.of()));
+        .withTerms(RunTerms.create(condition, "", /* isRolling= */ true));
   }
 
   private void submitRevisions(SimulatedDate date, int firstSlot, int count) {
