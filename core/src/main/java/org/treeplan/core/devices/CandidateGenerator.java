@@ -2,14 +2,15 @@ package org.treeplan.core.devices;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.function.BiConsumer;
 
 /**
- * Writes a home's candidates for one delivery day, as a pure function. The first starts every
- * {@link Task} at once. Each other is the response of all devices to one random {@link PriceCurve},
- * so that they avoid the same hours. See journal/1621-device-candidates.md.
+ * Writes a home's candidates for one delivery day, as a pure function. A candidate has one schedule
+ * per device. The default starts every {@link Task} at once. A revision also has one that keeps the
+ * instruction. Each other is the response of all devices to one random {@link PriceCurve}, so that
+ * they avoid the same hours. See journal/1621-device-candidates.md.
  *
  * @param tasks those of one device must not overlap
  * @param baseWatts the home's other load in each minute of the plans
@@ -20,68 +21,123 @@ public record CandidateGenerator(
     List<Task> tasks, int[] baseWatts, int[][] schedules, int nowMinute) {
   public static final int MAX_CANDIDATE_COUNT = 16;
 
+  /** A run that opens now freezes about this time, so a candidate that differs sooner is lost. */
+  public static final int MIN_LEAD_MINUTES = 30;
+
   /** Devices with few choices repeat candidates. */
   private static final int MAX_ATTEMPT_COUNT = 3 * MAX_CANDIDATE_COUNT;
 
+  /** The alternatives of a revision branch off at different times, so they expire one by one. */
+  private static final int LEAD_STEP_MINUTES = 15;
+
+  private static final int LEAD_STEP_COUNT = 4;
+
   /** Returns whether {@code schedules} needs no revision. */
   public boolean areTasksCompleted() {
-    return tasks.stream().allMatch(this::isCompleted);
+    return tasks.stream().allMatch(task -> task.isCompletedBy(schedules[task.device()], nowMinute));
+  }
+
+  /** Returns distinct candidates for a day without an instruction to keep, the default first. */
+  public List<int[][]> generateCandidates(long seed) {
+    return generateCandidates(seed, MAX_CANDIDATE_COUNT);
+  }
+
+  /** Returns the first {@code maxCount} of {@link #generateCandidates(long)}. */
+  public List<int[][]> generateCandidates(long seed, int maxCount) {
+    int[][] earliest = createDefault();
+    return addAlternatives(earliest, earliest, seed, maxCount, baseWatts.length, false);
   }
 
   /**
-   * Returns distinct candidates, each with one schedule per device.
+   * Returns the default, {@code followed} if that differs, and alternatives to {@code followed}.
    *
-   * @param keepsSchedules whether every second candidate keeps the tasks that {@code schedules}
-   *     completes, and runs the others near their planned time, so that a revision changes no more
-   *     than it must
+   * @param frozenMinute the alternatives equal {@code followed} from then on
    */
-  public List<int[][]> generateCandidates(long seed, boolean keepsSchedules) {
-    var seeds = new SplittableRandom(seed);
-    var candidates = new ArrayList<int[][]>();
-    candidates.add(
-        createCandidate(false, (task, schedule) -> task.writeEarliest(schedule, nowMinute)));
-    for (int attempt = 0;
-        attempt < MAX_ATTEMPT_COUNT && candidates.size() < MAX_CANDIDATE_COUNT;
-        attempt++) {
-      SplittableRandom random = seeds.split();
-      PriceCurve prices = PriceCurve.drawPrices(baseWatts, random);
-      boolean isNear = keepsSchedules && attempt % 2 == 0;
-      int[][] candidate =
-          createCandidate(
-              isNear,
-              (task, schedule) ->
-                  task.writeCheapest(
-                      schedule,
-                      nowMinute,
-                      isNear ? prices.discountMinutes(schedules[task.device()]) : prices,
-                      random));
-      if (candidates.stream().noneMatch(other -> Arrays.deepEquals(other, candidate))) {
-        candidates.add(candidate);
-      }
-    }
-    return candidates;
+  public List<int[][]> generateRevision(long seed, int[][] followed, int frozenMinute) {
+    return addAlternatives(
+        createDefault(), followed, seed, MAX_CANDIDATE_COUNT, frozenMinute, nowMinute > 0);
   }
 
-  private int[][] createCandidate(boolean keepsCompleted, BiConsumer<Task, int[]> writeTask) {
-    int[][] candidate = new int[schedules.length][baseWatts.length];
-    for (int device = 0; device < schedules.length; device++) {
-      System.arraycopy(
-          schedules[device], 0, candidate[device], 0, Math.min(nowMinute, baseWatts.length));
-    }
+  public int[][] createDefault() {
+    int[][] candidate = copyRecord();
+    tasks.forEach(task -> task.writeEarliest(candidate[task.device()], nowMinute));
+    return candidate;
+  }
+
+  /**
+   * Returns the candidate that keeps {@code schedules} as far as it still serves. Less energy
+   * shortens a run, more extends it, and what no longer fits goes to the nearest minutes that do.
+   *
+   * @param cappedMinutes take added energy last
+   */
+  public int[][] createNearest(BitSet cappedMinutes) {
+    int[][] candidate = copyRecord();
     for (Task task : tasks) {
       int[] schedule = candidate[task.device()];
-      if (keepsCompleted && isCompleted(task)) {
+      int[] planned = schedules[task.device()].clone();
+      if (task.isCompletedBy(planned, nowMinute)) {
         int start = task.startMinute();
-        System.arraycopy(
-            schedules[task.device()], start, schedule, start, task.endMinute() - start);
+        System.arraycopy(planned, start, schedule, start, task.endMinute() - start);
       } else {
-        writeTask.accept(task, schedule);
+        tasks.stream()
+            .filter(other -> other.device() == task.device() && !other.equals(task))
+            .forEach(other -> Arrays.fill(planned, other.startMinute(), other.endMinute(), 0));
+        task.writeNearest(schedule, nowMinute, planned, cappedMinutes);
       }
     }
     return candidate;
   }
 
-  private boolean isCompleted(Task task) {
-    return task.isCompletedBy(schedules[task.device()], nowMinute);
+  private List<int[][]> addAlternatives(
+      int[][] earliest,
+      int[][] followed,
+      long seed,
+      int maxCount,
+      int frozenMinute,
+      boolean hasLead) {
+    var candidates = new ArrayList<int[][]>();
+    candidates.add(earliest);
+    addDistinct(candidates, followed);
+    var seeds = new SplittableRandom(seed);
+    for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT && candidates.size() < maxCount; attempt++) {
+      int leadMinutes = MIN_LEAD_MINUTES + LEAD_STEP_MINUTES * (attempt % LEAD_STEP_COUNT);
+      int branchMinute = nowMinute + (hasLead ? leadMinutes : 0);
+      addDistinct(
+          candidates, createAlternative(followed, branchMinute, frozenMinute, seeds.split()));
+    }
+    return candidates;
+  }
+
+  private int[][] createAlternative(
+      int[][] followed, int branchMinute, int frozenMinute, SplittableRandom random) {
+    PriceCurve prices = PriceCurve.drawPrices(baseWatts, random);
+    int[][] candidate = Arrays.stream(followed).map(int[]::clone).toArray(int[][]::new);
+    for (Task task : tasks) {
+      int[] schedule = candidate[task.device()];
+      task.findPartBefore(frozenMinute, followed[task.device()])
+          .filter(part -> part.endMinute() > branchMinute)
+          .ifPresent(
+              part -> {
+                Arrays.fill(
+                    schedule, Math.max(branchMinute, part.startMinute()), part.endMinute(), 0);
+                part.writeCheapest(schedule, branchMinute, prices, random);
+              });
+    }
+    return candidate;
+  }
+
+  private int[][] copyRecord() {
+    int[][] candidate = new int[schedules.length][baseWatts.length];
+    for (int device = 0; device < schedules.length; device++) {
+      System.arraycopy(
+          schedules[device], 0, candidate[device], 0, Math.min(nowMinute, baseWatts.length));
+    }
+    return candidate;
+  }
+
+  private static void addDistinct(List<int[][]> candidates, int[][] candidate) {
+    if (candidates.stream().noneMatch(other -> Arrays.deepEquals(other, candidate))) {
+      candidates.add(candidate);
+    }
   }
 }

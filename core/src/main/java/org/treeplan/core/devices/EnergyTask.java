@@ -1,7 +1,10 @@
 package org.treeplan.core.devices;
 
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Optional;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 
 /**
  * Energy that a device takes in one run of constant power. A run lasts whole minutes, so it may
@@ -80,6 +83,90 @@ public record EnergyTask(
             from -> prices.sumPrices(from, from + minutes),
             random);
     Arrays.fill(schedule, start, start + minutes, watts);
+  }
+
+  @Override
+  public void writeNearest(int[] schedule, int nowMinute, int[] planned, BitSet cappedMinutes) {
+    long needed = computeNeededWattMinutes(schedule, nowMinute);
+    if (needed == 0 || mode == Mode.IMMEDIATE || hasBegunWholeRun(schedule, nowMinute)) {
+      writeEarliest(schedule, nowMinute);
+      return;
+    }
+    int first = getFirstMinute(nowMinute);
+    int[] minutes = listNearestMinutes(first, planned);
+    if (mode == Mode.UNINTERRUPTIBLE) {
+      int length = divideUp(needed, maxWatts);
+      int[] starts = Arrays.stream(minutes).filter(start -> start + length <= endMinute).toArray();
+      int start =
+          Arrays.stream(starts)
+              .filter(
+                  from ->
+                      cappedMinutes.get(from, from + length).stream()
+                          .allMatch(offset -> planned[from + offset] > 0))
+              .findFirst()
+              .orElse(starts[0]);
+      Arrays.fill(schedule, start, start + length, maxWatts);
+      return;
+    }
+    int runWatts = maxWatts;
+    long lacking = needed;
+    for (int minute = first; minute < endMinute && lacking > 0; minute++) {
+      if (planned[minute] > 0) {
+        runWatts = Math.max(minWatts, Math.min(maxWatts, planned[minute]));
+        lacking -= raisePower(schedule, minute, runWatts);
+      }
+    }
+    for (boolean isCapped : new boolean[] {false, true}) {
+      for (int watts : new int[] {runWatts, maxWatts}) {
+        for (int minute : minutes) {
+          if (lacking > 0 && cappedMinutes.get(minute) == isCapped) {
+            lacking -= raisePower(schedule, minute, watts);
+          }
+        }
+      }
+    }
+  }
+
+  @Override
+  public Optional<Task> findPartBefore(int frozenMinute, int[] planned) {
+    if (startMinute >= frozenMinute) {
+      return Optional.empty();
+    }
+    int end = Math.min(endMinute, frozenMinute);
+    long frozen = sumWatts(planned, end, endMinute);
+    return frozen > 0 && mode != Mode.INTERRUPTIBLE
+        ? Optional.empty()
+        : Optional.of(
+            new EnergyTask(
+                device, startMinute, end, wattMinutes - frozen, minWatts, maxWatts, mode));
+  }
+
+  /** Returns this task with another energy, for a device that may be interrupted. */
+  public EnergyTask withInterruptibleEnergy(long otherWattMinutes) {
+    return new EnergyTask(
+        device, startMinute, endMinute, otherWattMinutes, minWatts, maxWatts, Mode.INTERRUPTIBLE);
+  }
+
+  /** Returns the window's minutes from the start of the planned run on, and then backward. */
+  private int[] listNearestMinutes(int first, int[] planned) {
+    int anchor =
+        Math.min(
+            endMinute,
+            IntStream.range(first, planned.length)
+                .filter(minute -> planned[minute] > 0)
+                .findFirst()
+                .orElse(first));
+    return IntStream.concat(
+            IntStream.range(anchor, endMinute),
+            IntStream.range(0, anchor - first).map(distance -> anchor - 1 - distance))
+        .toArray();
+  }
+
+  /** Returns the added power. */
+  private static int raisePower(int[] schedule, int minute, int watts) {
+    int added = Math.max(0, watts - schedule[minute]);
+    schedule[minute] += added;
+    return added;
   }
 
   /** Returns the part of the lacking energy that the device can still take. */

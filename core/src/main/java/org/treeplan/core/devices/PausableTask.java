@@ -1,6 +1,8 @@
 package org.treeplan.core.devices;
 
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Optional;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
@@ -73,6 +75,35 @@ public record PausableTask(
         writeRecovery(schedule, start + pauseMinutes, (long) watts * pauseMinutes, extraWatts);
       }
     }
+  }
+
+  /** Keeps the pauses that the limits still allow, each with the fastest recovery. */
+  @Override
+  public void writeNearest(int[] schedule, int nowMinute, int[] planned, BitSet cappedMinutes) {
+    writeEarliest(schedule, nowMinute);
+    int extraWatts = maxWatts - watts;
+    for (int start = getFirstMinute(nowMinute) + 1; start < endMinute; start++) {
+      if (planned[start] != 0 || planned[start - 1] == 0) {
+        continue;
+      }
+      int pauseEnd = start;
+      while (pauseEnd < Math.min(endMinute, start + maxPauseMinutes) && planned[pauseEnd] == 0) {
+        pauseEnd++;
+      }
+      long deficit = (long) watts * (pauseEnd - start);
+      long end = (long) pauseEnd + EnergyTask.divideUp(deficit, extraWatts);
+      if (end <= endMinute
+          && countPauses(schedule, endMinute) < maxPauseCount
+          && Arrays.stream(schedule, start - 1, (int) end).allMatch(value -> value == watts)) {
+        Arrays.fill(schedule, start, pauseEnd, 0);
+        writeRecovery(schedule, pauseEnd, deficit, extraWatts);
+      }
+    }
+  }
+
+  @Override
+  public Optional<Task> findPartBefore(int frozenMinute, int[] planned) {
+    return endMinute <= frozenMinute ? Optional.of(this) : Optional.empty();
   }
 
   private static void writeRecovery(int[] schedule, int first, long wattMinutes, int extraWatts) {

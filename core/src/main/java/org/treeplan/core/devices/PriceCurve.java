@@ -16,9 +16,6 @@ public final class PriceCurve {
   private static final int[] PERIOD_MINUTES = {24 * 60, 14 * 60, 7 * 60};
   private static final double MAX_LOAD_WEIGHT = 1.0;
 
-  /** Outweighs the waves at their usual height. */
-  private static final double DISCOUNT = 2.0;
-
   private final double[] prefixSums;
 
   private PriceCurve(double[] prefixSums) {
@@ -53,17 +50,6 @@ public final class PriceCurve {
         }
       }
       sums[minute + 1] = sums[minute] + loadWeight * (baseWatts[minute] - mean) + noise;
-    }
-    return new PriceCurve(sums);
-  }
-
-  /** Returns prices that are lower in the minutes in which {@code schedule} runs. */
-  PriceCurve discountMinutes(int[] schedule) {
-    double[] sums = prefixSums.clone();
-    double discount = 0;
-    for (int minute = 0; minute < schedule.length; minute++) {
-      discount += schedule[minute] > 0 ? DISCOUNT : 0;
-      sums[minute + 1] -= discount;
     }
     return new PriceCurve(sums);
   }

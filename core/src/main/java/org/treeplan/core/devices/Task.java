@@ -1,5 +1,7 @@
 package org.treeplan.core.devices;
 
+import java.util.BitSet;
+import java.util.Optional;
 import java.util.random.RandomGenerator;
 
 /**
@@ -25,4 +27,18 @@ public sealed interface Task permits EnergyTask, PausableTask {
 
   /** Like {@link #writeEarliest}, with a random shape at the time when that is cheapest. */
   void writeCheapest(int[] schedule, int nowMinute, PriceCurve prices, RandomGenerator random);
+
+  /**
+   * Like {@link #writeEarliest}, but keeps as much of {@code planned} as still serves the task.
+   *
+   * @param planned does not complete the task, and may have runs outside of its window
+   * @param cappedMinutes take added energy last
+   */
+  void writeNearest(int[] schedule, int nowMinute, int[] planned, BitSet cappedMinutes);
+
+  /**
+   * Returns the task that remains if {@code planned}, which completes this one, stays from {@code
+   * frozenMinute} on. Empty if all of {@code planned} must then stay.
+   */
+  Optional<Task> findPartBefore(int frozenMinute, int[] planned);
 }

@@ -49,7 +49,7 @@ public record Appliance(
   public List<Session> listSessions(LocalDate date, ZoneId zone) {
     return new WeeklyWindow(weekdays, from, until)
             .findSession(date, zone, computeWattMinutes())
-            .map(run -> run.withTimeFor(powerWatts))
+            .map(run -> run.withEarliestEnd(run.start().plus(duration)))
             .stream()
             .toList();
   }

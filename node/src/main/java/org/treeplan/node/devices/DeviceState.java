@@ -1,7 +1,6 @@
 package org.treeplan.node.devices;
 
 import java.time.Instant;
-import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -38,29 +37,9 @@ public record DeviceState(
       double unverifiedKwh,
       DeviceEvent.@Nullable Type event) {
 
-    /** The host was down from {@code downtimeStart} until {@code downtimeEnd}. */
-    public static SessionState create(
-        Session session,
-        List<Dispatch> dispatches,
-        Instant now,
-        Instant downtimeStart,
-        Instant downtimeEnd) {
-      long energy = Math.max(0, session.wattMinutes());
+    SessionState withEvent(DeviceEvent.Type other) {
       return new SessionState(
-          session.start(),
-          session.end(),
-          Session.toKwh(energy),
-          Session.toKwh(
-              Math.max(0, energy - Dispatch.sumWattMinutes(dispatches, session.start(), now))),
-          Session.toKwh(
-              Math.max(
-                  0, energy - Dispatch.sumWattMinutes(dispatches, session.start(), session.end()))),
-          Session.toKwh(
-              Dispatch.sumWattMinutes(
-                  dispatches,
-                  Collections.max(List.of(session.start(), downtimeStart)),
-                  downtimeEnd)),
-          session.event());
+          start, end, energyKwh, remainingKwh, shortfallKwh, unverifiedKwh, other);
     }
   }
 }

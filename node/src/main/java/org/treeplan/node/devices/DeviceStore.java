@@ -5,7 +5,6 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.time.ZoneId;
 import java.util.Map;
 import java.util.Optional;
@@ -15,7 +14,6 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.treeplan.node.http.Json;
 import org.treeplan.node.storage.DurableFiles;
-import org.treeplan.protocol.runtime.RefusedException;
 
 /**
  * Keeps each agent's {@link HomeDevices} in the file {@code <agent number>.json}, which only its
@@ -24,12 +22,23 @@ import org.treeplan.protocol.runtime.RefusedException;
 public final class DeviceStore {
   private static final Logger LOG = LoggerFactory.getLogger(DeviceStore.class);
 
+  /**
+   * An agent's file, and its devices.
+   *
+   * @param isFormat6 whether nothing has changed since an earlier release wrote it
+   */
+  private record Entry(StoredDevices stored, HomeDevices home, boolean isFormat6) {}
+
   private final Path directory;
-  private final Map<Integer, StoredDevices> entries = new ConcurrentHashMap<>();
+  private final ZoneId zone;
+  private final Entry emptyEntry;
+  private final Map<Integer, Entry> entries = new ConcurrentHashMap<>();
   private final Set<Integer> damagedAgents = ConcurrentHashMap.newKeySet();
 
-  public DeviceStore(Path directory) throws IOException {
+  public DeviceStore(Path directory, ZoneId zone) throws IOException {
     this.directory = directory;
+    this.zone = zone;
+    emptyEntry = new Entry(StoredDevices.EMPTY, StoredDevices.EMPTY.toHome(zone), false);
     if (Files.isDirectory(directory)) {
       try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "[0-9]*.json")) {
         for (Path file : files) {
@@ -39,9 +48,19 @@ public final class DeviceStore {
     }
   }
 
-  /** Empty if the agent has never described a device, or its file is lost. */
+  /** Empty if nothing is known about the agent's devices, or its file is lost. */
   public Optional<HomeDevices> findDevices(int agent) {
-    return Optional.ofNullable(entries.get(agent)).map(StoredDevices::home);
+    return Optional.ofNullable(entries.get(agent)).map(Entry::home);
+  }
+
+  /** Like {@link #findDevices}, with a home that has none instead. */
+  public HomeDevices getDevices(int agent) {
+    return getEntry(agent).home;
+  }
+
+  /** Returns whether the devices are as a release of plan store format 6 has left them. */
+  public boolean isFormat6(int agent) {
+    return getEntry(agent).isFormat6;
   }
 
   /** Returns the numbers of the agents that have a file. */
@@ -56,49 +75,47 @@ public final class DeviceStore {
 
   /** Returns once {@code devices} are on disk. */
   public void storeDevices(int agent, HomeDevices devices, long nowMillis) throws IOException {
-    StoredDevices stored = entries.getOrDefault(agent, StoredDevices.EMPTY);
-    if (!stored.home().equals(devices)) {
-      writeEntry(agent, stored.withHome(devices, nowMillis));
-    }
+    writeEntry(agent, getEntry(agent).stored.withRequest(devices, nowMillis), devices);
   }
 
   /**
-   * Stores a change that the host has made by itself. It keeps the time of the member's last
+   * Stores a forecast that the host has made by itself. It keeps the time of the member's last
    * change, so an old disk still takes a newer backup.
    */
   public void storeDerivedChange(int agent, HomeDevices devices) throws IOException {
-    writeEntry(
-        agent,
-        new StoredDevices(
-            devices, entries.getOrDefault(agent, StoredDevices.EMPTY).changedMillisByPart()));
+    writeEntry(agent, getEntry(agent).stored.withHome(devices), devices);
   }
 
   /** Returns the content of the agent's file for its backup, or nothing. */
   public byte[] exportDevices(int agent) {
     return Optional.ofNullable(entries.get(agent))
-        .map(DeviceStore::encodeEntry)
+        .map(entry -> encodeDevices(entry.stored))
         .orElse(new byte[0]);
   }
 
-  /** Merges a result of {@link #exportDevices} into the agent's file. */
-  public void restoreDevices(int agent, byte[] json, Instant now, ZoneId zone) throws IOException {
+  /** Merges a result of {@link #exportDevices}, of any release, into the agent's file. */
+  public void restoreDevices(int agent, byte[] json) throws IOException {
     if (json.length > 0) {
-      StoredDevices stored = entries.getOrDefault(agent, StoredDevices.EMPTY);
-      StoredDevices merged = stored.mergeWith(Json.parse(json, StoredDevices.class), now, zone);
-      if (!merged.equals(stored)) {
-        writeEntry(agent, merged);
-      }
+      StoredDevices merged =
+          getEntry(agent).stored.mergeWith(StoredDevices.parse(json, zone), zone);
+      writeEntry(agent, merged, merged.toHome(zone));
     }
   }
 
-  private void writeEntry(int agent, StoredDevices entry) throws IOException {
-    DurableFiles.writeAtomically(directory.resolve(agent + ".json"), encodeEntry(entry));
-    entries.put(agent, entry);
-    damagedAgents.remove(agent);
+  private Entry getEntry(int agent) {
+    return entries.getOrDefault(agent, emptyEntry);
   }
 
-  private static byte[] encodeEntry(StoredDevices entry) {
-    return Json.format(entry).getBytes(StandardCharsets.UTF_8);
+  private void writeEntry(int agent, StoredDevices stored, HomeDevices home) throws IOException {
+    if (!stored.equals(getEntry(agent).stored)) {
+      DurableFiles.writeAtomically(directory.resolve(agent + ".json"), encodeDevices(stored));
+      entries.put(agent, new Entry(stored, home, false));
+      damagedAgents.remove(agent);
+    }
+  }
+
+  private static byte[] encodeDevices(StoredDevices stored) {
+    return Json.format(stored).getBytes(StandardCharsets.UTF_8);
   }
 
   private void readFile(Path file) throws IOException {
@@ -106,8 +123,10 @@ public final class DeviceStore {
     if (name.matches("[0-9]{1,9}\\.json")) {
       int agent = Integer.parseInt(name.substring(0, name.indexOf('.')));
       try {
-        entries.put(agent, Json.parse(Files.readAllBytes(file), StoredDevices.class));
-      } catch (RefusedException e) {
+        byte[] json = Files.readAllBytes(file);
+        StoredDevices stored = StoredDevices.parse(json, zone);
+        entries.put(agent, new Entry(stored, stored.toHome(zone), StoredDevices.isFormat6(json)));
+      } catch (RuntimeException e) {
         LOG.error("Ignoring {}; describe the devices again: {}", file, e.getMessage());
         damagedAgents.add(agent);
       }

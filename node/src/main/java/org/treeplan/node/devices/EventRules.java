@@ -2,342 +2,496 @@ package org.treeplan.node.devices;
 
 import java.time.Duration;
 import java.time.Instant;
-import java.time.LocalDate;
+import java.time.OffsetDateTime;
 import java.time.ZoneId;
 import java.time.temporal.ChronoUnit;
-import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.treeplan.node.devices.DeviceEvent.Type;
+import org.treeplan.node.devices.DeviceProgress.ImmediateCharge;
+import org.treeplan.node.devices.DeviceProgress.ImmediateCharge.Scope;
 import org.treeplan.protocol.runtime.RefusedException;
+import org.treeplan.protocol.runtime.RefusedException.Reason;
 
 /**
- * Turns an event into sessions. Each event ends the session of the one before, and adds its own.
+ * Applies one log entry to a device's progress. The state is that of the current session, and an
+ * arrival makes its whole energy due from then on.
  *
  * <pre>
- * event        its session lasts                              and needs
- * plugged_in   until the departure                            the stated or regular energy
- * charge_now   until it has run, or the current one's end     the stated or lacking energy, at once
- * finished     until the current one's end                    nothing
- * skip         until the current or next one's end            nothing
- * unplugged    one minute, so that later ones stay            nothing
+ * state        plugged_in   with a value     charge_now     unplugged     finished   skip
+ * none         arrival      arrival          extra charge   -             409        skips the next
+ * regular      arrival      arrival          plugged        interrupted   finished   skipped
+ * plugged      -            takes the value  plugged        interrupted   finished   skipped
+ * interrupted  resumes      resumes with it  resumes        -             finished   skipped
+ * finished     arrival      arrival          extra charge   none          -          skipped
+ * skipped      -            arrival          extra charge   -             -          -
  * </pre>
  *
- * <p>A session gets its energy once, unless an event asks for more. So a car that returns before
- * the end of the session that it has left resumes it. Only a departure and {@code skip} cancel a
- * later window. See journal/2081-energy-once-per-session.md.
- *
- * @param now the whole minute from which plans can change
- * @param dispatches what the device has been told
+ * <p>While an extra charge runs, {@code charge_now} and {@code finished} concern only that. An edit
+ * keeps the state, and what the session has got. See journal/2260-device-log.md.
  */
-record EventRules(Device device, Instant now, ZoneId zone, List<Dispatch> dispatches) {
+final class EventRules {
   /** A car that is back sooner has only been moved, or has had its cable reseated. */
-  static final Duration MAX_REPLUG_DELAY = Duration.ofMinutes(30);
+  private static final Duration MAX_REPLUG_DELAY = Duration.ofMinutes(30);
 
-  private static final Duration MAX_SESSION_LENGTH = Duration.ofDays(7);
+  private static final int MAX_SESSION_DAYS = 7;
 
-  Device applyEvent(DeviceEvent event) {
-    boolean isApplicable =
-        device.description() instanceof Car
-            || (device.description() instanceof Appliance
-                && (event.type() == DeviceEvent.Type.FINISHED
-                    || event.type() == DeviceEvent.Type.SKIP
-                    || event.equals(DeviceEvent.of(DeviceEvent.Type.CHARGE_NOW))));
-    if (!isApplicable) {
+  /** No regular session is longer. */
+  private static final Duration RANGE_RETENTION = Duration.ofDays(2);
+
+  private static final int MAX_RANGE_COUNT = 64;
+
+  private final String name;
+  private final Instant now;
+  private RegularSessions regular;
+  private Instant describedAt;
+  private boolean isPlugged;
+  private @Nullable Instant awaySince;
+  private @Nullable Session session;
+  private Instant regularFrom;
+  private @Nullable ImmediateCharge immediate;
+  private List<TimeRange> uncountedRanges;
+
+  /** {@code now} is the whole minute from which the entry applies. */
+  EventRules(Device device, Instant now, ZoneId zone) {
+    this.now = now;
+    name = device.name();
+    regular = new RegularSessions(device.description(), zone);
+    DeviceProgress progress = device.progress();
+    describedAt = progress.describedAt();
+    isPlugged = progress.isPlugged();
+    awaySince = progress.awaySince();
+    session = progress.session();
+    regularFrom = progress.regularFrom();
+    immediate = progress.immediate();
+    uncountedRanges = progress.uncountedRanges();
+  }
+
+  DeviceProgress getProgress() {
+    return new DeviceProgress(
+        describedAt, isPlugged, awaySince, session, regularFrom, immediate, uncountedRanges);
+  }
+
+  /** Throws an {@link IllegalArgumentException} or a {@link RefusedException} to refuse it. */
+  void applyEvent(DeviceEvent event, long lackingWattMinutes) {
+    if (!(regular.description() instanceof Car)
+        && !(isAppliance()
+            && event.energyKwh() == null
+            && event.type() != Type.PLUGGED_IN
+            && event.type() != Type.UNPLUGGED)) {
       throw new IllegalArgumentException(
           "%s takes no such event; an ev takes all, and a shiftable device finished, skip and charge_now without energy_kwh"
-              .formatted(device.name()));
+              .formatted(name));
     }
-    boolean isPlugged =
-        event.type() == DeviceEvent.Type.PLUGGED_IN
-            || (device.isPlugged() && event.type() != DeviceEvent.Type.UNPLUGGED);
-    Optional<Session> interrupted = device.findInterruptedSession(now);
-    if (interrupted.isPresent()
-        && event.type() != DeviceEvent.Type.UNPLUGGED
-        && event.type() != DeviceEvent.Type.FINISHED) {
-      Device resumed = device.withSessions(List.of(resumeSession(interrupted.get())), now);
-      return resumed
-          .withEvents(resumed.eventSessions(), isPlugged)
-          .applyEvent(event, now, zone, dispatches);
+    switch (event.type()) {
+      case PLUGGED_IN -> plugIn(event);
+      case CHARGE_NOW -> chargeNow(event.energyKwh(), lackingWattMinutes);
+      case UNPLUGGED -> unplug();
+      case FINISHED, SKIP -> cancelSession(event.type());
     }
-    Optional<Session> current =
-        device
-            .findSession(now, zone)
-            .filter(session -> isAffectedBy(event, session))
-            .map(this::joinRest);
-    Device changed =
-        device.withSessions(
-            switch (event.type()) {
-              case PLUGGED_IN -> createPluggedSessions(event, current);
-              case CHARGE_NOW -> createImmediateSessions(event, current);
-              case FINISHED, SKIP -> List.of(createCancellation(event.type(), current));
-              case UNPLUGGED -> createUnplugging(current).stream().toList();
-            },
-            now);
-    return changed.withEvents(changed.eventSessions(), isPlugged);
   }
 
   /**
-   * A session that has yet to start counts as current once the car is plugged in for it, or if an
-   * appliance starts early on its day. Otherwise it stays, so that a car which leaves in between is
-   * still charged, and a late report of the last run cancels no next one.
+   * A charger cannot state the energy after a drive, so a long absence needs all of it again. Its
+   * report never overrides what the member has stated for the same stay.
    */
-  private boolean isAffectedBy(DeviceEvent event, Session session) {
-    boolean startsEarly =
-        device.description() instanceof Appliance
-            && event.type() == DeviceEvent.Type.CHARGE_NOW
-            && toDate(session.start()).equals(toDate(now));
-    return event.type() == DeviceEvent.Type.SKIP
-        || session.contains(now)
-        || session.event() == DeviceEvent.Type.PLUGGED_IN
-        || startsEarly;
-  }
-
-  /** Returns an immediate charge together with the rest of the session that it has split. */
-  private Session joinRest(Session current) {
-    return device
-        .findLatestEventSession()
-        .filter(
-            rest ->
-                current.event() == DeviceEvent.Type.CHARGE_NOW
-                    && rest.start().isAfter(current.start()))
-        .map(
-            rest ->
-                rest.createPart(
-                    current.start(),
-                    rest.end(),
-                    computeCapacity(current) + rest.wattMinutes(),
-                    rest.event() == DeviceEvent.Type.SKIP
-                        ? DeviceEvent.Type.SKIP
-                        : DeviceEvent.Type.PLUGGED_IN))
-        .orElse(current);
-  }
-
-  /** An immediate charge gets the time that the car was away. */
-  private Session resumeSession(Session interrupted) {
-    long lacking = interrupted.computeLackingWattMinutes(dispatches, now);
-    return interrupted.event() == DeviceEvent.Type.CHARGE_NOW
-        ? interrupted.withEarliestEnd(now.plus(Session.computeDuration(lacking, getMaxWatts())))
-        : interrupted;
-  }
-
-  /**
-   * A skipped session stays skipped, and a finished one is not resumed. If a session has replaced a
-   * later window, that applies again, unless the car is back at once for values that were stated.
-   */
-  private Optional<Session> createUnplugging(Optional<Session> current) {
-    if (hasEvent(current, DeviceEvent.Type.SKIP)) {
-      return Optional.of(createCancellation(DeviceEvent.Type.SKIP, current));
+  void applyReport(ChargerReport report) {
+    if (!(regular.description() instanceof Car) || (report == ChargerReport.ARRIVAL && isPlugged)) {
+      return;
     }
-    if (device.findInterruptedSession(now).isPresent()) {
-      return Optional.empty();
+    if (report != ChargerReport.ARRIVAL) {
+      unplug();
     }
-    if (current.isEmpty()
-        || hasEvent(current, DeviceEvent.Type.FINISHED)
-        || hasEvent(device.findLatestEventSession(), DeviceEvent.Type.UNPLUGGED)) {
-      return Optional.of(Session.createUnplugging(now, null, null));
+    if (report == ChargerReport.MISSED_DEPARTURE || !hasJustLeft()) {
+      immediate = findImmediate().filter(charge -> !charge.isPaused()).orElse(null);
+      session = hasState(session, Type.UNPLUGGED) ? null : session;
     }
-    Session left = current.get();
-    Optional<Instant> resumableUntil =
-        findReplacedWindowStart(left)
-            .map(start -> Collections.min(List.of(start, now.plus(MAX_REPLUG_DELAY))));
-    if (resumableUntil.isPresent() && left.followsDescribedEnergy() && left.followsDescribedEnd()) {
-      return Optional.of(Session.createUnplugging(now, null, null));
+    if (report == ChargerReport.ARRIVAL) {
+      if (findEventSession().or(() -> regular.findSession(now, 1)).isPresent()) {
+        plugIn(DeviceEvent.of(Type.PLUGGED_IN));
+      } else {
+        returnCar();
+        isPlugged = true;
+      }
     }
-    Session interrupted =
-        left.event() == null
-            ? left.createPart(
-                left.start(), left.end(), left.wattMinutes(), DeviceEvent.Type.PLUGGED_IN)
-            : left;
-    return Optional.of(Session.createUnplugging(now, interrupted, resumableUntil.orElse(null)));
   }
 
-  private Optional<Instant> findReplacedWindowStart(Session session) {
-    return toDate(now)
-        .datesUntil(toDate(session.end()).plusDays(1))
-        .flatMap(date -> device.description().listSessions(date, zone).stream())
-        .filter(regular -> regular.start().isAfter(now) && session.replaces(regular))
-        .map(Session::start)
-        .findFirst();
+  /** Makes the energy of {@code range} due again. An immediate charge makes up its part at once. */
+  void addUndelivered(TimeRange range) {
+    TimeRange elapsed = range.intersect(new TimeRange(Instant.MIN, now));
+    ImmediateCharge charge = immediate;
+    long lostSeconds =
+        charge == null || (charge.scope() != Scope.EXTRA && findEventSession().isEmpty())
+            ? 0
+            : elapsed
+                .intersect(new TimeRange(charge.start(), charge.end()))
+                .subtract(uncountedRanges)
+                .stream()
+                .mapToLong(TimeRange::countSeconds)
+                .sum();
+    addUncounted(elapsed);
+    if (charge != null && lostSeconds > 0) {
+      long remaining = charge.computeRemainingWattMinutes(now, getMaxWatts());
+      startImmediate(
+          Math.min(charge.wattMinutes(), remaining + getMaxWatts() * lostSeconds / 60),
+          charge.scope());
+    }
   }
 
-  /** A late report cannot be told from an early one, so only {@code skip} cancels the next run. */
-  private Session createCancellation(DeviceEvent.Type type, Optional<Session> current) {
-    Session ended =
-        current.orElseThrow(
-            () ->
-                new RefusedException(
-                    RefusedException.Reason.CONFLICT,
-                    device.name()
-                        + (type == DeviceEvent.Type.SKIP
-                            ? " has no session by the end of tomorrow"
-                            : " has no current session; send the event skip to cancel the next one")));
-    return Session.createStated(now, ended.end(), 0, type, ended.findReplacedUntil());
+  /** Moves the latest session that has begun, or that an event has touched, to its new window. */
+  void applyEdit(DeviceDescription description) {
+    listPendingSessions().stream()
+        .filter(window -> !window.start().isAfter(now))
+        .reduce((earlier, later) -> later)
+        .ifPresent(this::setSession);
+    RegularSessions earlier = regular;
+    regular = new RegularSessions(description, earlier.zone());
+    if (earlier.description() instanceof HeatPump pump
+        && !pump.powerWatts().equals(((HeatPump) description).powerWatts())) {
+      describedAt = now;
+    }
+    if (session != null && (session.followsDescribedEnergy() || session.followsDescribedEnd())) {
+      moveSession(session, earlier);
+    }
+    earlier
+        .findSession(now, 0)
+        .filter(window -> !window.start().isAfter(now) && window.start().isBefore(regularFrom))
+        .flatMap(window -> regular.findEditedWindow(earlier, window, true))
+        .ifPresent(window -> replaceWindowsUntil(window.start().plusSeconds(1)));
+    ImmediateCharge charge = immediate;
+    if (charge != null && charge.isRunning(now)) {
+      startImmediate(
+          isAppliance()
+              ? getMaxWatts() * Duration.between(now, charge.end()).toMinutes()
+              : charge.computeRemainingWattMinutes(now, earlier.description().computeMaxWatts()),
+          charge.scope());
+    }
   }
 
-  /** Empty if a bare event only repeats what is known, as after a charger has reconnected. */
-  private List<Session> createPluggedSessions(DeviceEvent event, Optional<Session> current) {
-    boolean isBare = event.equals(DeviceEvent.of(DeviceEvent.Type.PLUGGED_IN));
+  private void moveSession(Session moved, RegularSessions earlier) {
+    // A car may have been driven since its window closed, but an appliance runs once a day.
+    boolean mayMove = isAppliance() || moved.end().isAfter(now);
+    Optional<Session> edited =
+        earlier
+            .findSession(moved.windowStart(), 1)
+            .flatMap(window -> regular.findEditedWindow(earlier, window, mayMove));
+    if (edited.isEmpty()) {
+      Instant end = moved.event() == null ? TimeRange.findEarlier(moved.end(), now) : moved.end();
+      session = moved.withTimes(moved.start(), end).withWindow(moved.windowStart(), false, false);
+      return;
+    }
+    Session window = edited.get();
+    Session changed =
+        moved.withWindow(
+            window.start(), moved.followsDescribedEnergy(), moved.followsDescribedEnd());
+    if (moved.followsDescribedEnergy()) {
+      changed = changed.withEnergy(moved.countedFrom(), window.wattMinutes(), true);
+    }
+    if (moved.followsDescribedEnd()) {
+      Instant start =
+          TimeRange.findLater(window.start(), TimeRange.findEarlier(moved.start(), now));
+      changed = changed.withTimes(start, window.end());
+      regularFrom = window.start().plusSeconds(1);
+    }
+    session = changed;
+  }
+
+  private void plugIn(DeviceEvent event) {
+    boolean isBare = event.energyKwh() == null && event.departure() == null;
+    boolean isResumed =
+        findEventSession().filter(each -> hasState(each, Type.UNPLUGGED)).isPresent();
+    boolean isKnownPresent = isPlugged || isResumed;
+    returnCar();
+    isPlugged = true;
+    Optional<Session> current = findEventSession();
+    Optional<Session> open = current.filter(each -> hasState(each, Type.PLUGGED_IN));
+    if (isBare && !isKnownPresent) {
+      // The car has only arrived now, so it has got nothing of a charge that was requested.
+      findRunningCharge().ifPresent(charge -> startImmediate(charge.wattMinutes(), charge.scope()));
+    }
     if (isBare
-        && (hasEvent(current, DeviceEvent.Type.SKIP)
-            || (device.isPlugged() && isReported(current)))) {
-      return List.of();
+        && (hasState(current.orElse(null), Type.SKIP) || (isKnownPresent && open.isPresent()))) {
+      return;
     }
-    Optional<Session> immediate =
-        device
-            .findSession(now, zone)
-            .filter(session -> session.event() == DeviceEvent.Type.CHARGE_NOW);
-    if (isBare && immediate.isPresent() && immediate.get().contains(now)) {
-      // The car has only arrived now, so it has got nothing of the charge that was requested.
-      return splitSession(
-          current, immediate.get().wattMinutes(), current.orElseThrow().wattMinutes());
+    Session plugged =
+        open.map(each -> isKnownPresent ? each : each.withRestartedCount(now))
+            .orElseGet(() -> createArrival(event, current))
+            .withEvent(Type.PLUGGED_IN, now);
+    if (event.energyKwh() != null) {
+      plugged = plugged.withEnergy(now, Session.toWattMinutes(event.energyKwh()), false);
     }
-    if (!isBare && event.energyKwh() == null && device.isPlugged()) {
-      current.filter(session -> session.event() == null).ifPresent(this::requireNoDelivery);
+    if (event.departure() != null) {
+      plugged = plugged.withDeparture(now, checkDeparture(event.departure()));
     }
-    Optional<Session> plugged =
-        current.filter(
-            session ->
-                device.isPlugged()
-                    && isReported(current)
-                    && session.event() != DeviceEvent.Type.SKIP
-                    && session.findReplacedUntil().isAfter(now));
-    // A new departure continues the session of a car that is known to be there.
-    Optional<Session> continued = plugged.filter(unused -> event.energyKwh() == null);
-    Optional<Session> stated =
-        continued
-            .or(() -> plugged.filter(session -> session.event() == DeviceEvent.Type.PLUGGED_IN))
-            .or(() -> device.findRegularSession(now, zone));
-    Instant start =
-        event.departure() == null
-            ? stated.map(Session::start).filter(now::isBefore).orElse(now)
-            : continued.map(Session::start).filter(now::isAfter).orElse(now);
-    Instant end =
-        event.departure() == null
-            ? requireSession(stated, "departure").end()
-            : event.departure().toInstant().truncatedTo(ChronoUnit.MINUTES);
-    if (!end.isAfter(now) || end.isAfter(now.plus(MAX_SESSION_LENGTH))) {
+    setSession(plugged);
+    ImmediateCharge charge = immediate;
+    if (!isBare && charge != null && charge.isRunning(now)) {
+      startImmediate(
+          Math.min(
+              charge.computeRemainingWattMinutes(now, getMaxWatts()),
+              getMaxWatts() * Duration.between(now, plugged.end()).toMinutes()),
+          event.energyKwh() == null ? charge.scope() : Scope.REST);
+    }
+  }
+
+  /** Omitted values come from the description, but a departure stays once it has been stated. */
+  private Session createArrival(DeviceEvent event, Optional<Session> current) {
+    Optional<Session> window = regular.findSession(now, 1);
+    if (window.isEmpty()
+        && current.isEmpty()
+        && (event.departure() == null || event.energyKwh() == null)) {
+      throw new IllegalArgumentException(
+          "%s is missing, and %s has no session by the end of tomorrow to take it from"
+              .formatted(event.departure() == null ? "departure" : "energy_kwh", name));
+    }
+    Session arrival =
+        window.or(() -> current).orElse(Session.ofWindow(now, now, 0)).withRestartedCount(now);
+    return current
+        .filter(each -> !each.followsDescribedEnd())
+        .map(stated -> arrival.withDeparture(now, stated.end()))
+        .orElse(arrival);
+  }
+
+  private Instant checkDeparture(OffsetDateTime departure) {
+    Instant end = departure.toInstant().truncatedTo(ChronoUnit.MINUTES);
+    if (!end.isAfter(now) || end.isAfter(now.plus(Duration.ofDays(MAX_SESSION_DAYS)))) {
       throw new IllegalArgumentException(
           "departure is %s, expected a time within %s days after %s"
               .formatted(
-                  event.departure(),
-                  MAX_SESSION_LENGTH.toDays(),
-                  now.atZone(zone).toOffsetDateTime()));
+                  departure, MAX_SESSION_DAYS, now.atZone(regular.zone()).toOffsetDateTime()));
     }
-    long wattMinutes =
-        event.energyKwh() == null
-            ? requireSession(stated, "energy_kwh").wattMinutes()
-            : Session.toWattMinutes(event.energyKwh());
-    return List.of(
-        new Session(
-            start,
-            end,
-            wattMinutes,
-            DeviceEvent.Type.PLUGGED_IN,
-            event.energyKwh() == null && stated.orElseThrow().followsDescribedEnergy(),
-            event.departure() == null && stated.orElseThrow().followsDescribedEnd(),
-            null,
-            null));
+    return end;
   }
 
-  /** A car that was plugged in for an earlier session may have stayed, or have just returned. */
-  private void requireNoDelivery(Session regular) {
-    long lacking = regular.computeLackingWattMinutes(dispatches, now);
-    if (lacking < regular.wattMinutes()) {
-      throw new IllegalArgumentException(
-          "energy_kwh is missing; %s needs %s kWh if it has stayed plugged in since %s, and %s kWh if it has just arrived"
-              .formatted(
-                  device.name(),
-                  Session.toKwh(Math.max(0, lacking)),
-                  regular.start().atZone(zone).toOffsetDateTime(),
-                  Session.toKwh(regular.wattMinutes())));
+  /**
+   * A session that has yet to start takes the charge only if the car is plugged in for it, or if an
+   * appliance starts early on its day. So a car that is driven in between is still charged.
+   */
+  private void chargeNow(@Nullable Double energyKwh, long lackingWattMinutes) {
+    if (energyKwh != null) {
+      Session.requireCapacity(
+          energyKwh, getMaxWatts(), Duration.ofDays(MAX_SESSION_DAYS).toMinutes());
+    }
+    boolean wasAway = awaySince != null;
+    returnCar();
+    Optional<Session> target =
+        findNextSession()
+            .filter(each -> each.expectsEnergy() && !isExtraRunning())
+            .filter(
+                each ->
+                    isCurrent(each)
+                        || (isAppliance()
+                            && regular.toDate(each.start()).equals(regular.toDate(now))));
+    target.ifPresent(
+        each -> {
+          // A car that was reported as away has taken nothing of a later window.
+          Session counted = wasAway && each.event() == null ? each.withRestartedCount(now) : each;
+          setSession(
+              isAppliance()
+                  ? counted.withTimes(now, each.end()).withEvent(Type.CHARGE_NOW, now)
+                  : counted.withEvent(Type.PLUGGED_IN, now));
+        });
+    long running =
+        findRunningCharge()
+            .filter(charge -> charge.scope() != Scope.REST)
+            .map(charge -> charge.computeRemainingWattMinutes(now, getMaxWatts()))
+            .orElse(0L);
+    long lacking = target.isPresent() ? lackingWattMinutes : 0;
+    if (energyKwh != null) {
+      startImmediate(
+          Session.toWattMinutes(energyKwh), target.isPresent() ? Scope.PART : Scope.EXTRA);
+    } else if (lacking > running) {
+      startImmediate(lacking, Scope.REST);
+    } else if (running == 0) {
+      startImmediate(findUsualWattMinutes(), Scope.EXTRA);
     }
   }
 
-  private List<Session> createImmediateSessions(DeviceEvent event, Optional<Session> current) {
-    // A car that was reported as away has taken nothing of a later window.
-    List<Dispatch> taken =
-        hasEvent(device.findLatestEventSession(), DeviceEvent.Type.UNPLUGGED)
-            ? List.of()
-            : dispatches;
-    long lacking = current.map(session -> session.computeLackingWattMinutes(taken, now)).orElse(0L);
-    long wattMinutes;
-    if (event.energyKwh() != null) {
-      wattMinutes = Session.toWattMinutes(event.energyKwh());
-      Session.requireCapacity(event.energyKwh(), getMaxWatts(), MAX_SESSION_LENGTH.toMinutes());
-    } else if (lacking > 0) {
-      wattMinutes = lacking;
-    } else if (device.description() instanceof Appliance appliance) {
-      wattMinutes = appliance.computeWattMinutes();
-    } else {
-      Session regular = requireSession(device.findRegularSession(now, zone), "energy_kwh");
-      // A car that is not known to stay may be driven before its window, or may not.
-      if (!regular.contains(now) && !isReported(current)) {
-        throw new IllegalArgumentException(
-            "energy_kwh is missing, and the next session of %s starts at %s; state energy_kwh for a charge besides that session, or send plugged_in first to charge for that session now"
-                .formatted(device.name(), regular.start().atZone(zone).toOffsetDateTime()));
+  private long findUsualWattMinutes() {
+    return regular
+        .findSession(now, MAX_SESSION_DAYS)
+        .or(() -> Optional.ofNullable(session))
+        .map(Session::wattMinutes)
+        .filter(wattMinutes -> wattMinutes > 0)
+        .orElseThrow(
+            () ->
+                new IllegalArgumentException(
+                    "energy_kwh is missing, and %s has no session to take it from"
+                        .formatted(name)));
+  }
+
+  /** The windows that have yet to open apply again, except for one that is skipped. */
+  private void unplug() {
+    Optional<Session> current = findNextSession().filter(this::isCurrent);
+    if (awaySince != null && current.filter(each -> each.event() == null).isEmpty()) {
+      return;
+    }
+    ImmediateCharge charge = findRunningCharge().orElse(null);
+    stopImmediate();
+    if (charge != null) {
+      long remaining = charge.computeRemainingWattMinutes(now, getMaxWatts());
+      immediate = new ImmediateCharge(now, now, remaining, charge.scope());
+    }
+    Instant keptUntil = now;
+    if (current.isPresent()) {
+      Session left = current.get();
+      boolean isForLaterWindow =
+          left.followsDescribedEnergy()
+              && left.followsDescribedEnd()
+              && left.windowStart().isAfter(now);
+      if (hasState(left, Type.SKIP)) {
+        Session window =
+            left.followsDescribedEnd() ? left : regular.findSession(left.start(), 1).orElse(left);
+        session = left.withTimes(left.start(), TimeRange.findEarlier(left.end(), window.end()));
+        keptUntil = TimeRange.findLater(now, window.windowStart());
+      } else if (hasState(left, Type.FINISHED) || isForLaterWindow) {
+        session = null;
+      } else {
+        Session counted = awaySince == null ? left : left.withRestartedCount(now);
+        setSession(counted.withEvent(Type.UNPLUGGED, now));
       }
-      wattMinutes = regular.wattMinutes();
     }
-    return splitSession(current, wattMinutes, lacking);
+    regularFrom = TimeRange.findEarlier(regularFrom, keptUntil.plusSeconds(1));
+    isPlugged = false;
+    awaySince = now;
   }
 
-  /** Energy that the current session lacks beyond the immediate one is still due by its end. */
-  private List<Session> splitSession(Optional<Session> current, long wattMinutes, long lacking) {
-    Instant replacedUntil = current.map(Session::findReplacedUntil).orElse(now.plusSeconds(1));
-    Session immediate =
-        Session.createStated(now, now, wattMinutes, DeviceEvent.Type.CHARGE_NOW, replacedUntil)
-            .withTimeFor(getMaxWatts());
-    if (current.isEmpty()) {
-      return List.of(immediate);
+  /** Resumes the interrupted session, and the immediate charge of a car that has just left. */
+  private void returnCar() {
+    Optional<Session> interrupted =
+        findEventSession().filter(each -> hasState(each, Type.UNPLUGGED));
+    if (awaySince != null && interrupted.isPresent()) {
+      addUncounted(new TimeRange(awaySince, now));
+      setSession(interrupted.get().withEvent(Type.PLUGGED_IN, now));
     }
-    Session whole = current.get();
-    if (whole.event() == DeviceEvent.Type.SKIP && whole.end().isAfter(immediate.end())) {
-      return List.of(
-          immediate, whole.createPart(immediate.end(), whole.end(), 0, DeviceEvent.Type.SKIP));
+    ImmediateCharge charge = immediate;
+    if (charge != null && charge.isPaused()) {
+      immediate = null;
+      if (hasJustLeft() && (interrupted.isPresent() || charge.scope() == Scope.EXTRA)) {
+        startImmediate(charge.wattMinutes(), charge.scope());
+      }
     }
-    long rest = lacking - computeCapacity(immediate);
-    if (rest > 0 && whole.end().isAfter(immediate.end())) {
-      Instant restStart = Collections.max(List.of(immediate.end(), whole.start()));
-      return List.of(
-          immediate, whole.createPart(restStart, whole.end(), rest, DeviceEvent.Type.PLUGGED_IN));
-    }
-    return List.of(
-        wattMinutes == lacking
-            ? whole
-                .createPart(now, whole.end(), wattMinutes, DeviceEvent.Type.CHARGE_NOW)
-                .withTimeFor(getMaxWatts())
-            : immediate.withEarliestEnd(whole.end()));
+    awaySince = null;
   }
 
-  /** Returns whether an event other than {@code unplugged} has created {@code session}. */
-  private static boolean isReported(Optional<Session> session) {
-    return session
-        .map(Session::event)
-        .filter(type -> type != DeviceEvent.Type.UNPLUGGED)
-        .isPresent();
+  /** A late report cannot be told from an early one, so only {@code skip} cancels the next run. */
+  private void cancelSession(Type type) {
+    Optional<Session> target =
+        findNextSession()
+            .filter(
+                each ->
+                    isExtraRunning()
+                        ? type == Type.SKIP && isCurrent(each)
+                        : type == Type.SKIP || isCurrent(each));
+    Reason.CONFLICT.require(
+        target.isPresent() || isExtraRunning(),
+        type == Type.SKIP
+            ? "%s has no session by the end of tomorrow"
+            : "%s has no current session; send the event skip to cancel the next one",
+        name);
+    stopImmediate();
+    target
+        .filter(each -> !hasState(each, Type.SKIP))
+        .ifPresent(each -> setSession(each.withTimes(now, each.end()).withEvent(type, now)));
   }
 
-  private static boolean hasEvent(Optional<Session> session, DeviceEvent.Type type) {
-    return session.map(Session::event).equals(Optional.of(type));
+  /** A stated departure replaces all windows that open before it. */
+  private void setSession(Session other) {
+    session = other;
+    regularFrom = other.followsDescribedEnd() ? other.windowStart().plusSeconds(1) : other.end();
   }
 
-  private long computeCapacity(Session session) {
-    return getMaxWatts() * Duration.between(session.start(), session.end()).toMinutes();
+  private void replaceWindowsUntil(Instant time) {
+    regularFrom = TimeRange.findLater(regularFrom, time);
+  }
+
+  private void startImmediate(long wattMinutes, Scope scope) {
+    stopImmediate();
+    ImmediateCharge charge = ImmediateCharge.create(now, wattMinutes, getMaxWatts(), scope);
+    immediate = charge;
+    if (session != null && scope != Scope.EXTRA) {
+      session = session.withEarliestEnd(charge.end());
+    }
+  }
+
+  private void stopImmediate() {
+    if (immediate != null && immediate.scope() == Scope.EXTRA) {
+      addUncounted(new TimeRange(immediate.start(), TimeRange.findEarlier(immediate.end(), now)));
+    }
+    immediate = null;
+  }
+
+  private void addUncounted(TimeRange range) {
+    Instant cutoff =
+        TimeRange.findEarlier(
+            now.minus(RANGE_RETENTION), findEventSession().map(Session::countedFrom).orElse(now));
+    List<TimeRange> ranges =
+        TimeRange.mergeRanges(
+            Stream.concat(uncountedRanges.stream(), Stream.of(range))
+                .filter(each -> each.end().isAfter(cutoff)));
+    uncountedRanges = ranges.stream().skip(Math.max(0, ranges.size() - MAX_RANGE_COUNT)).toList();
+  }
+
+  /**
+   * Empty once it has ended. If windows apply again that an interrupted session had replaced, only
+   * a car that has just left can resume it.
+   */
+  private Optional<Session> findEventSession() {
+    return Optional.ofNullable(session)
+        .filter(each -> each.end().isAfter(now))
+        .filter(
+            each ->
+                !hasState(each, Type.UNPLUGGED)
+                    || hasJustLeft()
+                    || getProgress().listPendingSessions(regular, now, MAX_SESSION_DAYS).stream()
+                        .noneMatch(window -> window.start().isBefore(each.end())));
+  }
+
+  /** Returns the current session, or else the next by the end of tomorrow. */
+  private Optional<Session> findNextSession() {
+    return findEventSession()
+        .or(
+            () ->
+                listPendingSessions().stream()
+                    .filter(window -> window.end().isAfter(now))
+                    .findFirst());
+  }
+
+  private List<Session> listPendingSessions() {
+    return getProgress().listPendingSessions(regular, now, 1);
+  }
+
+  private boolean isCurrent(Session other) {
+    return other.equals(session) || other.toRange().contains(now);
+  }
+
+  private boolean hasJustLeft() {
+    return awaySince != null && awaySince.plus(MAX_REPLUG_DELAY).isAfter(now);
+  }
+
+  private Optional<ImmediateCharge> findImmediate() {
+    return Optional.ofNullable(immediate);
+  }
+
+  private Optional<ImmediateCharge> findRunningCharge() {
+    return findImmediate().filter(charge -> charge.isRunning(now));
+  }
+
+  private boolean isExtraRunning() {
+    return findRunningCharge().filter(charge -> charge.scope() == Scope.EXTRA).isPresent();
+  }
+
+  private boolean isAppliance() {
+    return regular.description() instanceof Appliance;
   }
 
   private int getMaxWatts() {
-    return device.description().computeMaxWatts();
+    return regular.description().computeMaxWatts();
   }
 
-  private LocalDate toDate(Instant time) {
-    return LocalDate.ofInstant(time, zone);
-  }
-
-  private Session requireSession(Optional<Session> session, String fieldName) {
-    return session.orElseThrow(
-        () ->
-            new IllegalArgumentException(
-                "%s is missing, and %s has no session by the end of tomorrow to take it from"
-                    .formatted(fieldName, device.name())));
+  private static boolean hasState(@Nullable Session session, Type state) {
+    return session != null && session.event() == state;
   }
 }

@@ -1,11 +1,7 @@
 package org.treeplan.node.devices;
 
-import java.time.Instant;
 import java.time.LocalDate;
-import java.time.ZoneId;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -21,56 +17,41 @@ import org.treeplan.core.validation.Arguments;
  * @param nextNumber of the next new device
  * @param forecasts by date, the power that no setpoint controls, per slot from midnight on
  */
-public record HomeDevices(
-    int nextNumber, List<Device> devices, Map<LocalDate, List<Integer>> forecasts) {
-  public static final HomeDevices EMPTY = new HomeDevices(0, List.of(), Map.of());
-
+public record HomeDevices(int nextNumber, DeviceLog log, Map<LocalDate, List<Integer>> forecasts) {
   /** Keeps an instruction's payload below 12 KiB. */
   private static final int MAX_DEVICE_COUNT = 12;
 
   private static final double MICROWATTS_PER_WATT = 1e6;
 
-  public Optional<Device> findDevice(String name) {
-    return devices.stream().filter(device -> device.name().equals(name)).findFirst();
+  /** Returns the devices in the order of their setpoints. */
+  public List<Device> devices() {
+    return log.getDevices();
   }
 
-  /** Adds or changes a device. One that keeps its type keeps its setpoint and its events. */
-  public HomeDevices withDescription(
-      String name, DeviceDescription description, Instant now, ZoneId zone) {
+  public Optional<Device> findDevice(String name) {
+    return devices().stream().filter(device -> device.name().equals(name)).findFirst();
+  }
+
+  /** Returns the change that adds or edits a device. One that keeps its type keeps its setpoint. */
+  public DeviceChange createChange(String name, DeviceDescription description) {
     if (!name.matches("[a-z0-9][a-z0-9_-]{0,31}")) {
       throw new IllegalArgumentException(
           "the name must have 1 to 32 of the characters a-z, 0-9, _ and -, and start with a letter or digit");
     }
-    Optional<Device> known =
-        findDevice(name)
-            .filter(device -> device.description().getClass() == description.getClass());
-    if (known.filter(device -> device.description().equals(description)).isPresent()) {
-      return this;
+    Optional<Device> known = findDevice(name);
+    if (known.isEmpty()) {
+      Arguments.requireRange("the number of devices", devices().size() + 1L, 1, MAX_DEVICE_COUNT);
     }
-    Arguments.requireRange(
-        "the number of devices", withoutDevice(name).devices.size() + 1L, 1, MAX_DEVICE_COUNT);
-    Device device =
+    return new DeviceChange.Description(
         known
-            .map(earlier -> earlier.withDescription(description, now, zone))
-            .orElseGet(
-                () -> new Device(name, nextNumber, description, now, List.of(), false, null));
-    boolean takesNumber = known.isEmpty() && device.findSetpointName().isPresent();
-    return new HomeDevices(nextNumber + (takesNumber ? 1 : 0), devices, forecasts)
-        .withDevice(device);
+            .filter(device -> device.description().getClass() == description.getClass())
+            .map(Device::number)
+            .orElse(nextNumber),
+        description);
   }
 
-  public HomeDevices withDevice(Device device) {
-    var changed = new ArrayList<>(withoutDevice(device.name()).devices);
-    changed.add(device);
-    changed.sort(Comparator.comparing(Device::number).thenComparing(Device::name));
-    return new HomeDevices(nextNumber, List.copyOf(changed), forecasts);
-  }
-
-  public HomeDevices withoutDevice(String name) {
-    return new HomeDevices(
-        nextNumber,
-        devices.stream().filter(device -> !device.name().equals(name)).toList(),
-        forecasts);
+  public HomeDevices withLog(DeviceLog other) {
+    return new HomeDevices(other.computeFreeNumber(nextNumber), other, forecasts);
   }
 
   /** Sets the forecast of {@code date}, or removes it, and drops those before {@code firstDate}. */
@@ -79,7 +60,7 @@ public record HomeDevices(
     changed.remove(date);
     watts.ifPresent(values -> changed.put(date, Arrays.stream(values).boxed().toList()));
     changed.headMap(firstDate).clear();
-    return new HomeDevices(nextNumber, devices, changed);
+    return new HomeDevices(nextNumber, log, changed);
   }
 
   /**
@@ -96,7 +77,7 @@ public record HomeDevices(
   /** Throws if the devices, all at once, could exceed {@code limitWatts} on {@code day}. */
   public void requirePowerLimit(DeliveryDay day, int limitWatts) {
     long watts =
-        devices.stream().mapToLong(device -> device.description().computeMaxWatts()).sum()
+        devices().stream().mapToLong(device -> device.description().computeMaxWatts()).sum()
             + Arrays.stream(computeProfileWatts(day)).max().orElseThrow();
     if (watts > limitWatts) {
       throw new IllegalArgumentException(
@@ -107,7 +88,7 @@ public record HomeDevices(
 
   private int[] computeProfileWatts(DeliveryDay day) {
     double dailyKwh =
-        devices.stream()
+        devices().stream()
             .map(Device::description)
             .filter(BaseLoad.class::isInstance)
             .map(description -> ((BaseLoad) description).dailyKwh())

@@ -1,57 +1,38 @@
 package org.treeplan.node.devices;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Collections;
-import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Energy that a device needs between two whole minutes.
+ * Energy that a device needs, once. All times are whole minutes.
  *
- * @param wattMinutes negative if an edit has lowered the need below what earlier parts delivered
- * @param event that has created it; null for a regular session of the description
- * @param followsDescribedEnergy whether a plug-in has left the energy to the description
- * @param followsDescribedEnd the same for the departure
- * @param replacedUntil regular sessions that start from then on wait for this one instead of being
- *     replaced by it; null for its end. For an unplugging, a car must return before then to resume
- * @param interrupted for an unplugging, the session that the car resumes if it returns in time
+ * @param origin the start before any event or edit postponed it
+ * @param countedFrom what the device has drawn since then counts toward {@code wattMinutes}
+ * @param start the first minute that may be planned; its date owns the session
+ * @param event the state: null while no event concerns the session; see {@link EventRules}
+ * @param windowStart identifies the description's window that the next two fields refer to
+ * @param followsDescribedEnergy whether an edit of that window changes {@code wattMinutes}
+ * @param followsDescribedEnd the same for {@code end}
  */
 public record Session(
+    Instant origin,
+    Instant countedFrom,
     Instant start,
     Instant end,
     long wattMinutes,
     DeviceEvent.@Nullable Type event,
+    Instant windowStart,
     boolean followsDescribedEnergy,
-    boolean followsDescribedEnd,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Instant replacedUntil,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Session interrupted) {
+    boolean followsDescribedEnd) {
 
   private static final double WATT_MINUTES_PER_KWH = 60_000;
   private static final int MAX_KWH = 100_000;
 
-  Session(Instant start, Instant end, long wattMinutes, DeviceEvent.@Nullable Type event) {
-    this(start, end, wattMinutes, event, event == null, event == null, null, null);
-  }
-
-  /**
-   * Lasts one minute, so that later sessions stay.
-   *
-   * @param resumableUntil null unless {@code interrupted} has replaced a window that applies again
-   */
-  static Session createUnplugging(
-      Instant now, @Nullable Session interrupted, @Nullable Instant resumableUntil) {
-    return new Session(
-        now,
-        now.plusSeconds(60),
-        0,
-        DeviceEvent.Type.UNPLUGGED,
-        false,
-        false,
-        resumableUntil,
-        interrupted);
+  /** Returns the regular session of a description's window. */
+  static Session ofWindow(Instant start, Instant end, long wattMinutes) {
+    return new Session(start, start, start, end, wattMinutes, null, start, true, true);
   }
 
   static long toWattMinutes(double energyKwh) {
@@ -63,7 +44,7 @@ public record Session(
   }
 
   /** Rounds to watt-hours. */
-  public static double toKwh(long wattMinutes) {
+  static double toKwh(long wattMinutes) {
     return Math.rint(wattMinutes / 60.0) / 1000;
   }
 
@@ -80,110 +61,76 @@ public record Session(
     }
   }
 
-  boolean overlaps(Session other) {
-    return start.isBefore(other.end) && other.start.isBefore(end);
-  }
-
-  boolean contains(Instant time) {
-    return !time.isBefore(start) && time.isBefore(end);
-  }
-
-  Session withEnd(Instant other) {
-    return new Session(
-        start,
-        other,
-        wattMinutes,
-        event,
-        followsDescribedEnergy,
-        followsDescribedEnd,
-        replacedUntil,
-        interrupted);
-  }
-
-  Session withEarliestStart(Instant earliest) {
-    return new Session(
-        Collections.max(List.of(start, earliest)),
-        Collections.max(List.of(end, earliest)),
-        wattMinutes,
-        event,
-        followsDescribedEnergy,
-        followsDescribedEnd,
-        replacedUntil,
-        interrupted);
-  }
-
-  /**
-   * Returns this session with the values of {@code regular} that its event has not stated.
-   *
-   * @param earlierWattMinutes the described energy before the edit, of which it may be a part
-   */
-  Session withRegularSession(Session regular, long earlierWattMinutes, Instant now) {
-    return new Session(
-        followsDescribedEnd && start.isAfter(now)
-            ? Collections.max(List.of(now, regular.start))
-            : start,
-        followsDescribedEnd ? regular.end : end,
-        followsDescribedEnergy
-            ? wattMinutes + regular.wattMinutes - earlierWattMinutes
-            : wattMinutes,
-        event,
-        followsDescribedEnergy,
-        followsDescribedEnd,
-        followsDescribedEnd ? regular.end : replacedUntil,
-        interrupted);
-  }
-
-  /**
-   * Returns the part of this session that a later event leaves, with its link to the description.
-   */
-  Session createPart(Instant from, Instant to, long partWattMinutes, DeviceEvent.Type type) {
-    return new Session(
-        from,
-        to,
-        partWattMinutes,
-        type,
-        followsDescribedEnergy,
-        followsDescribedEnd,
-        findReplacedUntil(),
-        null);
-  }
-
-  /** Returns a session whose values no edit changes. */
-  static Session createStated(
-      Instant start,
-      Instant end,
-      long wattMinutes,
-      DeviceEvent.@Nullable Type event,
-      Instant replacedUntil) {
-    return new Session(start, end, wattMinutes, event, false, false, replacedUntil, null);
-  }
-
-  Instant findReplacedUntil() {
-    return replacedUntil == null ? end : replacedUntil;
-  }
-
-  /** A car that has left its window stays away if an edit postpones that window's start. */
-  boolean replaces(Session regular) {
-    return (overlaps(regular) && regular.start.isBefore(findReplacedUntil()))
-        || (interrupted != null && replacedUntil == null && interrupted.replaces(regular));
-  }
-
-  /**
-   * Returns this session, extended until {@code watts} from the start have delivered its energy.
-   */
-  Session withTimeFor(int watts) {
-    return withEarliestEnd(start.plus(computeDuration(wattMinutes, watts)));
-  }
-
-  Session withEarliestEnd(Instant earliest) {
-    return end.isBefore(earliest) ? withEnd(earliest) : this;
-  }
-
   static Duration computeDuration(long wattMinutes, int watts) {
     return Duration.ofMinutes((wattMinutes + watts - 1) / watts);
   }
 
-  long computeLackingWattMinutes(List<Dispatch> dispatches, Instant now) {
-    return wattMinutes - Dispatch.sumWattMinutes(dispatches, start, now);
+  /** Returns whether energy is due: the session is not interrupted, finished or skipped. */
+  boolean expectsEnergy() {
+    return event == null
+        || event == DeviceEvent.Type.PLUGGED_IN
+        || event == DeviceEvent.Type.CHARGE_NOW;
+  }
+
+  TimeRange toRange() {
+    return new TimeRange(start, end);
+  }
+
+  Session withTimes(Instant otherStart, Instant otherEnd) {
+    return new Session(
+        TimeRange.findEarlier(origin, otherStart),
+        TimeRange.findEarlier(countedFrom, otherStart),
+        otherStart,
+        otherEnd,
+        wattMinutes,
+        event,
+        windowStart,
+        followsDescribedEnergy,
+        followsDescribedEnd);
+  }
+
+  Session withEarliestEnd(Instant earliest) {
+    return withTimes(start, TimeRange.findLater(end, earliest));
+  }
+
+  /** Returns this session in the state {@code other}, with no start before {@code now}. */
+  Session withEvent(DeviceEvent.Type other, Instant now) {
+    return new Session(
+        origin,
+        countedFrom,
+        TimeRange.findLater(start, now),
+        end,
+        wattMinutes,
+        other,
+        windowStart,
+        followsDescribedEnergy,
+        followsDescribedEnd);
+  }
+
+  /** Returns this session with the whole of {@code otherWattMinutes} due from {@code time} on. */
+  Session withEnergy(Instant time, long otherWattMinutes, boolean isDescribed) {
+    return new Session(
+        origin,
+        time,
+        start,
+        end,
+        otherWattMinutes,
+        event,
+        windowStart,
+        isDescribed,
+        followsDescribedEnd);
+  }
+
+  Session withRestartedCount(Instant time) {
+    return withEnergy(time, wattMinutes, followsDescribedEnergy);
+  }
+
+  Session withDeparture(Instant now, Instant departure) {
+    return withTimes(now, departure).withWindow(windowStart, followsDescribedEnergy, false);
+  }
+
+  Session withWindow(Instant otherStart, boolean followsEnergy, boolean followsEnd) {
+    return new Session(
+        origin, countedFrom, start, end, wattMinutes, event, otherStart, followsEnergy, followsEnd);
   }
 }

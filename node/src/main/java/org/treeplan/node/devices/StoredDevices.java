@@ -1,103 +1,90 @@
 package org.treeplan.node.devices;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
-import java.time.Instant;
+import com.fasterxml.jackson.databind.JsonNode;
 import java.time.LocalDate;
 import java.time.ZoneId;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.treeplan.node.http.Json;
 
 /**
- * A home's devices, with the time at which each part last changed. A part is a description, a
- * device's events or a forecast. An old disk and the backup can each have changes that the other
- * lacks, so they merge part by part. Immutable.
+ * The JSON of a home's devices, on its disk and in its backup. Immutable.
  *
- * @param changedMillisByPart rises with each change, and includes recently deleted parts
+ * @param forecastMillis when the member last set or removed each date's forecast
  */
 record StoredDevices(
-    @JsonProperty(required = true) HomeDevices home,
-    @JsonProperty(required = true) Map<String, Long> changedMillisByPart) {
-  static final StoredDevices EMPTY = new StoredDevices(HomeDevices.EMPTY, Map.of());
-  private static final int MAX_DELETED_PART_COUNT = 64;
-  private static final String DESCRIPTION = "description/";
-  private static final String EVENTS = "events/";
-  private static final String FORECAST = "forecast/";
+    @JsonProperty(required = true) int nextNumber,
+    @JsonProperty(required = true) List<DeviceLog.Entry> log,
+    @JsonProperty(required = true) Map<LocalDate, List<Integer>> forecasts,
+    @JsonProperty(required = true) Map<LocalDate, Long> forecastMillis) {
+  static final StoredDevices EMPTY = new StoredDevices(0, List.of(), Map.of(), Map.of());
 
-  StoredDevices withHome(HomeDevices changed, long nowMillis) {
-    long millis = changedMillisByPart.values().stream().reduce(nowMillis - 1, Math::max) + 1;
-    Map<String, Object> before = listParts(home);
-    Map<String, Object> after = listParts(changed);
-    var times = new TreeMap<>(changedMillisByPart);
-    Stream.concat(before.keySet().stream(), after.keySet().stream())
-        .filter(part -> !Objects.equals(before.get(part), after.get(part)))
-        .forEach(part -> times.put(part, millis));
-    times.entrySet().stream()
-        .filter(entry -> !after.containsKey(entry.getKey()))
-        .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
-        .skip(MAX_DELETED_PART_COUNT)
-        .map(Map.Entry::getKey)
-        .toList()
-        .forEach(times::remove);
-    return new StoredDevices(changed, times);
+  /** Covers the dates that can have a forecast. */
+  private static final int MAX_FORECAST_TIME_COUNT = 16;
+
+  /** Also reads plan store format 6. Throws an {@code INVALID} refusal for damaged content. */
+  static StoredDevices parse(byte[] json, ZoneId zone) {
+    return isFormat6(json)
+        ? Json.parse(json, Format6Devices.class).convert(zone)
+        : Json.parse(json, StoredDevices.class);
   }
 
-  /** Returns the later version of each part. */
-  StoredDevices mergeWith(StoredDevices other, Instant now, ZoneId zone) {
-    List<Device> devices =
-        Stream.concat(home.devices().stream(), other.home.devices().stream())
-            .map(Device::name)
-            .distinct()
-            .flatMap(name -> mergeDevice(other, name, now, zone).stream())
-            .sorted(Comparator.comparing(Device::number).thenComparing(Device::name))
-            .toList();
-    var forecasts = new TreeMap<LocalDate, List<Integer>>();
-    Stream.concat(home.forecasts().keySet().stream(), other.home.forecasts().keySet().stream())
-        .forEach(
-            date ->
-                Optional.ofNullable(chooseLater(other, FORECAST + date).forecasts().get(date))
-                    .ifPresent(watts -> forecasts.put(date, watts)));
-    var times = new TreeMap<>(changedMillisByPart);
-    other.changedMillisByPart.forEach((part, millis) -> times.merge(part, millis, Math::max));
+  static boolean isFormat6(byte[] json) {
+    return Json.parse(json, JsonNode.class).has("home");
+  }
+
+  HomeDevices toHome(ZoneId zone) {
+    return new HomeDevices(nextNumber, new DeviceLog(log, zone), forecasts);
+  }
+
+  /** Returns {@code home} with the times of the forecasts as they are. */
+  StoredDevices withHome(HomeDevices home) {
     return new StoredDevices(
-        new HomeDevices(Math.max(home.nextNumber(), other.home.nextNumber()), devices, forecasts),
-        times);
+        home.nextNumber(), home.log().getEntries(), home.forecasts(), forecastMillis);
   }
 
-  private Optional<Device> mergeDevice(StoredDevices other, String name, Instant now, ZoneId zone) {
-    return chooseLater(other, DESCRIPTION + name)
-        .findDevice(name)
-        .map(
-            described ->
-                chooseLater(other, EVENTS + name)
-                    .findDevice(name)
-                    .filter(reported -> reported.number() == described.number())
-                    .map(reported -> described.withEventsOf(reported, now, zone))
-                    .orElse(described));
+  /** Like {@link #withHome}, for a change that the member has requested at {@code nowMillis}. */
+  StoredDevices withRequest(HomeDevices home, long nowMillis) {
+    long millis = forecastMillis.values().stream().reduce(nowMillis - 1, Math::max) + 1;
+    var times = new TreeMap<>(forecastMillis);
+    Stream.concat(forecasts.keySet().stream(), home.forecasts().keySet().stream())
+        .filter(date -> !Objects.equals(forecasts.get(date), home.forecasts().get(date)))
+        .forEach(date -> times.put(date, millis));
+    return new StoredDevices(
+        home.nextNumber(), home.log().getEntries(), home.forecasts(), dropOldTimes(times));
   }
 
-  private HomeDevices chooseLater(StoredDevices other, String part) {
-    long millis = changedMillisByPart.getOrDefault(part, 0L);
-    long otherMillis = other.changedMillisByPart.getOrDefault(part, 0L);
+  /** Returns the union of the logs, and the later version of each forecast. */
+  StoredDevices mergeWith(StoredDevices backup, ZoneId zone) {
+    int freeNumber = Math.max(nextNumber, backup.nextNumber);
+    DeviceLog union = new DeviceLog(log, zone).mergeWith(backup.log, freeNumber);
+    var merged = new TreeMap<>(forecasts);
+    merged.keySet().removeIf(date -> backup.getMillis(date) > getMillis(date));
     // A forecast that the host derives keeps the time, and the backup's is the one that runs count.
-    return otherMillis > millis
-            || (otherMillis == millis && listParts(other.home).containsKey(part))
-        ? other.home
-        : home;
+    backup.forecasts.forEach(
+        (date, watts) -> {
+          if (backup.getMillis(date) >= getMillis(date)) {
+            merged.put(date, watts);
+          }
+        });
+    var times = new TreeMap<>(forecastMillis);
+    backup.forecastMillis.forEach((date, millis) -> times.merge(date, millis, Math::max));
+    return new StoredDevices(
+        union.computeFreeNumber(freeNumber), union.getEntries(), merged, dropOldTimes(times));
   }
 
-  private static Map<String, Object> listParts(HomeDevices home) {
-    var parts = new HashMap<String, Object>();
-    for (Device device : home.devices()) {
-      parts.put(DESCRIPTION + device.name(), List.of(device.number(), device.description()));
-      parts.put(EVENTS + device.name(), List.of(device.eventSessions(), device.isPlugged()));
+  private long getMillis(LocalDate date) {
+    return forecastMillis.getOrDefault(date, 0L);
+  }
+
+  private static Map<LocalDate, Long> dropOldTimes(TreeMap<LocalDate, Long> times) {
+    while (times.size() > MAX_FORECAST_TIME_COUNT) {
+      times.pollFirstEntry();
     }
-    home.forecasts().forEach((date, watts) -> parts.put(FORECAST + date, watts));
-    return parts;
+    return times;
   }
 }

@@ -72,10 +72,9 @@ record WeeklyWindow(List<Integer> weekdays, LocalTime from, LocalTime until) {
         .map(day -> day.atTime(from))
         .map(
             start ->
-                new Session(
+                Session.ofWindow(
                     start.atZone(zone).toInstant(),
                     start.plusMinutes(countMinutes()).atZone(zone).toInstant(),
-                    wattMinutes,
-                    null));
+                    wattMinutes));
   }
 }

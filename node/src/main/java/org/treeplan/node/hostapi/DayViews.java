@@ -17,6 +17,7 @@ import org.treeplan.node.hostapi.InstructionReader.InstructionView;
 import org.treeplan.node.hostapi.InstructionReader.Resolved;
 import org.treeplan.node.plans.PlanStore;
 import org.treeplan.node.plans.PlanVersion;
+import org.treeplan.node.plans.StepSeries;
 import org.treeplan.node.plans.VersionTerms;
 import org.treeplan.protocol.host.KnownRound;
 import org.treeplan.protocol.member.Candidates;
@@ -56,7 +57,10 @@ final class DayViews {
 
   record Change(Instant changedAt, int[] previousValues) {}
 
-  /** {@code burden} is null if the host has lost the plans, or if {@code movedEarlier}. */
+  /**
+   * {@code burden} is null if the host has lost the plans, or if submitted ones {@code
+   * movedEarlier}.
+   */
   record Summary(
       String date,
       String source,
@@ -163,11 +167,16 @@ final class DayViews {
         .flatMap(base -> schedule.rounds().getRounds(amendment.request().date()).findRound(base));
   }
 
+  /** Returns what the home would have drawn without any run. */
   static int[] computeDefaultValues(PlanVersion version, int slotSeconds) {
-    return version
-        .withTerms(terms -> terms.withSource(terms.source(), VersionTerms.Continuation.NONE))
-        .getCurve(version.getPlans().getDefaultIndex(), slotSeconds)
-        .power()
+    StepSeries power =
+        version
+            .withTerms(terms -> terms.withSource(terms.source(), VersionTerms.Continuation.NONE))
+            .getCurve(version.getPlans().getDefaultIndex(), slotSeconds)
+            .power();
+    return power
+        .addScaled(version.getSubmitted().getDefaultOffsets().sumLoads(), 1)
+        .crop(0, power.getEndSecond())
         .computeSlotMeans(slotSeconds);
   }
 
@@ -218,9 +227,15 @@ final class DayViews {
         view.plan().id(),
         view.plan().isDefault(),
         movedEarlier,
-        findSubmission(plan)
-            .filter(unused -> !movedEarlier)
-            .map(stored -> Burden.computeBurden(stored.getPlans(), plan.planIndex()))
-            .orElse(null));
+        findSubmission(plan).flatMap(stored -> findBurden(plan, movedEarlier)).orElse(null));
+  }
+
+  /** Generated plans have equal costs, so any change from their recorded default counts as 1. */
+  private static Optional<Double> findBurden(DayPlan plan, boolean movedEarlier) {
+    PlanVersion version = plan.getVersion();
+    if (movedEarlier) {
+      return Optional.of(1.0).filter(unused -> version.isGenerated());
+    }
+    return Optional.of(Burden.computeBurden(version.getPlans(), plan.planIndex()));
   }
 }

@@ -4,23 +4,24 @@ import java.io.IOException;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneId;
-import java.util.Collection;
-import java.util.Collections;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.node.config.AgentConfig;
+import org.treeplan.node.devices.ChargerReport;
 import org.treeplan.node.devices.Device;
+import org.treeplan.node.devices.DeviceChange;
 import org.treeplan.node.devices.DeviceDescription;
 import org.treeplan.node.devices.DeviceEvent;
+import org.treeplan.node.devices.DeviceLog.Entry;
+import org.treeplan.node.devices.DeviceNeeds;
 import org.treeplan.node.devices.DeviceState;
-import org.treeplan.node.devices.Dispatch;
 import org.treeplan.node.devices.HeatPump;
 import org.treeplan.node.devices.HomeDevices;
+import org.treeplan.node.devices.TimeRange;
 import org.treeplan.protocol.runtime.RefusedException;
 import org.treeplan.protocol.runtime.RefusedException.Reason;
 
@@ -30,10 +31,8 @@ import org.treeplan.protocol.runtime.RefusedException.Reason;
  * nothing. Thread-safe; may block on disk I/O, but never on the network.
  */
 public final class DeviceControl {
-  private static final Logger LOG = LoggerFactory.getLogger(DeviceControl.class);
   private static final int MAX_FORECAST_DAYS_AHEAD = 7;
 
-  private final UnconfirmedEvents unconfirmedEvents = new UnconfirmedEvents();
   private final DevicePlanner planner;
   private final HomeSchedule schedule;
   private final InstructionReader instructions;
@@ -59,9 +58,12 @@ public final class DeviceControl {
   /** Returns the devices in the order of their setpoints. Reads no plans if there are none. */
   public List<DeviceState> listDevices(AgentConfig agent) {
     List<Device> devices = getHome(agent).devices();
-    Collection<Slot> slots = devices.isEmpty() ? List.of() : listSlots(agent);
+    if (devices.isEmpty()) {
+      return List.of();
+    }
+    DispatchReader reader = createReader(agent);
     Instant now = schedule.getNow();
-    return devices.stream().map(device -> describeDevice(device, slots, now)).toList();
+    return devices.stream().map(device -> describeDevice(device, reader, now)).toList();
   }
 
   /** Covers the agent's instructions and devices, except the energy that a session still needs. */
@@ -71,37 +73,52 @@ public final class DeviceControl {
   }
 
   public DeviceState getDevice(AgentConfig agent, String name) {
-    return describeDevice(requireDevice(getHome(agent), name), listSlots(agent), schedule.getNow());
+    return describeDevice(
+        requireDevice(getHome(agent), name), createReader(agent), schedule.getNow());
   }
 
   /**
    * Revises the plans from the next whole minute. Refused while explicit plans control the device.
    */
   public void applyEvent(AgentConfig agent, String name, DeviceEvent event) throws IOException {
-    applyEvent(agent, name, event, UnaryOperator.identity());
+    addEntry(
+        agent,
+        name,
+        (home, now) -> {
+          Device device = requireDevice(home, name);
+          Optional<LocalDate> explicitDate = planner.findExplicitDate(agent, device, now);
+          Reason.CONFLICT.require(
+              explicitDate.isEmpty(),
+              "the plans that were submitted for %s take precedence over events; revise those",
+              explicitDate.map(LocalDate::toString).orElse(""));
+          return new DeviceNeeds(device, now, getZone(), new DispatchReader(schedule, agent))
+              .createChange(event);
+        });
   }
 
-  /** Unplugs a car that has left at an unknown time, so that its session cannot be resumed. */
-  public void applyMissedDeparture(AgentConfig agent, String name) throws IOException {
-    applyEvent(
-        agent, name, DeviceEvent.of(DeviceEvent.Type.UNPLUGGED), Device::withoutInterruptedSession);
+  /** Logs {@code report} also if the device {@code name} has yet to be described or restored. */
+  public void applyChargerReport(AgentConfig agent, String name, ChargerReport report)
+      throws IOException {
+    addEntry(agent, name, (home, now) -> new DeviceChange.Report(report));
   }
 
-  /** A charger cannot state the energy after a drive, so a long absence needs all of it again. */
-  public void applyChargerArrival(AgentConfig agent, String name) throws IOException {
-    if (requireDevice(getHome(agent), name).hasLongInterruption(planner.getRevisionStart())) {
-      applyMissedDeparture(agent, name);
-    }
-    applyEvent(agent, name, DeviceEvent.of(DeviceEvent.Type.PLUGGED_IN));
+  /**
+   * Plans the energy again that the device {@code name} was told to draw in {@code range}, as far
+   * as its session lasts. The part of the range that has not elapsed is ignored, and a time that is
+   * reported twice counts once.
+   */
+  public void applyUndelivered(AgentConfig agent, String name, TimeRange range) throws IOException {
+    addEntry(agent, name, (home, now) -> new DeviceChange.Undelivered(range));
   }
 
-  /** Plans the energy of the host's downtime again, for a car whose charger had no power either. */
-  public void applyPowerLoss(AgentConfig agent, String name) throws IOException {
-    DeviceState.SessionState session = getDevice(agent, name).session();
-    if (session != null && session.unverifiedKwh() > 0) {
-      double lackingKwh = session.remainingKwh() + session.unverifiedKwh();
-      applyEvent(agent, name, new DeviceEvent(DeviceEvent.Type.PLUGGED_IN, lackingKwh, null));
-    }
+  /** Returns when this host did not run before it started; empty on a new disk. */
+  public TimeRange getDowntime() {
+    return new TimeRange(downtimeStart, startTime);
+  }
+
+  /** Returns the first whole minute that a change can affect. */
+  public Instant getRevisionStart() {
+    return planner.getRevisionStart();
   }
 
   public boolean hasReadBackups() {
@@ -112,86 +129,35 @@ public final class DeviceControl {
     return getHome(agent).findDevice(name);
   }
 
-  private void applyEvent(
-      AgentConfig agent, String name, DeviceEvent event, UnaryOperator<Device> adjustResult)
+  /** Returns whether {@code event} is the latest that the member or the charger has sent. */
+  public boolean isLatestEvent(AgentConfig agent, String name, DeviceEvent event) {
+    return getHome(agent).log().endsWithEvent(name, event);
+  }
+
+  private void addEntry(
+      AgentConfig agent, String name, BiFunction<HomeDevices, Instant, DeviceChange> createChange)
       throws IOException {
-    BiFunction<Device, Instant, Device> applyAt =
-        (device, time) ->
-            adjustResult.apply(
-                device.applyEvent(
-                    event, time, getZone(), listDispatches(device, listSlots(agent))));
-    correctEventTimes(agent);
-    changeDevices(
-        agent,
-        home -> {
-          Device device = requireDevice(home, name);
-          Optional<LocalDate> explicitDate = planner.findExplicitDate(agent, device);
-          Reason.CONFLICT.require(
-              explicitDate.isEmpty(),
-              "the plans that were submitted for %s take precedence over events; revise those",
-              explicitDate.map(LocalDate::toString).orElse(""));
-          boolean hasLedgerTime = hasLedgerTime();
-          Instant now = planner.getRevisionStart();
-          Device changed = applyAt.apply(device, now);
-          if (!hasLedgerTime) {
-            unconfirmedEvents.addEvent(
-                agent, new UnconfirmedEvents.Event(device, now, System.nanoTime(), applyAt));
-          }
-          return home.withDevice(changed);
-        });
+    changeDevices(agent, home -> withEntry(agent, home, name, createChange));
   }
 
-  /** Applies the events again that a wrong clock has mistimed, once the ledger's time is known. */
-  void correctEventTimes() {
-    for (AgentConfig agent : unconfirmedEvents.listAgents()) {
-      try {
-        correctEventTimes(agent);
-      } catch (IOException | RefusedException e) {
-        LOG.warn("Cannot yet correct the times of agent {}'s events: {}", agent.id(), e.toString());
-      }
+  private HomeDevices withEntry(
+      AgentConfig agent,
+      HomeDevices home,
+      String name,
+      BiFunction<HomeDevices, Instant, DeviceChange> createChange) {
+    boolean isTimeUnconfirmed = !hasLedgerTime();
+    Instant now = planner.getRevisionStart();
+    var entry =
+        new Entry(
+            home.log().createId(schedule.getNow().toEpochMilli()),
+            now,
+            isTimeUnconfirmed,
+            name,
+            createChange.apply(home, now));
+    if (isTimeUnconfirmed) {
+      planner.unconfirmedEvents().addEntry(agent, entry);
     }
-  }
-
-  private void correctEventTimes(AgentConfig agent) throws IOException {
-    synchronized (schedule.store().getLock(agent.number())) {
-      if (hasLedgerTime()) {
-        Instant now = planner.getRevisionStart();
-        List<UnconfirmedEvents.Event> events = unconfirmedEvents.listMistimedEvents(agent, now);
-        if (!events.isEmpty()) {
-          storeDevices(agent, repeatEvents(getHome(agent), events, now));
-        }
-        unconfirmedEvents.removeEvents(agent);
-        if (!events.isEmpty()) {
-          planner.updatePlans(agent, Optional.empty());
-        }
-      }
-    }
-  }
-
-  private HomeDevices repeatEvents(
-      HomeDevices home, List<UnconfirmedEvents.Event> events, Instant now) {
-    HomeDevices corrected = home;
-    for (Device device : home.devices()) {
-      List<UnconfirmedEvents.Event> own =
-          events.stream()
-              .filter(
-                  event ->
-                      event.before().name().equals(device.name())
-                          && event.before().number() == device.number())
-              .toList();
-      Device repeated =
-          own.isEmpty() ? device : device.withEventsOf(own.get(0).before(), now, getZone());
-      for (UnconfirmedEvents.Event event : own) {
-        try {
-          repeated = event.applyAt().apply(repeated, event.computeTrueTime(now));
-        } catch (IllegalArgumentException | RefusedException e) {
-          LOG.warn(
-              "An event of {} does not apply at its true time: {}", device.name(), e.getMessage());
-        }
-      }
-      corrected = corrected.withDevice(repeated);
-    }
-    return corrected;
+    return home.withLog(home.log().withEntry(entry));
   }
 
   private boolean hasLedgerTime() {
@@ -204,18 +170,8 @@ public final class DeviceControl {
     changeDevices(
         agent,
         home -> {
-          Instant now = planner.getRevisionStart();
-          HomeDevices described = home.withDescription(name, description, now, getZone());
-          Device device = requireDevice(described, name);
           HomeDevices changed =
-              home.findDevice(name)
-                  .filter(earlier -> earlier.number() == device.number() && !earlier.equals(device))
-                  .map(
-                      earlier ->
-                          device.withDeliveriesOf(
-                              earlier, now, getZone(), listDispatches(earlier, listSlots(agent))))
-                  .map(described::withDevice)
-                  .orElse(described);
+              withEntry(agent, home, name, (same, now) -> same.createChange(name, description));
           Reason.UNAVAILABLE.require(
               changed.nextNumber() == home.nextNumber() || schedule.host().hasReadBackups(),
               "this host has not reached the ledger since it started, so it may not know all of the home's devices; add %s once it is connected",
@@ -227,7 +183,13 @@ public final class DeviceControl {
   }
 
   void deleteDevice(AgentConfig agent, String name) throws IOException {
-    changeDevices(agent, home -> home.withoutDevice(requireDevice(home, name).name()));
+    addEntry(
+        agent,
+        name,
+        (home, now) -> {
+          requireDevice(home, name);
+          return new DeviceChange.Deletion();
+        });
   }
 
   /**
@@ -248,93 +210,75 @@ public final class DeviceControl {
   private void changeDevices(AgentConfig agent, UnaryOperator<HomeDevices> change)
       throws IOException {
     synchronized (schedule.store().getLock(agent.number())) {
+      planner.confirmEventTimes(agent);
+      HomeDevices before = getHome(agent);
       HomeDevices changed;
       try {
-        changed = change.apply(getHome(agent));
+        changed = change.apply(before);
       } catch (IllegalArgumentException e) {
         throw new RefusedException(Reason.INVALID, String.valueOf(e.getMessage()));
       }
-      storeDevices(agent, changed);
+      planner.storeDevices(agent, changed);
       try {
-        planner.updatePlans(agent, Optional.empty());
-      } catch (RefusedException e) {
-        if (!Reason.CONFLICT.isCauseOf(e)) {
-          throw e;
+        planner.updatePlans(agent, Optional.empty(), /* renewsCandidates= */ false);
+      } catch (IOException | RefusedException e) {
+        if (Reason.CONFLICT.isCauseOf(e)) {
+          throw new RefusedException(
+              Reason.CONFLICT,
+              "the change is stored, but its plans conflict with submitted ones: "
+                  + e.getMessage());
         }
-        throw new RefusedException(
-            Reason.CONFLICT,
-            "the change is stored, but its plans conflict with submitted ones: " + e.getMessage());
+        undoChange(agent, before, e);
+        throw e;
       }
     }
   }
 
-  private void storeDevices(AgentConfig agent, HomeDevices changed) throws IOException {
-    planner.devices().storeDevices(agent.number(), changed, schedule.getNow().toEpochMilli());
-    // The backups have the descriptions, also if a change leaves the plans as they are.
-    LocalDate today = schedule.getToday();
-    today
-        .datesUntil(today.plusDays(2))
-        .forEach(date -> schedule.host().notifyPlans(agent.number(), date.toString()));
+  /** A date whose plans have already been revised gets them back now, or else in the next slot. */
+  private void undoChange(AgentConfig agent, HomeDevices before, Exception cause)
+      throws IOException {
+    try {
+      planner.storeDevices(agent, before);
+    } catch (IOException e) {
+      throw new IOException("the change is stored, and applies once its plans are", e);
+    }
+    try {
+      planner.updatePlans(agent, Optional.empty(), /* renewsCandidates= */ false);
+    } catch (IOException | RefusedException e) {
+      cause.addSuppressed(e);
+    }
   }
 
-  private DeviceState describeDevice(Device device, Collection<Slot> slots, Instant now) {
-    List<Dispatch> dispatches = listDispatches(device, slots);
+  private DeviceState describeDevice(Device device, DispatchReader reader, Instant now) {
+    Instant revisionStart = planner.getRevisionStart();
     return new DeviceState(
         device.name(),
         device.description(),
         device.findSetpointName().orElse(null),
-        slots.stream()
-            .filter(slot -> slot.end().isAfter(now) && !slot.start().isAfter(now))
-            .findFirst()
-            .flatMap(slot -> device.findSetpointName().map(slot.setpoints()::get))
-            .map(Number::intValue)
+        reader
+            .findWatts(device, now)
             // Plans have 0 before a heat pump's first minute, in which it must not be switched off.
             .filter(
                 watts ->
                     watts > 0
                         || !(device.description() instanceof HeatPump)
-                        || !now.isBefore(device.describedAt()))
+                        || !now.isBefore(device.progress().describedAt()))
             .orElse(null),
-        dispatches.stream().filter(dispatch -> dispatch.end().isAfter(now)).toList(),
-        device
-            .findSession(planner.getRevisionStart(), getZone())
-            .map(
-                session ->
-                    DeviceState.SessionState.create(
-                        session,
-                        dispatches,
-                        now,
-                        downtimeStart,
-                        Collections.min(List.of(now, startTime))))
+        reader.listPlannedDispatches(device, now),
+        new DeviceNeeds(device, revisionStart, getZone(), reader)
+            .describeSession(now.truncatedTo(ChronoUnit.SECONDS), getDowntime())
             .orElse(null));
   }
 
-  /** Starts with the earliest date on which a current session may have begun. */
-  private Collection<Slot> listSlots(AgentConfig agent) {
-    Instant now = schedule.getNow();
+  /** Throws if a wrong secret hides the instruction. */
+  private DispatchReader createReader(AgentConfig agent) {
     LocalDate today = schedule.getToday();
-    LocalDate first =
-        getHome(agent).devices().stream()
-            .flatMap(
-                device ->
-                    device
-                        .findInterruptedSession(now)
-                        .or(() -> device.findSession(now, getZone()))
-                        .stream())
-            .map(session -> LocalDate.ofInstant(session.start(), getZone()).plusDays(1))
-            .reduce(today, (earliest, date) -> date.isBefore(earliest) ? date : earliest);
-    return instructions.streamSlots(agent, first, today.plusDays(1)).toList();
-  }
-
-  private static List<Dispatch> listDispatches(Device device, Collection<Slot> slots) {
-    return device
-        .findSetpointName()
-        .map(name -> DevicePlanner.listDispatches(slots, name))
-        .orElse(List.of());
+    today.datesUntil(today.plusDays(2)).forEach(date -> instructions.checkSecret(agent, date));
+    return new DispatchReader(schedule, agent);
   }
 
   private HomeDevices getHome(AgentConfig agent) {
-    return planner.devices().findDevices(agent.number()).orElse(HomeDevices.EMPTY);
+    return planner.devices().getDevices(agent.number());
   }
 
   private static Device requireDevice(HomeDevices home, String name) {

@@ -1,8 +1,6 @@
 package org.treeplan.node.hostapi;
 
 import java.time.Instant;
-import java.time.LocalDate;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -13,6 +11,7 @@ import org.treeplan.node.devices.DayTasks;
 import org.treeplan.node.devices.DayTasks.ExplicitPeriod;
 import org.treeplan.node.devices.Device;
 import org.treeplan.node.devices.Dispatch;
+import org.treeplan.node.devices.TimeRange;
 import org.treeplan.node.plans.Overlap;
 import org.treeplan.node.plans.PlanVersion;
 import org.treeplan.node.plans.StepSeries;
@@ -22,26 +21,35 @@ import org.treeplan.node.plans.StepSeries;
  *
  * @param now the whole minute from which plans can change
  */
-record DeviceDeliveries(HomeSchedule schedule, AgentConfig agent, DeliveryDay day, Instant now)
+record DeviceDeliveries(
+    HomeSchedule schedule, AgentConfig agent, DispatchReader reader, DeliveryDay day, Instant now)
     implements DayTasks.Deliveries {
   @Override
-  public long sumWattMinutes(Device device, Instant from, Instant to) {
-    Collection<Slot> slots =
-        schedule.listSlots(
-            agent,
-            LocalDate.ofInstant(from, day.timeZone()),
-            LocalDate.ofInstant(to, day.timeZone()));
-    return Dispatch.sumWattMinutes(
-        DevicePlanner.listDispatches(slots, device.findSetpointName().orElseThrow()), from, to);
+  public List<Dispatch> listDispatches(Device device, TimeRange range) {
+    return reader.listDispatches(device, range);
+  }
+
+  @Override
+  public List<Long> listExplicitIds() {
+    return streamExplicitPlans()
+        .flatMap(
+            plan ->
+                Stream.of(
+                    plan.getVersion().getTerms().source().digest(),
+                    (long) plan.getVersion().toSubmittedIndex(plan.planIndex())))
+        .toList();
   }
 
   @Override
   public Optional<ExplicitPeriod> findExplicitPeriod(
       Device device, Instant from, Instant to, boolean isEvent) {
-    return Stream.of(-1, 1)
-        .flatMap(dayOffset -> findExplicitPlan(dayOffset).stream())
+    return streamExplicitPlans()
         .flatMap(plan -> findPeriod(device, plan, from, to, isEvent).stream())
         .findFirst();
+  }
+
+  private Stream<DayPlan> streamExplicitPlans() {
+    return Stream.of(-1, 1).flatMap(dayOffset -> findExplicitPlan(dayOffset).stream());
   }
 
   private Optional<DayPlan> findExplicitPlan(int dayOffset) {
@@ -49,7 +57,7 @@ record DeviceDeliveries(HomeSchedule schedule, AgentConfig agent, DeliveryDay da
     boolean isExplicit =
         schedule.store().hasSubmittedPlans(agent.number(), adjacent.date().toString())
             && schedule.findVersion(agent, adjacent).filter(PlanVersion::isImported).isEmpty();
-    return isExplicit ? schedule.findPlan(agent, adjacent) : Optional.empty();
+    return isExplicit ? reader.findPlan(adjacent.date()) : Optional.empty();
   }
 
   private Optional<ExplicitPeriod> findPeriod(
@@ -63,17 +71,21 @@ record DeviceDeliveries(HomeSchedule schedule, AgentConfig agent, DeliveryDay da
     Instant start = Collections.max(List.of(from, midnight));
     Instant end = Collections.min(List.of(to, midnight.plusSeconds(series.getEndSecond())));
     List<Dispatch> runs = Dispatch.listPeriods(series, midnight);
+    // The instruction also has zeros for the devices that the plans do not name.
     boolean isReplacing =
-        !isEvent && plan.getVersion().getTerms().source().overlap() == Overlap.REPLACE;
+        !isEvent
+            && plan.getVersion().getTerms().source().overlap() == Overlap.REPLACE
+            && !plan.getVersion()
+                .getSubmitted()
+                .getStatedSetpoints(plan.planIndex())
+                .getSeries(getName(device))
+                .isEmpty();
     if (!start.isBefore(end) || !(isReplacing || Dispatch.sumWattMinutes(runs, start, end) > 0)) {
       return Optional.empty();
     }
-    Instant open = Collections.min(List.of(end, Collections.max(List.of(start, now))));
     return Optional.of(
         new ExplicitPeriod(
-            start,
-            end,
-            sumWattMinutes(device, start, open) + Dispatch.sumWattMinutes(runs, open, end)));
+            start, end, Dispatch.sumWattMinutes(runs, TimeRange.findLater(start, now), end)));
   }
 
   private static String getName(Device device) {

@@ -6,17 +6,14 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.treeplan.core.calendar.DeliveryDay;
-import org.treeplan.core.devices.CandidateGenerator;
+import org.treeplan.core.devices.EnergyTask;
 import org.treeplan.node.config.AgentConfig;
 import org.treeplan.node.devices.DayTasks;
 import org.treeplan.node.devices.Device;
@@ -25,11 +22,10 @@ import org.treeplan.node.devices.Dispatch;
 import org.treeplan.node.devices.HomeDevices;
 import org.treeplan.node.plans.FollowedPlan;
 import org.treeplan.node.plans.Overlap;
-import org.treeplan.node.plans.PlanCurve;
 import org.treeplan.node.plans.PlanVersion;
-import org.treeplan.node.plans.Setpoint;
 import org.treeplan.node.plans.StepSeries;
-import org.treeplan.node.plans.Submission;
+import org.treeplan.protocol.host.HostQueries;
+import org.treeplan.protocol.host.KnownRound;
 import org.treeplan.protocol.runtime.RefusedException;
 
 /**
@@ -39,34 +35,70 @@ import org.treeplan.protocol.runtime.RefusedException;
  * with explicit plans are left alone. Thread-safe. See journal/1622-device-plans.md.
  */
 record DevicePlanner(
-    PlanEditor editor, HomeSchedule schedule, DeviceStore devices, BaseLoadForecaster forecaster) {
+    PlanEditor editor,
+    HomeSchedule schedule,
+    DeviceStore devices,
+    BaseLoadForecaster forecaster,
+    UnconfirmedEvents unconfirmedEvents) {
   /** Lets a revision reach the disk before it starts. */
   private static final Duration REVISION_LEAD = Duration.ofSeconds(3);
 
-  /** A date's tasks, and what its devices were told before any date was revised. */
-  private record Draft(DayTasks tasks, CandidateGenerator generator) {}
+  /** Candidates expire as time passes, and with fewer an amendment can hardly move the home. */
+  private static final int MIN_OFFERED_COUNT = 4;
+
+  DevicePlanner(
+      PlanEditor editor,
+      HomeSchedule schedule,
+      DeviceStore devices,
+      BaseLoadForecaster forecaster) {
+    this(editor, schedule, devices, forecaster, new UnconfirmedEvents());
+  }
 
   /** Returns the first whole minute that a revision can change. */
   Instant getRevisionStart() {
     return schedule.getNow().plus(REVISION_LEAD).truncatedTo(ChronoUnit.MINUTES).plusSeconds(60);
   }
 
-  /** Returns today if it has explicit plans, or yesterday if its plans still run {@code device}. */
-  Optional<LocalDate> findExplicitDate(AgentConfig agent, Device device) {
-    LocalDate today = schedule.getToday();
-    if (hasExplicitPlans(agent, today)) {
-      return Optional.of(today);
+  /**
+   * Returns the date of {@code now} if it has explicit plans, or the day before if its plans still
+   * run {@code device}.
+   */
+  Optional<LocalDate> findExplicitDate(AgentConfig agent, Device device, Instant now) {
+    LocalDate date = LocalDate.ofInstant(now, schedule.cluster().timeZone());
+    if (hasExplicitPlans(agent, date)) {
+      return Optional.of(date);
     }
-    Instant now = getRevisionStart();
-    return Optional.of(today.minusDays(1))
-        .filter(yesterday -> hasExplicitPlans(agent, yesterday))
-        .flatMap(yesterday -> schedule.findPlan(agent, schedule.createDay(yesterday)))
+    return Optional.of(date.minusDays(1))
+        .filter(previous -> hasExplicitPlans(agent, previous))
+        .flatMap(previous -> schedule.findPlan(agent, schedule.createDay(previous)))
         .filter(
             plan ->
-                listDispatches(plan.streamSlots().toList(), device.findSetpointName().orElse(""))
+                Dispatch.listPeriods(
+                        plan.curve().getSeries(device.findSetpointName().orElse("")),
+                        plan.getDay().getStart())
                     .stream()
                     .anyMatch(run -> run.end().isAfter(now)))
         .map(plan -> plan.getDay().date());
+  }
+
+  /** Stores {@code changed}, and has it backed up. The caller holds the agent's lock. */
+  void storeDevices(AgentConfig agent, HomeDevices changed) throws IOException {
+    devices.storeDevices(agent.number(), changed, schedule.getNow().toEpochMilli());
+    // The backups have the descriptions, also if a change leaves the plans as they are.
+    LocalDate today = schedule.getToday();
+    today
+        .datesUntil(today.plusDays(2))
+        .forEach(date -> schedule.host().notifyPlans(agent.number(), date.toString()));
+  }
+
+  /** Corrects the entries that a wrong clock has mistimed. The caller holds the agent's lock. */
+  void confirmEventTimes(AgentConfig agent) throws IOException {
+    HomeDevices home = devices.getDevices(agent.number());
+    if (schedule.host().getLedgerTimeMillis().isPresent() && home.log().hasUnconfirmedTimes()) {
+      storeDevices(
+          agent,
+          home.withLog(unconfirmedEvents.confirmTimes(agent, home.log(), getRevisionStart())));
+    }
   }
 
   /** Returns whether the member has submitted the current plans of {@code date}. */
@@ -77,17 +109,27 @@ record DevicePlanner(
   /**
    * Updates yesterday's night, today, tomorrow, {@code laterDate} and any later date that it has
    * planned before. Throws the first refusal once it has tried all.
+   *
+   * @param renewsCandidates whether today also gets new plans if few of its candidates are left
    */
-  void updatePlans(AgentConfig agent, Optional<LocalDate> laterDate) throws IOException {
+  void updatePlans(AgentConfig agent, Optional<LocalDate> laterDate, boolean renewsCandidates)
+      throws IOException {
     synchronized (schedule.store().getLock(agent.number())) {
       if (devices.findDevices(agent.number()).isEmpty()) {
         return;
       }
+      confirmEventTimes(agent);
       Instant now = getRevisionStart();
-      var drafts = new TreeMap<LocalDate, Draft>();
+      var reader = new DispatchReader(schedule, agent);
+      var drafts = new TreeMap<LocalDate, DeviceDraft>();
       for (LocalDate date : listDates(agent, laterDate)) {
-        findDraft(agent, addForecast(agent, date), schedule.createDay(date), now)
-            .ifPresent(draft -> drafts.put(date, draft));
+        HomeDevices home = addForecast(agent, date);
+        if (!hasExplicitPlans(agent, date)) {
+          Optional.of(
+                  DeviceDraft.create(schedule, agent, home, reader, schedule.createDay(date), now))
+              .filter(draft -> isOutdated(draft) || (renewsCandidates && lacksCandidates(draft)))
+              .ifPresent(draft -> drafts.put(date, draft));
+        }
       }
       var refusals = new ArrayList<RefusedException>();
       while (!drafts.isEmpty()) {
@@ -107,27 +149,6 @@ record DevicePlanner(
         throw refusals.get(0);
       }
     }
-  }
-
-  /**
-   * Returns the periods of {@code slots} in which the setpoint {@code name} is constant and not 0.
-   */
-  static List<Dispatch> listDispatches(Collection<Slot> slots, String name) {
-    var dispatches = new ArrayList<Dispatch>();
-    for (Slot slot : slots) {
-      int watts = slot.setpoints().getOrDefault(name, 0).intValue();
-      Instant start = slot.start();
-      int last = dispatches.size() - 1;
-      if (last >= 0
-          && dispatches.get(last).end().equals(start)
-          && dispatches.get(last).watts() == watts) {
-        start = dispatches.remove(last).start();
-      }
-      if (watts != 0) {
-        dispatches.add(new Dispatch(start, slot.end(), watts));
-      }
-    }
-    return dispatches;
   }
 
   private TreeSet<LocalDate> listDates(AgentConfig agent, Optional<LocalDate> laterDate) {
@@ -167,41 +188,52 @@ record DevicePlanner(
     return changed;
   }
 
-  /** Empty if the date needs no new plans. */
-  private Optional<Draft> findDraft(
-      AgentConfig agent, HomeDevices home, DeliveryDay day, Instant now) {
-    LocalDate date = day.date();
-    DayTasks tasks =
-        DayTasks.create(home, day, now, new DeviceDeliveries(schedule, agent, day, now));
-    int nowMinute = tasks.toIndex(now);
-    if (nowMinute == tasks.baseWatts().length || hasExplicitPlans(agent, date)) {
-      return Optional.empty();
+  /** Returns whether the date of {@code draft} needs new plans. */
+  private boolean isOutdated(DeviceDraft draft) {
+    AgentConfig agent = draft.agent();
+    DayTasks tasks = draft.tasks();
+    LocalDate date = tasks.day().date();
+    if (draft.generator().nowMinute() == tasks.baseWatts().length) {
+      return false;
     }
-    Optional<PlanVersion> version = schedule.findVersion(agent, day);
-    boolean needsFirstPlans =
-        date.isBefore(schedule.getToday())
-            ? tasks.tasks().stream().anyMatch(task -> task.endMinute() > nowMinute)
-            : !home.devices().isEmpty() || home.forecasts().containsKey(date);
-    if (version.isEmpty() && (!needsFirstPlans || mayHaveUnreadBackup(agent, date))) {
-      return Optional.empty();
+    Optional<PlanVersion> version = schedule.findVersion(agent, tasks.day());
+    if (version.isEmpty()) {
+      boolean needsFirstPlans =
+          date.isBefore(schedule.getToday())
+              ? tasks.tasks().stream()
+                  .anyMatch(task -> task instanceof EnergyTask due && due.wattMinutes() > 0)
+              : !draft.home().devices().isEmpty() || draft.home().forecasts().containsKey(date);
+      return needsFirstPlans && !mayHaveUnreadBackup(agent, date);
     }
-    Collection<Slot> slots = schedule.listSlots(agent, date, date.plusDays(1));
-    var generator =
-        new CandidateGenerator(
-            tasks.tasks(),
-            tasks.baseWatts(),
-            tasks.setpointNames().stream()
-                .map(name -> tasks.toSchedule(listDispatches(slots, name)))
-                .toArray(int[][]::new),
-            nowMinute);
+    boolean hasSameInputs =
+        version.get().getTerms().source().taskDigest() == tasks.digest()
+            || (isFromFormat6(version.get()) && devices.isFormat6(agent.number()));
+    return version.get().isRestored() || !hasSameInputs || !draft.generator().areTasksCompleted();
+  }
 
-    boolean isCurrent =
-        version
-                .filter(stored -> !stored.isRestored())
-                .filter(stored -> stored.getTerms().source().taskDigest() == tasks.computeDigest())
-                .isPresent()
-            && generator.areTasksCompleted();
-    return isCurrent ? Optional.empty() : Optional.of(new Draft(tasks, generator));
+  /** The digests of plan store format 6 are negative, and cannot be computed again. */
+  private static boolean isFromFormat6(PlanVersion version) {
+    return version.getTerms().source().taskDigest() < 0;
+  }
+
+  /** New candidates would replace the one that an unfinished or unknown round may have selected. */
+  private boolean lacksCandidates(DeviceDraft draft) {
+    LocalDate date = draft.tasks().day().date();
+    HostQueries host = schedule.host();
+    return date.equals(schedule.getToday())
+        && host.isConnected()
+        && host.hasReadBackups()
+        && host.findOpenRun(date.toString()).isEmpty()
+        && schedule.rounds().getRounds(date.toString()).rounds().stream()
+            .limit(1)
+            .allMatch(KnownRound::isFinal)
+        && draft
+            .reader()
+            .findPlan(date)
+            .filter(plan -> !plan.getVersion().isOptedOut() && !isFromFormat6(plan.getVersion()))
+            .map(draft::countOfferedCandidates)
+            .filter(count -> count < MIN_OFFERED_COUNT && count < draft.countNewCandidates())
+            .isPresent();
   }
 
   /**
@@ -222,7 +254,7 @@ record DevicePlanner(
   /**
    * Returns whether the next date's instruction has a run of its own in a window of {@code draft}.
    */
-  private boolean overlapsNextDate(AgentConfig agent, Draft draft) {
+  private boolean overlapsNextDate(AgentConfig agent, DeviceDraft draft) {
     DayTasks tasks = draft.tasks();
     int midnight = FollowedPlan.getDaySeconds(tasks.day());
     return schedule
@@ -241,77 +273,20 @@ record DevicePlanner(
         .isPresent();
   }
 
-  private void submitDraft(AgentConfig agent, Draft draft) throws IOException {
+  private void submitDraft(AgentConfig agent, DeviceDraft draft) throws IOException {
     DeliveryDay day = draft.tasks().day();
-    int nowMinute = draft.generator().nowMinute();
-    Optional<DayPlan> current = schedule.findPlan(agent, day);
-    Optional<DayPlan> previousPlan =
+    Optional<DayPlan> previous =
         schedule.findPreviousPlan(agent, day).filter(plan -> !plan.isPowerOnly());
-    StepSeries nightWatts =
-        previousPlan
-            .map(previous -> previous.getNight(Optional.empty()).curve().sumLoads())
-            .orElse(StepSeries.EMPTY);
-    // The plans switch off a device that has been removed.
-    List<String> names =
-        Stream.concat(
-                draft.tasks().setpointNames().stream(),
-                current.stream()
-                    .flatMap(plan -> plan.curve().omitIdleLoads(Set.of()).setpoints().stream())
-                    .map(Setpoint::name)
-                    .filter(Setpoint::isDeferrable))
-            .distinct()
-            .toList();
-    boolean keepsSchedules = nowMinute > 0 || schedule.findRound(day).isPresent();
-    List<PlanCurve> curves =
-        draft
-            .generator()
-            .generateCandidates(
-                agent.toIdentity().deriveCandidateSeed(day.date().toString()), keepsSchedules)
-            .stream()
-            .map(
-                candidate ->
-                    createCurve(draft, candidate, names, nightWatts, agent.powerLimitWatts()))
-            .toList();
     editor.submitPlans(
         agent,
         day,
-        Submission.ofCurves(
-            curves, current.isPresent() ? 60 * nowMinute : 0, 60, day.slotSeconds()),
+        draft.createSubmission(previous),
         new PlanEditor.Options(
             true,
             Overlap.ADD,
             PlanEditor.IncludedNight.SERVED,
             0,
-            draft.tasks().computeDigest(),
-            previousPlan));
-  }
-
-  /** Plans without a device end at midnight, since they have nothing to say about the night. */
-  private static PlanCurve createCurve(
-      Draft draft, int[][] candidate, List<String> names, StepSeries nightWatts, int limitWatts) {
-    int nowMinute = draft.generator().nowMinute();
-    int[] watts = draft.tasks().baseWatts().clone();
-    var setpoints = new ArrayList<Setpoint>();
-    for (int device = 0; device < names.size(); device++) {
-      int[] own = new int[draft.tasks().getSetpointEnd(device)];
-      for (int minute = 0; device < candidate.length && minute < own.length; minute++) {
-        own[minute] =
-            minute < nowMinute
-                ? draft.tasks().getUnplannedWatts(device, minute)
-                : candidate[device][minute];
-        watts[minute] += own[minute];
-      }
-      setpoints.add(new Setpoint(names.get(device), StepSeries.ofSlots(own, 60)));
-    }
-    StepSeries power =
-        StepSeries.ofSteps(
-            0,
-            60,
-            names.isEmpty() ? FollowedPlan.getDaySeconds(draft.tasks().day()) / 60 : watts.length,
-            minute -> {
-              double night = nightWatts.getValue(60 * minute);
-              return Math.min(limitWatts, watts[minute] + (Double.isNaN(night) ? 0 : night));
-            });
-    return new PlanCurve(power, setpoints);
+            draft.tasks().digest(),
+            previous));
   }
 }

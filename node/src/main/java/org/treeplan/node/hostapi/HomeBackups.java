@@ -72,7 +72,7 @@ final class HomeBackups {
   void restoreBackup(AgentConfig agent, DeliveryDay day, HomeBackup backup) throws IOException {
     synchronized (store.getLock(agent.number())) {
       restoreInstruction(agent, day, backup);
-      devices.restoreDevices(agent.number(), backup.devices(), schedule.getNow(), day.timeZone());
+      devices.restoreDevices(agent.number(), backup.devices());
     }
   }
 

@@ -148,7 +148,9 @@ public final class HomePlans implements PlanSource, HomeStates {
         .derivePlan(getAgent(agent), day, schedule.findRound(day))
         .map(plan -> listOffered(plan, request, isNightFrozen))
         .map(
-            indexes -> new Candidates(stored.get().getPlans(), indexes, stored.get().isOptedOut()));
+            indexes ->
+                CandidateChooser.createCandidates(
+                    stored.get(), indexes, stored.get().isOptedOut()));
   }
 
   /** Returns the candidates that equal the instruction wherever the run cannot change it. */
@@ -201,7 +203,8 @@ public final class HomePlans implements PlanSource, HomeStates {
               // Plans for a later date would fix its forecast.
               updateDevicePlans(
                   Optional.of(LocalDate.parse(request.date()))
-                      .filter(unused -> !request.terms().isDryRun()));
+                      .filter(unused -> !request.terms().isDryRun()),
+                  /* renewsCandidates= */ false);
             },
             Runnable::run)
         .thenComposeAsync(activated -> store.loadDate(request.date(), scheduler), scheduler);
@@ -215,14 +218,14 @@ public final class HomePlans implements PlanSource, HomeStates {
     }
   }
 
-  private void updateDevicePlans(Optional<LocalDate> laterDate) {
+  private void updateDevicePlans(Optional<LocalDate> laterDate, boolean renewsCandidates) {
     Services connected = getServices();
     for (int number :
         connected.schedule().host().isRevoked() ? Set.<Integer>of() : devices.listAgents()) {
       AgentConfig agent = agentsByNumber.get(number);
       try {
         if (agent != null) {
-          connected.planner().updatePlans(agent, laterDate);
+          connected.planner().updatePlans(agent, laterDate, renewsCandidates);
         }
       } catch (IOException | RefusedException e) {
         LOG.error("Cannot plan the devices of agent number {}: {}", number, e.toString());
@@ -300,10 +303,12 @@ public final class HomePlans implements PlanSource, HomeStates {
     boolean hasJustReadBackups = !hasReadBackups && schedule.host().hasReadBackups();
     hasReadBackups |= hasJustReadBackups;
     if (slot != storedSlot || isFirstLedgerTime || hasJustReadBackups) {
+      // A start on an intact disk changes no answer.
+      boolean isNewSlot = storedSlot >= 0 && slot != storedSlot;
       storedSlot = slot;
       rounds.getClock().storeTime(ledgerMillis);
       hasCorrectedPlans = hasCorrectedPlans || (hasLedgerTime && correctFastClock(schedule));
-      updateDevicePlans(Optional.empty());
+      updateDevicePlans(Optional.empty(), isNewSlot);
     }
   }
 

@@ -220,7 +220,6 @@ public final class HostApi implements HttpApi {
    */
   public void checkTime() {
     homePlans.checkTime();
-    devices.control().correctEventTimes();
   }
 
   /** Unloads idle dates and deletes expired ones. Blocks on disk I/O; call it every few minutes. */

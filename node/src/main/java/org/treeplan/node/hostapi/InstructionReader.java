@@ -93,7 +93,7 @@ public final class InstructionReader {
         .map(plan -> new Resolved(describeInstruction(agent, plan), plan));
   }
 
-  private void checkSecret(AgentConfig agent, LocalDate date) {
+  void checkSecret(AgentConfig agent, LocalDate date) {
     if (!schedule.host().hasEnrolledSecret(agent.number())
         && schedule
             .rounds()

@@ -3,70 +3,57 @@ package org.treeplan.node.hostapi;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.BiFunction;
 import org.treeplan.node.config.AgentConfig;
-import org.treeplan.node.devices.Device;
+import org.treeplan.node.devices.DeviceLog;
+import org.treeplan.node.devices.DeviceLog.Entry;
+import org.treeplan.node.devices.TimeRange;
 
 /**
- * The events that this process has applied before it knew the ledger's time. The monotonic clock
- * tells when they really happened, also if the local clock has been set since. An agent's calls
- * must hold its lock.
+ * Dates the log entries that were written before the ledger's time was known. For those of this
+ * process, the monotonic clock tells when they really happened, also if the local clock has been
+ * set since. Any other cannot be later than now. An agent's calls must hold its lock.
  */
 final class UnconfirmedEvents {
   /** Covers the rounding of an event to a whole minute, and the delay of the ledger's messages. */
   private static final Duration MAX_CLOCK_ERROR = Duration.ofMinutes(2);
 
-  /** Bounds the heap of a host that never connects. The oldest events then keep their times. */
-  private static final int MAX_EVENT_COUNT = 256;
+  /** Bounds the heap of a host that never connects. */
+  private static final int MAX_ENTRY_COUNT = 512;
 
-  /**
-   * One event.
-   *
-   * @param before its device before it
-   * @param appliedAt the whole minute from which it has applied, by the local clock
-   * @param applyAt returns a device after the event at another minute
-   */
-  record Event(
-      Device before,
-      Instant appliedAt,
-      long nanoTime,
-      BiFunction<Device, Instant, Device> applyAt) {
-    /** {@code now} is the whole minute from which an event would apply now. */
-    Instant computeTrueTime(Instant now) {
-      return now.minus(
-          Duration.ofNanos(System.nanoTime() - nanoTime).truncatedTo(ChronoUnit.MINUTES));
+  private final Map<AgentConfig, NavigableMap<Long, Long>> nanoTimesByAgent =
+      new ConcurrentHashMap<>();
+
+  void addEntry(AgentConfig agent, Entry entry) {
+    NavigableMap<Long, Long> nanoTimes =
+        nanoTimesByAgent.computeIfAbsent(agent, unused -> new TreeMap<>());
+    nanoTimes.put(entry.id(), System.nanoTime());
+    if (nanoTimes.size() > MAX_ENTRY_COUNT) {
+      nanoTimes.pollFirstEntry();
     }
   }
 
-  private final Map<AgentConfig, List<Event>> eventsByAgent = new ConcurrentHashMap<>();
-
-  void addEvent(AgentConfig agent, Event event) {
-    List<Event> events = eventsByAgent.computeIfAbsent(agent, unused -> new ArrayList<>());
-    events.add(event);
-    events.subList(0, Math.max(0, events.size() - MAX_EVENT_COUNT)).clear();
-  }
-
-  /** Needs no lock. */
-  Set<AgentConfig> listAgents() {
-    return Set.copyOf(eventsByAgent.keySet());
-  }
-
-  /** Returns all of the agent's events in their order, or none if the local clock was right. */
-  List<Event> listMistimedEvents(AgentConfig agent, Instant now) {
-    List<Event> events = eventsByAgent.getOrDefault(agent, List.of());
-    boolean hasWrongTime =
-        events.stream()
-            .map(event -> Duration.between(event.appliedAt(), event.computeTrueTime(now)).abs())
-            .anyMatch(error -> error.compareTo(MAX_CLOCK_ERROR) > 0);
-    return hasWrongTime ? List.copyOf(events) : List.of();
-  }
-
-  void removeEvents(AgentConfig agent) {
-    eventsByAgent.remove(agent);
+  /** {@code now} is the whole minute from which an entry would apply, by the ledger's time. */
+  DeviceLog confirmTimes(AgentConfig agent, DeviceLog log, Instant now) {
+    Map<Long, Long> nanoTimes = nanoTimesByAgent.getOrDefault(agent, new TreeMap<>());
+    return log.mapEntries(
+        entry -> {
+          if (!entry.isTimeUnconfirmed()) {
+            return entry;
+          }
+          Instant time = TimeRange.findEarlier(entry.time(), now);
+          Long nanoTime = nanoTimes.get(entry.id());
+          if (nanoTime != null) {
+            Duration age = Duration.ofNanos(System.nanoTime() - nanoTime);
+            Instant measured = now.minus(age.truncatedTo(ChronoUnit.MINUTES));
+            boolean isWrong =
+                Duration.between(entry.time(), measured).abs().compareTo(MAX_CLOCK_ERROR) > 0;
+            time = isWrong ? measured : time;
+          }
+          return entry.withConfirmedTime(time);
+        });
   }
 }

@@ -108,7 +108,9 @@ final class CommandQueue {
         MAX_COMMAND_BYTES);
     DeviceEvent event = Json.parse(command.payload(), DeviceEvent.class);
     SessionState session = devices.getDevice(agent, name).session();
-    if (session != null && isRepetition(event, session)) {
+    if (session != null
+        && isRepetition(event, session)
+        && (event.energyKwh() == null || devices.isLatestEvent(agent, name, event))) {
       return "repeated";
     }
     devices.applyEvent(agent, name, event);

@@ -23,8 +23,8 @@ import org.slf4j.LoggerFactory;
 import org.treeplan.node.config.AgentConfig;
 import org.treeplan.node.config.OcppConfig;
 import org.treeplan.node.devices.Car;
+import org.treeplan.node.devices.ChargerReport;
 import org.treeplan.node.devices.Device;
-import org.treeplan.node.devices.DeviceEvent;
 import org.treeplan.node.devices.DeviceState;
 import org.treeplan.node.devices.Dispatch;
 import org.treeplan.node.hostapi.DeviceControl;
@@ -168,30 +168,30 @@ final class ChargerDriver {
   /** Turns a change of the status into events. One that is not stored is tried again. */
   private void applyStatus() {
     // A new or old disk learns the car from its backup, and whether it was plugged in.
-    boolean awaitsBackups =
-        !devices.hasReadBackups() && System.nanoTime() - startNanos < BACKUP_TIMEOUT_NANOS;
-    Optional<Device> car = devices.findDevice(agent, charger.device());
-    if (car.isEmpty() || awaitsBackups) {
+    if (!devices.hasReadBackups() && System.nanoTime() - startNanos < BACKUP_TIMEOUT_NANOS) {
       return;
     }
+    Optional<Device> car = devices.findDevice(agent, charger.device());
     try {
-      if (!hasSeenCar && car.get().isPlugged() && !Files.exists(pluggedFile)) {
+      if (!hasSeenCar && car.filter(Device::isPlugged).isPresent()) {
         DurableFiles.writeAtomically(pluggedFile, new byte[0]);
-      } else if (!hasSeenCar && !car.get().isPlugged()) {
+      } else if (!hasSeenCar && car.isPresent()) {
         Files.deleteIfExists(pluggedFile);
       }
-      hasSeenCar = true;
+      hasSeenCar |= car.isPresent();
       if ((hasMissedDeparture || Boolean.FALSE.equals(isPlugged)) && Files.exists(pluggedFile)) {
-        applyChange("departure", this::applyDeparture);
+        applyReport(hasMissedDeparture ? ChargerReport.MISSED_DEPARTURE : ChargerReport.DEPARTURE);
         Files.delete(pluggedFile);
       }
       hasMissedDeparture = false;
       if (Boolean.TRUE.equals(isPlugged) && !Files.exists(pluggedFile)) {
-        applyChange("arrival", () -> devices.applyChargerArrival(agent, charger.device()));
+        applyReport(ChargerReport.ARRIVAL);
         DurableFiles.writeAtomically(pluggedFile, new byte[0]);
       }
       if (hasLostPower && Boolean.TRUE.equals(isPlugged)) {
-        applyChange("power loss", () -> devices.applyPowerLoss(agent, charger.device()));
+        applyChange(
+            "power loss",
+            () -> devices.applyUndelivered(agent, charger.device(), devices.getDowntime()));
       }
       hasLostPower &= isPlugged == null;
     } catch (IOException e) {
@@ -200,12 +200,9 @@ final class ChargerDriver {
     }
   }
 
-  private void applyDeparture() throws IOException {
-    if (hasMissedDeparture) {
-      devices.applyMissedDeparture(agent, charger.device());
-    } else {
-      devices.applyEvent(agent, charger.device(), DeviceEvent.of(DeviceEvent.Type.UNPLUGGED));
-    }
+  private void applyReport(ChargerReport report) throws IOException {
+    applyChange(
+        "report " + report, () -> devices.applyChargerReport(agent, charger.device(), report));
   }
 
   private void applyChange(String name, DeviceChange change) throws IOException {

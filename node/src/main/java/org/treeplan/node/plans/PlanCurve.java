@@ -67,7 +67,7 @@ public record PlanCurve(StepSeries power, List<Setpoint> setpoints) {
   }
 
   /** Returns the rest of {@code power}: the forecast, and loads without a name. */
-  StepSeries subtractLoads() {
+  public StepSeries subtractLoads() {
     return power.addScaled(sumLoads(), -1).crop(0, getEndSecond());
   }
 

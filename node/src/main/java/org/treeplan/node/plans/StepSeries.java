@@ -96,7 +96,7 @@ public record StepSeries(int[] startSeconds, double[] values) {
   }
 
   /** Returns the sum with {@code factor} times {@code other}. A gap in either counts as 0. */
-  StepSeries addScaled(StepSeries other, double factor) {
+  public StepSeries addScaled(StepSeries other, double factor) {
     return combine(
         other,
         (own, added) -> Double.isNaN(added) ? own : factor * added + (Double.isNaN(own) ? 0 : own));
@@ -129,7 +129,7 @@ public record StepSeries(int[] startSeconds, double[] values) {
     return builder.build();
   }
 
-  StepSeries crop(int fromSecond, int toSecond) {
+  public StepSeries crop(int fromSecond, int toSecond) {
     return EMPTY.splice(fromSecond, this).splice(toSecond, EMPTY);
   }
 

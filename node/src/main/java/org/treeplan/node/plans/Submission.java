@@ -5,6 +5,7 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -29,6 +30,9 @@ public record Submission(PlanSet plans, List<Annotation> annotations) {
    * @param startSecond the plan has omitted the time before it
    * @param stepSeconds divides the plan's steps and a slot; 0 stands for a slot
    * @param exclusion why no run may select the plan
+   * @param keepsInstruction whether the host has generated the plan to continue the instruction
+   * @param defaultOffsets of a generated default plan: what its devices would have drawn without
+   *     any run, minus its setpoints
    */
   public record Annotation(
       Optional<String> id,
@@ -37,7 +41,9 @@ public record Submission(PlanSet plans, List<Annotation> annotations) {
       Optional<StepSeries> power,
       int startSecond,
       int stepSeconds,
-      Optional<String> exclusion) {
+      Optional<String> exclusion,
+      boolean keepsInstruction,
+      List<Setpoint> defaultOffsets) {
     public static final Annotation NONE = new Annotation(Optional.empty(), Optional.empty());
 
     public Annotation(Optional<String> id, Optional<String> payload) {
@@ -46,6 +52,17 @@ public record Submission(PlanSet plans, List<Annotation> annotations) {
 
     public Annotation(Optional<String> id, Optional<String> payload, List<Setpoint> setpoints) {
       this(id, payload, setpoints, Optional.empty(), 0, 0, Optional.empty());
+    }
+
+    public Annotation(
+        Optional<String> id,
+        Optional<String> payload,
+        List<Setpoint> setpoints,
+        Optional<StepSeries> power,
+        int startSecond,
+        int stepSeconds,
+        Optional<String> exclusion) {
+      this(id, payload, setpoints, power, startSecond, stepSeconds, exclusion, false, List.of());
     }
 
     /** Returns the start of the plan's step that contains {@code second}, within its slot. */
@@ -62,7 +79,9 @@ public record Submission(PlanSet plans, List<Annotation> annotations) {
               .filter(series -> series.streamStarts().anyMatch(start -> start % slotSeconds != 0)),
           startSecond,
           stepSeconds,
-          exclusion);
+          exclusion,
+          keepsInstruction,
+          defaultOffsets);
     }
   }
 
@@ -70,18 +89,16 @@ public record Submission(PlanSet plans, List<Annotation> annotations) {
    * Returns {@code curves} of equal length and cost, whose first is the default plan.
    *
    * @param startSecond the plans omit the time before it
+   * @param keptIndex the plan that continues the instruction, or -1
+   * @param defaultOffsets see {@link Annotation}
    */
   public static Submission ofCurves(
-      List<PlanCurve> curves, int startSecond, int stepSeconds, int slotSeconds) {
-    var annotation =
-        new Annotation(
-            Optional.empty(),
-            Optional.empty(),
-            List.of(),
-            Optional.empty(),
-            startSecond,
-            PlanCurve.computeGcd(stepSeconds, slotSeconds),
-            Optional.empty());
+      List<PlanCurve> curves,
+      int startSecond,
+      int stepSeconds,
+      int slotSeconds,
+      int keptIndex,
+      List<Setpoint> defaultOffsets) {
     return new Submission(
         new PlanSet(
             curves.stream()
@@ -89,7 +106,33 @@ public record Submission(PlanSet plans, List<Annotation> annotations) {
                 .toArray(int[][]::new),
             new long[curves.size()],
             0),
-        curves.stream().map(curve -> annotation.withCurve(curve, slotSeconds)).toList());
+        IntStream.range(0, curves.size())
+            .mapToObj(
+                index ->
+                    new Annotation(
+                            Optional.empty(),
+                            Optional.empty(),
+                            List.of(),
+                            Optional.empty(),
+                            startSecond,
+                            PlanCurve.computeGcd(stepSeconds, slotSeconds),
+                            Optional.empty(),
+                            index == keptIndex,
+                            index == 0 ? defaultOffsets : List.of())
+                        .withCurve(curves.get(index), slotSeconds))
+            .toList());
+  }
+
+  /** Returns the plan that the host has generated to continue the instruction, if there is one. */
+  public OptionalInt findKeptIndex() {
+    return IntStream.range(0, annotations.size())
+        .filter(index -> annotations.get(index).keepsInstruction())
+        .findFirst();
+  }
+
+  /** Returns the {@link Annotation#defaultOffsets} as setpoints. */
+  public PlanCurve getDefaultOffsets() {
+    return new PlanCurve(StepSeries.EMPTY, getAnnotation(plans.getDefaultIndex()).defaultOffsets());
   }
 
   public Annotation getAnnotation(int planIndex) {
@@ -183,7 +226,9 @@ public record Submission(PlanSet plans, List<Annotation> annotations) {
                   Optional.of(curve.power()),
                   0,
                   0,
-                  Optional.empty())));
+                  Optional.empty(),
+                  annotation.keepsInstruction(),
+                  List.of())));
       digest.update(
           ByteBuffer.allocate(20)
               .putLong(plans.getLocalCost(index))

@@ -93,7 +93,11 @@ public final class HostRuntime {
     var meters = new MeterStore(dataDirectory.resolve("meter"), store);
     var homePlans =
         new HomePlans(
-            config, store, rounds, new DeviceStore(dataDirectory.resolve("devices")), meters);
+            config,
+            store,
+            rounds,
+            new DeviceStore(dataDirectory.resolve("devices"), config.cluster().timeZone()),
+            meters);
     HostEnvironment environment =
         new HostEnvironment(
             scheduler,

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
@@ -195,14 +196,14 @@ class DevicesTest extends HomeRoutesFixture {
   }
 
   @Test
-  void chargeNowBeforeTheWindowNeedsItsEnergyOrAPlugIn() throws IOException {
+  void chargeNowBeforeTheWindowIsAnExtraCharge() throws IOException {
     setHour(13);
     putDevice("car", CAR);
 
-    assertThat(sendRefused(400, "POST", "devices/car/events", "{'type':'charge_now'}"))
-        .contains("energy_kwh", "plugged_in");
+    postEvent("{'type':'charge_now'}");
 
-    assertThat(sumKwh(13, 31)).isEqualTo(22.2);
+    assertThat(sumKwh(13, 18)).isEqualTo(22.2);
+    assertThat(sumKwh(18, 31)).isEqualTo(22.2);
   }
 
   @ParameterizedTest
@@ -754,17 +755,16 @@ class DevicesTest extends HomeRoutesFixture {
   }
 
   @Test
-  void aNewDepartureOnTheSecondNightNeedsItsEnergyOnceTheCarHasBeenToldToCharge()
-      throws IOException {
-    String event = "{'type':'plugged_in','departure':'%s'}".formatted(toInstant(54));
+  void aNewDepartureOnTheSecondNightIsAnArrival() throws IOException {
     setHour(18);
     putDevice("car", CAR);
     postEvent("{'type':'plugged_in'}");
     setTime(toInstant(43).minusSeconds(30));
     api.checkTime();
 
-    assertThat(sendRefused(400, "POST", "devices/car/events", event))
-        .contains("energy_kwh", "14.8 kWh", "22.2 kWh");
+    postEvent("{'type':'plugged_in','departure':'%s'}".formatted(toInstant(54)));
+
+    assertThat(listDispatches(0, 42, 60)).containsExactly(createDispatch(42, 46, 7400));
   }
 
   @Test
@@ -1003,11 +1003,23 @@ class DevicesTest extends HomeRoutesFixture {
   }
 
   private List<Dispatch> listDispatches(int device) {
-    return DevicePlanner.listDispatches(
+    var dispatches = new ArrayList<Dispatch>();
+    for (Slot slot :
         api.getInstructions()
             .streamSlots(AGENT, TODAY.date(), TOMORROW.date().plusDays(1))
-            .toList(),
-        "P_deferrable" + device);
+            .toList()) {
+      int watts = slot.setpoints().getOrDefault("P_deferrable" + device, 0).intValue();
+      int last = dispatches.size() - 1;
+      boolean isContinued =
+          last >= 0
+              && dispatches.get(last).end().equals(slot.start())
+              && dispatches.get(last).watts() == watts;
+      if (watts != 0) {
+        Instant start = isContinued ? dispatches.remove(last).start() : slot.start();
+        dispatches.add(new Dispatch(start, slot.end(), watts));
+      }
+    }
+    return dispatches;
   }
 
   private double sumKwh(double fromHour, double toHour) {

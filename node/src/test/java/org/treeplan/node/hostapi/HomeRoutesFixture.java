@@ -95,7 +95,7 @@ abstract class HomeRoutesFixture {
             config,
             store,
             rounds,
-            new DeviceStore(directory.resolve("devices")),
+            new DeviceStore(directory.resolve("devices"), ZONE),
             new MeterStore(directory.resolve("meter"), store));
     api =
         new HostApi(

@@ -211,7 +211,7 @@ class HostApiTest {
                     config,
                     store,
                     rounds,
-                    new DeviceStore(directory.resolve("devices")),
+                    new DeviceStore(directory.resolve("devices"), config.cluster().timeZone()),
                     new MeterStore(directory.resolve("meter"), store)),
                 new SignInRoute("", directory),
                 new PrivacyFloors(directory, (agent, floor) -> {})));

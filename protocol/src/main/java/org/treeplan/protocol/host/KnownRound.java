@@ -3,6 +3,7 @@ package org.treeplan.protocol.host;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Optional;
+import org.treeplan.protocol.member.FollowRule;
 import org.treeplan.protocol.member.RoundTotal;
 import org.treeplan.protocol.message.Reply;
 import org.treeplan.protocol.run.RunArchive;
@@ -106,6 +107,14 @@ public record KnownRound(
     return totalWatts.length == request.getSlotCount()
         ? Optional.of(new RoundTotal(request.search().objective(), totalWatts))
         : Optional.empty();
+  }
+
+  /** See {@link FollowRule#isCapped}. False if the total of {@code slot} is unknown. */
+  public boolean isCapped(int slot, long addedWatts) {
+    return findTotal()
+        .filter(total -> slot < total.watts().length)
+        .filter(total -> FollowRule.isCapped(request, total, slot, addedWatts))
+        .isPresent();
   }
 
   /** Returns whether the run ignores that its day has begun, as a fresh run does. */

@@ -19,6 +19,7 @@ import org.treeplan.core.plan.Aggregate;
 import org.treeplan.core.plan.EnergyTolerance;
 import org.treeplan.core.plan.Freeze;
 import org.treeplan.core.plan.PlanSet;
+import org.treeplan.protocol.run.RunRequest;
 
 /**
  * Decides which of its latest candidates a home follows: its counted plan if they have it, and
@@ -97,7 +98,11 @@ public final class FollowRule {
     Optional<RoundTotal> usable =
         total.filter(known -> known.watts().length == slots.getSlotCount());
     return counted
-        .map(plan -> chooseRevisedIndex(plan, usable, seed))
+        .map(
+            plan ->
+                candidates.preferredIndex().isPresent()
+                    ? chooseKeptIndex(plan, indexes)
+                    : chooseRevisedIndex(plan, usable, seed))
         .or(() -> usable.map(known -> recommendIndex(indexes, known, seed)))
         .orElse(startIndex);
   }
@@ -190,6 +195,31 @@ public final class FollowRule {
             <= EnergyTolerance.computeWattHours(startWatts, slots.getDaySlotCount(), slotSeconds);
   }
 
+  /** Returns the preferred candidate, unless another has clearly less misplaced energy. */
+  private int chooseKeptIndex(CountedPlan counted, int[] indexes) {
+    int slotSeconds = slots.getRequest().slotSeconds();
+    double toleranceWattHours =
+        EnergyTolerance.computeWattHours(counted.watts(), slots.getDaySlotCount(), slotSeconds);
+    int preferredIndex = candidates.preferredIndex().orElseThrow();
+    return findMinimum(
+        Arrays.stream(indexes),
+        index ->
+            EnergyTolerance.toWattHours(
+                    (double) sumMisplacedWatts(plans.getWatts(index), counted.watts()), slotSeconds)
+                - (index == preferredIndex ? toleranceWattHours : 0));
+  }
+
+  /** Returns the load above {@code countedWatts} that would fit below them in other slots. */
+  private long sumMisplacedWatts(int[] watts, int[] countedWatts) {
+    long excess = 0;
+    long room = 0;
+    for (int slot = 0; slot < ownSlotCount; slot++) {
+      excess += Math.max(0, (long) watts[slot] - countedWatts[slot]);
+      room += Math.max(0, (long) countedWatts[slot] - watts[slot]);
+    }
+    return Math.min(excess, room);
+  }
+
   /**
    * Minimizes {@code p.x / |p - mean(p)| + w |x - counted|}. The weight {@code w} has private
    * noise, so that equal homes do not all make the same change. Prices ignore limits and the home's
@@ -243,22 +273,30 @@ public final class FollowRule {
    */
   private boolean keepsLimits(RoundTotal total, int[] nearestWatts, int[] watts) {
     Limits limits = total.objective().limits();
-    long herdCount = 1 + (long) (HERD_SHARE * total.objective().weights().agentCount());
     for (int slot = 0; slot < watts.length; slot++) {
       long rise = (long) watts[slot] - nearestWatts[slot];
-      long herdWatts = total.watts()[slot] + herdCount * rise;
-      if ((rise > 0 && (herdWatts > limits.getUpperWatts(slot) || hasNodeCap(slot)))
-          || (rise < 0 && herdWatts < limits.getLowerWatts(slot))) {
+      if ((rise > 0 && isCapped(slots.getRequest(), total, slot, rise))
+          || (rise < 0 && computeHerdWatts(total, slot, rise) < limits.getLowerWatts(slot))) {
         return false;
       }
     }
     return true;
   }
 
-  /** A home knows neither its node nor that node's total. */
-  private boolean hasNodeCap(int slot) {
-    return slots.getRequest().terms().nodeCaps().stream()
-        .anyMatch(cap -> slot >= cap.firstSlot() && slot < cap.getEndSlot());
+  /**
+   * Returns whether a cap may break if many homes add {@code addedWatts} in {@code slot}. A home
+   * knows neither its node nor that node's total, so any node's cap counts.
+   */
+  public static boolean isCapped(RunRequest request, RoundTotal total, int slot, long addedWatts) {
+    return computeHerdWatts(total, slot, addedWatts)
+            > total.objective().limits().getUpperWatts(slot)
+        || request.terms().nodeCaps().stream()
+            .anyMatch(cap -> slot >= cap.firstSlot() && slot < cap.getEndSlot());
+  }
+
+  private static long computeHerdWatts(RoundTotal total, int slot, long addedWatts) {
+    long herdCount = 1 + (long) (HERD_SHARE * total.objective().weights().agentCount());
+    return total.watts()[slot] + herdCount * addedWatts;
   }
 
   /** Returns the offered candidates whose local cost the household accepts, the start first. */

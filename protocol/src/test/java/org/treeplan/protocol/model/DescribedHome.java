@@ -95,7 +95,7 @@ record DescribedHome(List<Task> tasks, int[] baseWattsBySlot, long seed) {
     Arrays.setAll(baseWatts, minute -> baseWattsBySlot[minute / SLOT_MINUTES]);
     List<int[][]> candidates =
         new CandidateGenerator(tasks, baseWatts, new int[tasks.size()][MINUTE_COUNT], 0)
-            .generateCandidates(seed, false);
+            .generateCandidates(seed);
     int[][] watts = new int[candidates.size()][SLOT_COUNT];
     for (int plan = 0; plan < watts.length; plan++) {
       int[] sums = new int[SLOT_COUNT];
