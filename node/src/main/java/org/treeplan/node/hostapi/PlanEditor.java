@@ -332,20 +332,16 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
         known
             .flatMap(version -> version.getTerms().carryOver())
             .orElseGet(
-                () -> {
-                  CarryOver created =
-                      createCarryOver(
-                          agent,
-                          day,
-                          isGenerated ? options.includedPlan() : previous,
-                          filled,
-                          options.overlap());
-                  return same.filter(unused -> options.overlap() != Overlap.ADD)
-                      .filter(version -> version.getTerms().source().overlap() == Overlap.REPLACE)
-                      .flatMap(version -> version.getTerms().carryOver())
-                      .map(created::withIncludedNight)
-                      .orElse(created);
-                });
+                () ->
+                    keepIncludedNight(
+                        createCarryOver(
+                            agent,
+                            day,
+                            isGenerated ? options.includedPlan() : previous,
+                            filled,
+                            options.overlap()),
+                        same,
+                        options.overlap()));
     var source =
         new VersionTerms.Source(
             known
@@ -379,9 +375,7 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
                     new CountedVersionFinder(schedule, agent, day).findCountedVersion(draft, plan));
     if (counted.isEmpty()
         && known.filter(version -> isReplacedByNextDate(agent, day, version)).isEmpty()
-        && known
-            .filter(version -> isRepetition(version, digest, options, isReserved))
-            .isPresent()) {
+        && known.filter(version -> isRepetition(version, digest, isReserved)).isPresent()) {
       return known
           .orElseThrow()
           .withTerms(
@@ -461,6 +455,26 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
                 : inherited);
   }
 
+  /** Plans that are sent again with a stated {@code overlap} still have the night of then. */
+  private static CarryOver keepIncludedNight(
+      CarryOver created, Optional<PlanVersion> same, Overlap overlap) {
+    return same.filter(
+            version ->
+                overlap == Overlap.ADD || version.getTerms().source().overlap() == Overlap.REPLACE)
+        .flatMap(
+            version ->
+                version
+                    .getTerms()
+                    .carryOver()
+                    .map(created::withIncludedNight)
+                    .map(
+                        kept ->
+                            overlap == Overlap.ADD
+                                ? kept.omitRunsOf(version.getSubmitted())
+                                : kept))
+        .orElse(created);
+  }
+
   /** A backup has one candidate, so its submission is no revision and is never reserved. */
   private boolean isBackupOf(
       AgentConfig agent, DeliveryDay day, PlanVersion version, Submission received) {
@@ -474,7 +488,7 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
   /** Returns whether the same plans with {@code overlap} mean what they did for {@code known}. */
   private static boolean keepsMeaning(PlanVersion known, Overlap overlap) {
     Overlap earlier = known.getTerms().source().overlap();
-    return earlier != Overlap.REPLACE && (overlap == earlier || overlap == Overlap.UNSTATED);
+    return overlap == Overlap.UNSTATED || (overlap == earlier && earlier != Overlap.REPLACE);
   }
 
   private static boolean isReplacedByPreviousDate(PlanVersion version) {
@@ -485,13 +499,11 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
     return schedule.findAdjacentDates(agent, day).hasReplacedNight(version);
   }
 
-  private boolean isRepetition(
-      PlanVersion known, long digest, Options options, boolean isReserved) {
+  private boolean isRepetition(PlanVersion known, long digest, boolean isReserved) {
     return !known.isRestored()
         && known.getTerms().source().digest() == digest
         && !known.isReserved()
         && !isReserved
-        && known.getTerms().source().overlap() == options.overlap()
         && known.getTerms().continuation().acceptedMillis() <= schedule.getNow().toEpochMilli();
   }
 

@@ -68,6 +68,24 @@ public record CarryOver(
         isReplaced);
   }
 
+  /** Returns this carry-over for {@code own}, whose stated runs are not those of the night. */
+  public CarryOver omitRunsOf(Submission own) {
+    return new CarryOver(
+        PlanCurve.create(
+            StepSeries.EMPTY,
+            included.streamNames(),
+            name ->
+                IntStream.range(0, Setpoint.isDeferrable(name) ? own.annotations().size() : 0)
+                    .mapToObj(index -> own.getStatedSetpoints(index).getSeries(name))
+                    .reduce(included.getSeries(name), StepSeries::removeRuns)),
+        night,
+        addedWatts,
+        powerLimitWatts,
+        replacedNight,
+        replacedOwn,
+        isReplaced);
+  }
+
   /** Returns the coverage of the night's runs that this date has replaced. */
   public PlanCurve findReplacedRuns() {
     return selectRuns(

@@ -193,11 +193,8 @@ final class HomeConverter {
     var submission =
         new Submission(
             plans,
-            stored.annotations().stream()
-                .map(
-                    old ->
-                        Payloads.parseAnnotation(
-                            old.id(), old.payload(), day, plans.getSlotCount()))
+            IntStream.range(0, stored.annotations().size())
+                .mapToObj(index -> convertAnnotation(stored, index, plans.getSlotCount()))
                 .map(own -> overlap == Overlap.REPLACE ? addNightDevices(own) : own)
                 .toList());
     if (stored.annotations().isEmpty()) {
@@ -226,6 +223,25 @@ final class HomeConverter {
             0,
             optOut,
             Optional.empty()));
+  }
+
+  /** The earlier release has served a frozen night in place of the one that a revision stated. */
+  private Submission.Annotation convertAnnotation(
+      StoredHome.Version stored, int index, int slotCount) {
+    var old = stored.annotations().get(index);
+    Submission.Annotation own = Payloads.parseAnnotation(old.id(), old.payload(), day, slotCount);
+    int[] watts = stored.plans().getWatts(index);
+    int[] served = home.served().watts();
+    return stored
+        .frozenNightSlot()
+        .filter(slot -> slot <= Math.min(watts.length, served.length))
+        .filter(slot -> Arrays.equals(watts, slot, watts.length, served, slot, served.length))
+        .map(
+            slot ->
+                new PlanCurve(StepSeries.EMPTY, own.setpoints())
+                    .splice(slot * slotSeconds, instruction))
+        .map(curve -> new Submission.Annotation(own.id(), own.payload(), curve.setpoints()))
+        .orElse(own);
   }
 
   /** A plan replaces only the night's devices that it names. */

@@ -126,6 +126,30 @@ class NightLoadsTest extends HomeRoutesFixture {
   }
 
   @Test
+  void theSamePlansWithAnAddedOverlapRestoreNoMovedLoad() throws IOException {
+    putPlans(TODAY, -1, 26);
+    putPlans(TOMORROW, 2, 19);
+    putPlans(TODAY, -1, 20);
+    assertChargingHours(20, 43);
+
+    putPlans(TOMORROW, "?overlap=add", 2, 19);
+
+    assertChargingHours(20, 43);
+  }
+
+  @Test
+  void theSamePlansWithAnAddedOverlapTakeOverARunThatTheyState() throws IOException {
+    putPlans(TODAY, -1, 26);
+    submitPlans(200, TOMORROW, "", planCharge(TOMORROW, 0, DEVICE, 2));
+    putPlans(TODAY, -1, 29);
+    assertChargingHours(29);
+
+    submitPlans(200, TOMORROW, "?overlap=add", planCharge(TOMORROW, 0, DEVICE, 2));
+
+    assertChargingHours(26, 29);
+  }
+
+  @Test
   void differentRunsOfARevisionNeedAnOverlap() throws IOException {
     putPlans(TODAY, -1, 21);
     putPlans(TOMORROW, -1, 5);

@@ -24,6 +24,8 @@ public record StoredHome(
    * @param alignedSlotCount the first slots, which continue an earlier instruction
    * @param excludedPlans the candidates that do not continue it
    * @param includedLoads the previous day's setpoints after midnight at the submission, if known
+   * @param frozenNightSlot present if the next date was final at the submission. From this slot on,
+   *     a candidate with the instruction's power has its setpoints too
    */
   public record Version(
       PlanSet submitted,
@@ -34,7 +36,8 @@ public record StoredHome(
       PlanVersion.OptOut optOut,
       int alignedSlotCount,
       BitSet excludedPlans,
-      Optional<Map<String, List<Number>>> includedLoads) {}
+      Optional<Map<String, List<Number>>> includedLoads,
+      Optional<Integer> frozenNightSlot) {}
 
   /**
    * An instruction.

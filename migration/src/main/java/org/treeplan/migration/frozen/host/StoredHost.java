@@ -84,6 +84,7 @@ public final class StoredHost {
         PlanVersion.OptOut.NONE,
         0,
         new BitSet(),
+        Optional.empty(),
         Optional.empty());
   }
 
@@ -110,6 +111,7 @@ public final class StoredHost {
         version
             .findCarryOver()
             .flatMap(CarryOver::includedLoads)
-            .map(loads -> Setpoints.parseSeries(Optional.of(loads)).seriesByName()));
+            .map(loads -> Setpoints.parseSeries(Optional.of(loads)).seriesByName()),
+        version.getFixedLoad().nextDaySlot());
   }
 }

@@ -1,0 +1,103 @@
+package org.treeplan.node.hostapi;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipFile;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.treeplan.core.calendar.DeliveryDay;
+import org.treeplan.node.config.ClusterConfig;
+import org.treeplan.node.config.Endpoint;
+import org.treeplan.node.config.HostConfig;
+import org.treeplan.node.http.Json;
+import org.treeplan.node.upgrade.HostUpgrade;
+
+/**
+ * Converts data directories that commit 61810fa6 wrote in seeded histories of two dates with a
+ * night charge: submissions, runs, and revisions before and after the next date's result.
+ */
+class ConvertedNightTest extends HomeRoutesFixture {
+  private static final String FIXTURE =
+      System.getProperty("treeplan.convertedNights", "src/test/fixtures-nights-5.zip");
+
+  /** {@code slots} has that release's power, car and battery in each slot of both days. */
+  private record Expected(List<String> history, Instant now, List<List<Integer>> slots) {}
+
+  static List<String> listCases() throws IOException {
+    try (var archive = new ZipFile(FIXTURE)) {
+      return archive.stream().map(entry -> entry.getName().split("/", -1)[0]).distinct().toList();
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("listCases")
+  void theScheduleStaysAndTheStoredPlansCanBeSentAgain(String name) throws IOException {
+    Path disk = extractCase(name);
+    var expected = Json.MAPPER.readValue(disk.resolve("expected.json").toFile(), Expected.class);
+    setTime(expected.now());
+
+    HostUpgrade.convertIfNeeded(createConfig(), disk, expected.now());
+    replaceDisk(disk);
+    host.hasQuorum = true;
+
+    assertThat(listValues()).as("after %s", expected.history()).isEqualTo(expected.slots());
+    for (DeliveryDay day : List.of(TODAY, TOMORROW)) {
+      String route = "plans/" + day.date();
+      sendRequest("PUT", route, sendRequest("GET", route, "").toString());
+      List<List<Integer>> actual = listValues();
+      // Its own request lets a waiting home choose again, unless the night is frozen.
+      if (expected.history().stream().anyMatch(step -> step.startsWith("next run"))) {
+        assertThat(actual)
+            .as("after %s, and the same plans", expected.history())
+            .isEqualTo(expected.slots());
+      }
+      assertThat(sumValues(actual))
+          .as("the energy after %s", expected.history())
+          .isEqualTo(sumValues(expected.slots()));
+    }
+  }
+
+  private static List<Integer> sumValues(List<List<Integer>> slots) {
+    return IntStream.range(0, slots.get(0).size())
+        .mapToObj(index -> slots.stream().mapToInt(slot -> slot.get(index)).sum())
+        .toList();
+  }
+
+  private List<List<Integer>> listValues() throws IOException {
+    return listSlots().stream()
+        .map(
+            slot ->
+                List.of(
+                    slot.get("watts").asInt(),
+                    slot.at("/setpoints/P_deferrable0").asInt(),
+                    slot.at("/setpoints/P_batt").asInt()))
+        .toList();
+  }
+
+  private static HostConfig createConfig() {
+    Endpoint unused = Endpoint.createLoopback(1);
+    var cluster =
+        new ClusterConfig(List.of(new ClusterConfig.Replica(unused, unused, unused)), ZONE, 900);
+    return new HostConfig(1, 0, "home", cluster, null, unused, "host-token", List.of(AGENT));
+  }
+
+  private Path extractCase(String name) throws IOException {
+    try (var archive = new ZipFile(FIXTURE)) {
+      for (ZipEntry entry : archive.stream().toList()) {
+        if (entry.getName().startsWith(name + "/") && !entry.isDirectory()) {
+          Path file = directory.resolve(entry.getName());
+          Files.createDirectories(file.getParent());
+          Files.copy(archive.getInputStream(entry), file);
+        }
+      }
+    }
+    return directory.resolve(name);
+  }
+}
