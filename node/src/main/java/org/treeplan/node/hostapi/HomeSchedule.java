@@ -36,6 +36,7 @@ import org.treeplan.protocol.host.RoundReader;
 import org.treeplan.protocol.member.Candidates;
 import org.treeplan.protocol.member.FollowRule;
 import org.treeplan.protocol.member.Selection;
+import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.runtime.RefusedException;
 
 /**
@@ -194,14 +195,24 @@ record HomeSchedule(
         firstSecond > 0
             ? listFirstExclusions(eligibility, chooser, firstSecond)
             : eligibility.listExclusions(followedIndex, nowSecond + 1);
+    boolean isUnchanged =
+        (nowSecond >= 0 || round.flatMap(KnownRound::archive).isPresent())
+            && !isNewRound
+            && served.requestMillis() == version.getTerms().requestMillis();
     Instruction instruction =
         chooser.chooseInstruction(
-            eligibility.listEligible(exclusions),
-            followedIndex,
-            served.curve(),
-            (nowSecond >= 0 || round.flatMap(KnownRound::archive).isPresent())
-                && !isNewRound
-                && served.requestMillis() == version.getTerms().requestMillis());
+            eligibility.listEligible(exclusions), followedIndex, served.curve(), isUnchanged);
+    int frozenSecond = round.map(known -> getFrozenSecond(known.request())).orElse(-1);
+    // No total would show a change of a frozen slot, unless it leads to the counted plan.
+    if (followedIndex >= 0
+        && followedIndex != instruction.plan().planIndex()
+        && frozenSecond > nowSecond
+        && !version.isOptedOut()
+        && instruction.differsFromCountedPlan(nowSecond / slotSeconds)) {
+      int[] sharing =
+          eligibility.listEligible(eligibility.listExclusions(followedIndex, frozenSecond));
+      instruction = chooser.chooseInstruction(sharing, followedIndex, served.curve(), isUnchanged);
+    }
 
     int index = instruction.plan().planIndex();
     PlanCurve candidate = version.getCurve(index, slotSeconds);
@@ -221,6 +232,12 @@ record HomeSchedule(
     return Optional.of(
         new DayPlan(
             agent.number(), instruction, round, eligibility, index, curve, exclusions, nowSecond));
+  }
+
+  /** Returns -1 if {@code request} freezes no slot of the day. */
+  private static int getFrozenSecond(RunRequest request) {
+    int slotCount = request.getFrozenSlotCount();
+    return slotCount == 0 ? -1 : slotCount * request.slotSeconds();
   }
 
   /** Returns when a date's first plans arrived, or 0 if that was before the day. */

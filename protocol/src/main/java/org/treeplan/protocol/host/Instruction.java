@@ -7,8 +7,16 @@ import org.treeplan.protocol.member.Selection;
  *
  * @param plan one of the latest candidates, as stored; without any, the counted plan
  * @param countedAs how the known round counts the agent, which may be at another plan
+ * @param deviationEndSlot the slot after the day's last frozen one in which the round counts
+ *     another power than {@code plan} has; 0 if there is none
  */
-public record Instruction(Source source, Selection plan, Selection.Kind countedAs) {
+public record Instruction(
+    Source source, Selection plan, Selection.Kind countedAs, int deviationEndSlot) {
+  /** Creates an instruction without a deviation in frozen slots. */
+  public Instruction(Source source, Selection plan, Selection.Kind countedAs) {
+    this(source, plan, countedAs, 0);
+  }
+
   /** Where the plan comes from. */
   public enum Source {
     /** It has the counted power in all slots that are not frozen. */
@@ -24,5 +32,10 @@ public record Instruction(Source source, Selection plan, Selection.Kind countedA
   /** Returns whether the round counts the agent at another power. */
   public boolean isWaiting() {
     return source != Source.SELECTION;
+  }
+
+  /** Like {@link #isWaiting}, but also compares the frozen slots from {@code firstSlot} on. */
+  public boolean differsFromCountedPlan(int firstSlot) {
+    return isWaiting() || deviationEndSlot > Math.max(0, firstSlot);
   }
 }

@@ -112,7 +112,7 @@ public final class RoundReader {
         match.map(found -> found.selection().kind()).orElseGet(() -> getKindWithoutPlan(identity));
     if (!slots.canCount(candidates.plans())) {
       int index = FollowRule.findStartIndex(candidates);
-      return createInstruction(Instruction.Source.DEFAULT, agent, candidates, index, kind);
+      return createInstruction(Instruction.Source.DEFAULT, agent, candidates, index, kind, 0);
     }
     var rule = new FollowRule(slots, candidates, round.isDayOnly(agent));
     Optional<CountedPlan> counted = match.map(Named::counted);
@@ -125,7 +125,8 @@ public final class RoundReader {
         counted.filter(plan -> rule.hasCountedWatts(plan, index)).isPresent()
             ? Instruction.Source.SELECTION
             : classifyWaiting(candidates, counted.isPresent());
-    return createInstruction(origin, agent, candidates, index, kind);
+    int deviationEndSlot = counted.map(plan -> rule.findDeviationEndSlot(plan, index)).orElse(0);
+    return createInstruction(origin, agent, candidates, index, kind, deviationEndSlot);
   }
 
   private Optional<Named> findNamedPlan(AgentIdentity identity) {
@@ -180,13 +181,15 @@ public final class RoundReader {
       int agent,
       Candidates candidates,
       int index,
-      Selection.Kind countedAs) {
+      Selection.Kind countedAs,
+      int deviationEndSlot) {
     PlanSet plans = candidates.plans();
     return Optional.of(
         new Instruction(
             origin,
             new Selection(
                 agent, Selection.Kind.PLAN, index, plans.getWatts(index), Optional.of(plans)),
-            countedAs));
+            countedAs,
+            deviationEndSlot));
   }
 }

@@ -84,6 +84,20 @@ public final class FollowRule {
   }
 
   /**
+   * Returns the slot after the day's last frozen one in which a candidate lacks the power of {@code
+   * counted}, or 0. The slots before a home has joined count its standard profile.
+   */
+  public int findDeviationEndSlot(CountedPlan counted, int index) {
+    int[] watts = plans.getWatts(index);
+    int endSlot = slots.getFreeze().firstSlot();
+    while (endSlot > counted.joinFreeze().firstSlot()
+        && watts[endSlot - 1] == counted.watts()[endSlot - 1]) {
+      endSlot--;
+    }
+    return endSlot;
+  }
+
+  /**
    * Returns the candidate that a waiting home follows.
    *
    * @param counted empty at the standard profile, and if the plan is lost
