@@ -40,6 +40,11 @@ public final class FieldCommand implements Runnable {
       description = "The watts by which nine homes in ten raise their plans before gate closure.")
   private int riseWatts;
 
+  @Option(
+      names = "--repeated-failures",
+      description = "Add homes that fail again and again, and a stream of revisions.")
+  private boolean hasRepeatedFailures;
+
   @Mixin private GridOption grid = new GridOption();
 
   @Override
@@ -51,8 +56,9 @@ public final class FieldCommand implements Runnable {
         Map<String, Object> line = new LinkedHashMap<>();
         line.put("workload", String.valueOf(directory.getFileName()));
         line.put("seed", seed);
+        SimulatedField field = new SimulatedField(seed, plans);
         line.putAll(
-            new SimulatedField(seed, plans)
+            (hasRepeatedFailures ? field.withRepeatedFailures() : field)
                 .withZones(zoneCount)
                 .withGrid(grid.readDefinition())
                 .withGate(gateSeconds)

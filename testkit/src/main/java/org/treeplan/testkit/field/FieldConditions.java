@@ -43,9 +43,14 @@ public record FieldConditions(
   private static final double QUIET_SECONDS = 120;
   private static final double LARGEST_SITE_SHARE = 0.002;
   private static final int FAULTY_MEMBER_COUNT = 9;
+  private static final double MAX_FAILURE_SECONDS = 8;
 
-  /** The interval in which the homes with {@link Home#isInOutage} are down. */
-  public record Outage(double startSeconds, double endSeconds) {}
+  /** An interval in which homes are down. */
+  public record Outage(double startSeconds, double endSeconds) {
+    boolean contains(double seconds) {
+      return seconds >= startSeconds && seconds < endSeconds;
+    }
+  }
 
   /**
    * What happens to one home.
@@ -55,6 +60,7 @@ public record FieldConditions(
    * @param draftSeconds when it submits plans that it later revises, in ascending order
    * @param submitSeconds when it submits its final plans
    * @param offlineSeconds when it goes offline for good
+   * @param failures the intervals in which a home that fails repeatedly is down
    */
   public record Home(
       double delaySeconds,
@@ -62,7 +68,8 @@ public record FieldConditions(
       List<Double> draftSeconds,
       double submitSeconds,
       OptionalDouble offlineSeconds,
-      boolean isInOutage) {
+      boolean isInOutage,
+      List<Outage> failures) {
     public long declareWattHours(PlanSet plans) {
       return Math.round(
           declarationFactor * 24 * Arrays.stream(getDefaultWatts(plans)).average().orElseThrow());
@@ -78,7 +85,19 @@ public record FieldConditions(
           times.subList(0, times.size() - 1),
           times.get(times.size() - 1),
           offlineSeconds,
-          isInOutage);
+          isInOutage,
+          failures);
+    }
+
+    private Home withFailures(List<Outage> intervals) {
+      return new Home(
+          delaySeconds,
+          declarationFactor,
+          draftSeconds,
+          submitSeconds,
+          offlineSeconds,
+          isInOutage,
+          intervals);
     }
   }
 
@@ -121,7 +140,8 @@ public record FieldConditions(
                   ? OptionalDouble.empty()
                   : OptionalDouble.of(
                       offlineDraw < 0.01 ? -LEAD_SECONDS : random.nextDouble(7, 15)),
-              random.nextDouble() < outageShare));
+              random.nextDouble() < outageShare,
+ List.of()));
     }
     boolean revisesUntilCutoff = addLateRevisions(new SplittableRandom(~seed).split(), homes);
     return new FieldConditions(
@@ -130,6 +150,40 @@ public record FieldConditions(
         random.nextDouble(7, 20),
         drawDeviceFaults(random),
         revisesUntilCutoff);
+  }
+
+  /** Adds homes that fail again and again, and a stream of revisions by the others. */
+  FieldConditions withRepeatedFailures(long seed) {
+    SplittableRandom random = new SplittableRandom(seed).split().split();
+    double failingShare = random.nextDouble(0.05, 0.25);
+    double revisingShare = random.nextDouble(0.02, 0.3);
+    double maxUpSeconds = random.nextDouble(10, 60);
+    double lastRevisionSeconds = random.nextDouble(GATE_SECONDS, WINDOW_SECONDS - 60);
+    List<Home> changed = new ArrayList<>();
+    for (Home home : homes) {
+      double draw = random.nextDouble();
+      if (draw < failingShare && home.offlineSeconds().isEmpty()) {
+        changed.add(home.withFailures(drawFailures(random, maxUpSeconds)));
+      } else if (draw < failingShare + revisingShare) {
+        changed.add(home.addRevision(random.nextDouble(lastRevisionSeconds)));
+      } else {
+        changed.add(home);
+      }
+    }
+    return new FieldConditions(
+        changed, outage, gatewayKillSeconds, deviceFaults, revisesUntilCutoff);
+  }
+
+  /** The last one ends before the final entry, so that the home has its instruction in time. */
+  private static List<Outage> drawFailures(SplittableRandom random, double maxUpSeconds) {
+    List<Outage> failures = new ArrayList<>();
+    double startSeconds = random.nextDouble(-maxUpSeconds, 0);
+    while (startSeconds < WINDOW_SECONDS - MAX_FAILURE_SECONDS) {
+      double endSeconds = startSeconds + random.nextDouble(1, MAX_FAILURE_SECONDS);
+      failures.add(new Outage(startSeconds, endSeconds));
+      startSeconds = endSeconds + random.nextDouble(2, maxUpSeconds);
+    }
+    return failures;
   }
 
   /** In a third of the seeds, up to 2% of the homes revise 1 to 4 more times before the cutoff. */
@@ -207,6 +261,7 @@ public record FieldConditions(
             .filter(
                 home -> home.draftSeconds().stream().findFirst().orElse(home.submitSeconds()) > 0)
             .count());
+    figures.put("failing", homes.stream().filter(home -> !home.failures().isEmpty()).count());
     figures.put("in_outage", homes.stream().filter(Home::isInOutage).count());
     outage.ifPresent(
         interval -> figures.put("outage_start_s", Math.round(interval.startSeconds())));

@@ -47,6 +47,7 @@ final class FleetField {
   private final Instant start;
   private final Map<String, DeviceFault> deviceFaults = new HashMap<>();
   private final List<DeviceFault> pendingDeviceFaults;
+  private Set<String> stoppedIds = Set.of();
   private boolean isGatewayKilled;
   private int failedQueryCount;
 
@@ -138,20 +139,33 @@ final class FleetField {
       faults.injectDueFaults(status);
     }
     faults.setOutage(
-        conditions
-                .outage()
-                .filter(outage -> seconds >= outage.startSeconds() && seconds < outage.endSeconds())
-                .isEmpty()
+conditions.outage().filter(outage -> outage.contains(seconds)).isEmpty()
             ? Set.of()
             : IntStream.range(0, agentIds.size())
                 .filter(agent -> conditions.homes().get(agent).isInOutage())
                 .mapToObj(agentIds::get)
                 .collect(Collectors.toSet()));
+    stopFailingHomes(seconds);
     injectDeviceFaults(status);
     if (!isGatewayKilled && seconds >= conditions.gatewayKillSeconds()) {
       isGatewayKilled = true;
       cluster.killProcess(
           cluster.listGateways().get(random.nextInt(cluster.listGateways().size())));
+    }
+  }
+
+  private void stopFailingHomes(double seconds) throws IOException, InterruptedException {
+    Set<String> failingIds =
+        IntStream.range(0, agentIds.size())
+            .filter(
+                agent ->
+                    conditions.homes().get(agent).failures().stream()
+                        .anyMatch(failure -> failure.contains(seconds)))
+            .mapToObj(agentIds::get)
+            .collect(Collectors.toSet());
+    if (!failingIds.equals(stoppedIds)) {
+      stoppedIds = failingIds;
+      cluster.setStoppedHomes(failingIds);
     }
   }
 

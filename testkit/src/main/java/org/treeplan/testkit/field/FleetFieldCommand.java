@@ -64,6 +64,11 @@ public final class FleetFieldCommand implements Callable<Integer> {
       description = "An option for the replicas and gateways; repeatable.")
   private List<String> jvmOptions = new ArrayList<>();
 
+  @Option(
+      names = "--repeated-failures",
+      description = "Add homes that fail again and again, and a stream of revisions.")
+  private boolean hasRepeatedFailures;
+
   @Mixin private GridOption grid = new GridOption();
   @Mixin private FleetOptions fleetOptions = new FleetOptions();
 
@@ -91,7 +96,8 @@ public final class FleetFieldCommand implements Callable<Integer> {
   private void measureRun(ExitCleanup cleanup) throws IOException, InterruptedException {
     PlanDirectory files = PlanDirectory.validateFiles(planDirectory, PlanFileWriter.WATTS_PER_UNIT);
     List<PlanSet> plans = Workload.readPlanSets(planDirectory);
-    FieldConditions conditions = FieldConditions.draw(seed, plans);
+    FieldConditions drawn = FieldConditions.draw(seed, plans);
+    FieldConditions conditions = hasRepeatedFailures ? drawn.withRepeatedFailures(seed) : drawn;
     List<HostSpec.Agent> agents =
         IntStream.range(0, plans.size())
             .mapToObj(

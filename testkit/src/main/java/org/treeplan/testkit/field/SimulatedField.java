@@ -47,11 +47,12 @@ public final class SimulatedField {
       FieldConditions.computeCutoffSeconds(FieldConditions.LEAD_SECONDS) * SECOND;
 
   private final List<PlanSet> plans;
-  private final FieldConditions conditions;
+  private final long seed;
   private final CheckedCluster cluster;
   private final Simulation simulation;
 
   private final int[] pollCounts;
+  private FieldConditions conditions;
   private RunRequest request;
   private GridDefinition grid = GridDefinition.NONE;
   private double gateSeconds = FieldConditions.GATE_SECONDS;
@@ -70,6 +71,7 @@ public final class SimulatedField {
 
   public SimulatedField(long seed, List<PlanSet> plans, TreeSettings tree) {
     this.plans = plans;
+    this.seed = seed;
     conditions = FieldConditions.draw(seed, plans);
     int agentCount = plans.size();
     pollCounts = new int[agentCount];
@@ -90,6 +92,11 @@ public final class SimulatedField {
 
   SimulatedField withGate(double secondsAfterStart) {
     gateSeconds = secondsAfterStart;
+    return this;
+  }
+
+  SimulatedField withRepeatedFailures() {
+    conditions = conditions.withRepeatedFailures(seed);
     return this;
   }
 
@@ -284,6 +291,8 @@ public final class SimulatedField {
                   FieldConditions.createDraft(plans.get(agent), agent, draftIndex)));
     }
     scheduleLastPlans(agent, home.submitSeconds());
+    home.failures()
+        .forEach(failure -> schedule(failure.startSeconds(), () -> failHost(agent, failure)));
     home.offlineSeconds()
         .ifPresent(seconds -> schedule(seconds, () -> host.crashFor(2 * CUTOFF_NANOS)));
     conditions
@@ -296,6 +305,17 @@ public final class SimulatedField {
                     () ->
                         host.crashFor(
                             toNanos(outage.endSeconds()) - toNanos(outage.startSeconds()))));
+  }
+
+  /** A third each of the failing homes is restarted, loses power, and loses its link. */
+  private void failHost(int agent, FieldConditions.Outage failure) {
+    SimulatedHost host = simulation.getHosts().get(agent);
+    long durationNanos = toNanos(failure.endSeconds()) - toNanos(failure.startSeconds());
+    switch (agent % 3) {
+      case 0 -> host.killFor(durationNanos);
+      case 1 -> host.crashFor(durationNanos);
+      default -> host.pauseFor(durationNanos);
+    }
   }
 
   private void scheduleLastPlans(int agent, double submitSeconds) {

@@ -2,6 +2,7 @@ package org.treeplan.testkit.simulation;
 
 import java.util.stream.Stream;
 import org.treeplan.protocol.message.Message;
+import org.treeplan.protocol.runtime.Peers;
 
 /** A peer with a disk that outlives its processes. */
 public abstract class Machine {
@@ -50,7 +51,10 @@ public abstract class Machine {
   /** Like {@link #crashFor}, but the operating system survives and resets the connections. */
   public void killFor(long durationNanos) {
     crashFor(durationNanos);
-    Stream.concat(simulation.getReplicas().stream(), simulation.getHosts().stream())
+    // Hosts have no connections to each other.
+    Stream.concat(
+            simulation.getReplicas().stream(),
+            Peers.isHost(peer) ? Stream.empty() : simulation.getHosts().stream())
         .forEach(
             other ->
                 other
