@@ -65,6 +65,7 @@ final class Attendance {
   private final Map<Integer, Integer> faultCounts = new TreeMap<>();
 
   private final Accusations accusations = new Accusations();
+  private final FailureHistory failures = new FailureHistory();
 
   /** The members that have announced other plans or another key since the last count. */
   private final BitSet changedAgents = new BitSet();
@@ -131,7 +132,11 @@ final class Attendance {
         if (getStatus(agent) != MemberStatus.WAITING) {
           changedAgents.set(agent);
         }
-        run.waitingMembers.recordRevision(agent, /* isRestart= */ keyId != keyIds[agent]);
+        boolean isRestart = keyId != keyIds[agent];
+        run.waitingMembers.recordRevision(agent, isRestart);
+        if (isRestart) {
+          failures.recordFailure(agent);
+        }
       }
       announcedAgents.set(agent);
       publicKeys[agent] = announcement.publicKey();
@@ -280,6 +285,11 @@ final class Attendance {
     return faultCounts.keySet().stream().mapToInt(Integer::intValue).filter(this::isFaulty);
   }
 
+  /** Returns whether {@code agent} has restarted or been unreachable more than once. */
+  boolean isUnstable(int agent) {
+    return failures.isUnstable(agent);
+  }
+
   boolean isPrompt(int agent) {
     return promptAgents.get(agent) && run.getGateway(agent) != Routes.NONE;
   }
@@ -323,6 +333,7 @@ final class Attendance {
   MemberCounts countMembers(
       IterationKind kind, TokenTable tokens, int lateReplyCount, int updateCount) {
     BitSet reachable = selectReachable(run.getConnectedAgents());
+    failures.recordReachable(reachable);
     BitSet joined = tokens.selectJoined();
     BitSet waiting =
         selectAgents(
@@ -396,6 +407,7 @@ final class Attendance {
   private void recordAnswer(int agent, MemberStatus status, boolean isPrompt) {
     silentAgents.clear(agent);
     promptAgents.set(agent, isPrompt);
+    failures.recordAnswer(agent);
     if (status == MemberStatus.FAULTY) {
       excludeFaulty(agent, "its secret is not the enrolled one, or its answer is damaged");
     } else if (status != MemberStatus.UNKNOWN && !isFaulty(agent)) {

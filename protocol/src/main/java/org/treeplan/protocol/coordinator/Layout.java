@@ -23,6 +23,7 @@ import org.treeplan.protocol.topology.ZoneCohorts;
 final class Layout {
   private static final int VACANT = -1;
   private static final int UNFIT = Integer.MAX_VALUE;
+  private static final int UNSTABLE_RANK = 2;
 
   /** After this many replacements, a cohort waits for a holder that is only slow in its role. */
   private static final int MAX_OPTIONAL_REPLACEMENTS = 2;
@@ -198,7 +199,10 @@ final class Layout {
           || seat.isDisputed
           || needsReplacement(cohort, seat.agent)
           || (needsThem && (seat.isProvisional || isHostSilent(seat.agent)))) {
-        fillSeat(cohort, seat);
+        fillSeat(
+            cohort, seat, seat.agent == VACANT || seat.isDisputed ? UNFIT : computeRank(seat.agent));
+      } else if (run.attendance.isUnstable(seat.agent)) {
+        fillSeat(cohort, seat, UNSTABLE_RANK);
       }
       if (seat.agent == VACANT) {
         continue;
@@ -239,15 +243,16 @@ final class Layout {
   }
 
   /**
-   * Returns 0 for an agent that is prompt and has no role, and more for a worse choice. A holder
+   * Returns 0 for an agent that is prompt, stable and has no role, and more for a worse choice. A holder
    * that also opened sums could misreport the mover count to its own advantage.
    */
   int computeRank(int agent) {
     if (!run.attendance.canTakeRole(agent)) {
       return UNFIT;
     }
-    return (run.hasVerdict(agent, FailureDetector::isSuspected) || isHostSilent(agent) ? 4 : 0)
-        + (run.attendance.isPrompt(agent) ? 0 : 2)
+    return (run.hasVerdict(agent, FailureDetector::isSuspected) || isHostSilent(agent) ? 8 : 0)
+        + (run.attendance.isPrompt(agent) ? 0 : 4)
+        + (run.attendance.isUnstable(agent) ? UNSTABLE_RANK : 0)
         + (seatCountsByAgent[agent] > 0 || agent == run.root ? 1 : 0);
   }
 
@@ -265,7 +270,7 @@ final class Layout {
                 || replacementCounts[cohort] < MAX_OPTIONAL_REPLACEMENTS));
   }
 
-  private void fillSeat(int cohort, Seat seat) {
+  private void fillSeat(int cohort, Seat seat, int rankLimit) {
     Set<Integer> occupiedHosts =
         seats.get(cohort).stream()
             .filter(other -> !other.equals(seat) && other.agent != VACANT)
@@ -278,7 +283,7 @@ final class Layout {
                 .filter(
                     candidate ->
                         candidate != seat.agent && !occupiedHosts.contains(run.getHost(candidate))),
-            seat.agent == VACANT || seat.isDisputed ? UNFIT : computeRank(seat.agent));
+            rankLimit);
     if (agent != VACANT) {
       replacementCounts[cohort] += seat.agent == VACANT ? 0 : 1;
       assignSeat(seat, agent);

@@ -21,6 +21,8 @@ import org.treeplan.protocol.timing.Timeouts;
 /**
  * Chooses who is polled for each update of one epoch, and which of its sums are opened. An attempt
  * that would strand a few members is repeated, since too few cannot have an update of their own.
+ * Otherwise it opens the sum of those who have answered. Members that keep failing are not worth a
+ * repetition, and all repetitions share a small part of the run's time.
  */
 final class UpdatePlanner {
   /** An update is attempted this often before it leaves out the members that have failed. */
@@ -29,7 +31,10 @@ final class UpdatePlanner {
   /** Attempts can fail faster than dead holders are replaced, so they also go on for this long. */
   private static final long MIN_RETRY_NANOS = 2 * Timeouts.MAX_STALL_NANOS;
 
-  /** A larger share of the members is worth a retry, although it could have its own update. */
+  /** The share of the remaining time that the repetitions of one update may take. */
+  private static final double MAX_RETRY_SHARE = 0.1;
+
+  /** The standard profiles take their shape from round 0, so it is repeated for a larger share. */
   private static final double MAX_OMITTED_SHARE = 0.1;
 
   /** Twice the share that revises between two rolling amendments of a busy evening. */
@@ -119,7 +124,7 @@ final class UpdatePlanner {
         !context.poll().hasRounds()
             && !run.lookaheadPolicy.selectZones().equals(run.lookaheadPolicy.getZones());
     boolean awaitsRepetition = selections.stream().anyMatch(ZoneUpdate::awaitsRepetition);
-    if ((hasStaleHorizon || awaitsRepetition || strandsMembers(permitted))
+    if ((hasStaleHorizon || awaitsRepetition || strandsMembers(permitted, context.poll().hasRounds()))
         && claimRetry(context.startNanos())) {
       return List.of();
     }
@@ -128,19 +133,20 @@ final class UpdatePlanner {
     return permitted;
   }
 
-  private boolean strandsMembers(List<Pool> pools) {
+  private boolean strandsMembers(List<Pool> pools, boolean hasRounds) {
     BitSet omitted = findOmittedAgents(pools);
     int[] countsByZone = new int[run.zones.getZoneCount()];
     int repliedCount = polledAgents.cardinality() - omitted.cardinality();
     omitted.and(run.waitingMembers.selectCandidates());
+    BitSet stable = (BitSet) omitted.clone();
+ omitted.stream().filter(run.attendance::isUnstable).forEach(stable::clear);
+    int stableCount = stable.cardinality();
+    omitted.or(reservedAgents);
     omitted.stream().forEach(agent -> countsByZone[run.zones.getZone(agent)]++);
-    int omittedCount = Arrays.stream(countsByZone).sum();
-    reservedAgents.stream().forEach(agent -> countsByZone[run.zones.getZone(agent)]++);
-
-    return omittedCount > MAX_OMITTED_SHARE * (omittedCount + repliedCount)
-        || IntStream.range(0, countsByZone.length)
-            .anyMatch(
-                zone -> countsByZone[zone] > 0 && countsByZone[zone] < run.spec.getMinMovers(zone));
+    return (!hasRounds && stableCount > MAX_OMITTED_SHARE * (stableCount + repliedCount))
+        || stable.stream()
+            .map(run.zones::getZone)
+            .anyMatch(zone -> countsByZone[zone] < run.spec.getMinMovers(zone));
   }
 
   private BitSet findOmittedAgents(List<Pool> pools) {
@@ -155,9 +161,10 @@ final class UpdatePlanner {
       firstAttemptNanos = attemptNanos;
     }
     lastAttemptNanos = run.scheduler.getNanoTime();
+    // The next attempt takes the place of the first in this sum.
     boolean hasTime =
-        TimeUnit.MILLISECONDS.toNanos(run.getMillisUntilClose())
-            > 2 * (lastAttemptNanos - attemptNanos);
+        lastAttemptNanos - firstAttemptNanos
+            < MAX_RETRY_SHARE * TimeUnit.MILLISECONDS.toNanos(run.getMillisUntilClose());
     return (++attemptCount < MAX_ATTEMPTS || attemptNanos - firstAttemptNanos < MIN_RETRY_NANOS)
         && hasTime;
   }

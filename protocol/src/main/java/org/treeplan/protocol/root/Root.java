@@ -156,6 +156,9 @@ public final class Root {
                 Timeouts.IDLE_INTERVAL_NANOS, Math.max(FIRST_PAUSE_NANOS, pauseNanos * 5 / 4))
             : 0;
     transitionTo(next);
+    if (state == State.PREPARING_UPDATE) {
+      updates.recordStart(task);
+    }
     if (state == State.SEARCHING) {
       search.recordSlowHomes(task.memberCounts());
     }

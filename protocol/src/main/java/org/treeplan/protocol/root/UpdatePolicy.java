@@ -5,7 +5,8 @@ import org.treeplan.protocol.run.RunSpec;
 
 /**
  * Decides when the root opens an update after round 0. Each one costs a search and a seen total, so
- * a few waiting homes get only a few updates. Times are in milliseconds until the run closes.
+ * a few waiting homes get only a few updates. Where slow or failing homes make each attempt last
+ * for seconds, its measured duration keeps most of the time for the search. Times are in milliseconds until the run closes.
  */
 final class UpdatePolicy {
   /**
@@ -28,6 +29,12 @@ final class UpdatePolicy {
   /** The least time that the search gets after the last update, in a window of a minute or more. */
   private static final long MIN_CLOSING_MILLIS = 15_000;
 
+  /** The share of the time after the gate that may pass in updates before the search begins. */
+  private static final double MAX_GATE_SHARE = 0.25;
+
+  /** After an attempt, a search runs for this multiple of its duration before the next. */
+  private static final int SEARCH_TIME_FACTOR = 2;
+
   private static final long FIRST_BACKOFF_MILLIS = 250;
   private static final int MAX_BACKOFF_SHIFT = 5;
 
@@ -42,6 +49,13 @@ final class UpdatePolicy {
   private long boundMillis;
   private long lastUpdateMillis;
   private int lastUpdateIteration;
+  private long firstStartMillis;
+  private long startMillis;
+  private long endMillis = Long.MAX_VALUE;
+
+  /** The duration of the last attempt, with its roll call. */
+  private long durationMillis;
+
   private long retryMillis = Long.MAX_VALUE;
   private boolean hasOmittedMembers = true;
   private int openedCount;
@@ -56,8 +70,16 @@ final class UpdatePolicy {
     lastUpdateMillis = windowMillis;
   }
 
+  /** Records that {@code task} is answered by the roll call of an attempt. */
+  void recordStart(RoleTask.Decide task) {
+    startMillis = task.millisUntilFinal();
+    firstStartMillis = Math.max(firstStartMillis, startMillis);
+  }
+
   /** {@code memberCount} is 0 if the attempt has opened nothing. */
   void recordAttempt(RoleTask.Decide task, int memberCount, int iterationCount) {
+    endMillis = task.millisUntilFinal();
+    durationMillis = Math.max(0, startMillis - endMillis);
     if (memberCount > 0) {
       hasOmittedMembers = task.memberCounts().updateCount() > memberCount;
       openedCount++;
@@ -80,6 +102,7 @@ final class UpdatePolicy {
     return task.memberCounts().updateCount() > 0
         && hasOmittedMembers
         && openedCount < PROMPT_UPDATE_COUNT
+        && (openedCount == 0 || endMillis - durationMillis >= (1 - MAX_GATE_SHARE) * firstStartMillis)
         && isAwaited();
   }
 
@@ -99,15 +122,18 @@ final class UpdatePolicy {
     }
     long nowMillis = task.millisUntilFinal();
     boolean isLast =
-        nowMillis <= boundMillis + closingMillis / (discardsSearch ? 2 : 1)
-            && boundMillis + closingMillis < lastUpdateMillis;
+        nowMillis <= boundMillis + durationMillis + closingMillis / (discardsSearch ? 2 : 1)
+            && boundMillis + durationMillis + closingMillis < lastUpdateMillis;
     boolean isSignificant =
         updateCount >= significantCount
             && (isSearchStopped
                 || (!discardsSearch
                     && iterationCount - lastUpdateIteration >= MIN_SEARCH_ITERATION_COUNT));
     boolean isSpaced = openedCount < PROMPT_UPDATE_COUNT || nowMillis <= lastUpdateMillis / 2;
-    return isLast || isSignificant || (isSearchStopped && isSpaced);
+    boolean hasSearched = nowMillis <= endMillis - SEARCH_TIME_FACTOR * durationMillis;
+    return isSearchStopped
+        ? isLast || isSignificant || isSpaced
+        : hasSearched && (isLast || isSignificant);
   }
 
   /** Returns whether far more homes wait than the last update has had. */
