@@ -32,7 +32,7 @@ final class UpdatePlanner {
   private static final long MIN_RETRY_NANOS = 2 * Timeouts.MAX_STALL_NANOS;
 
   /** The share of the remaining time that the repetitions of one update may take. */
-  private static final double MAX_RETRY_SHARE = 0.1;
+  private static final double MAX_RETRY_SHARE = 0.25;
 
   /** The standard profiles take their shape from round 0, so it is repeated for a larger share. */
   private static final double MAX_OMITTED_SHARE = 0.1;

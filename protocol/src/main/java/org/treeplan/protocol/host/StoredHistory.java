@@ -23,7 +23,7 @@ final class StoredHistory implements RunHistory {
   private final String date;
   private final RoundStore store;
   private final Scheduler scheduler;
-  private final boolean hasLostRun;
+  private final int lostRunCount;
   private final Optional<MeteredDay> meteredDay;
   private List<AgentHistory> queued = new ArrayList<>();
   private CompletableFuture<Boolean> queuedResult = new CompletableFuture<>();
@@ -39,10 +39,9 @@ final class StoredHistory implements RunHistory {
     date = definition.spec().request().date();
     store = environment.rounds();
     scheduler = environment.scheduler();
-    hasLostRun =
-        known.answeredRuns().stream()
+    lostRunCount = (int) known.answeredRuns().stream()
             .filter(run -> run != definition.spec().key())
-            .anyMatch(run -> Arrays.stream(definition.recordedRuns()).noneMatch(key -> key == run));
+            .filter(run -> Arrays.stream(definition.recordedRuns()).noneMatch(key -> key == run)).count();
   }
 
   /**
@@ -99,7 +98,12 @@ final class StoredHistory implements RunHistory {
 
   @Override
   public boolean hasLostRun() {
-    return hasLostRun;
+    return lostRunCount > 0;
+  }
+
+  @Override
+  public int countLostRuns() {
+    return lostRunCount;
   }
 
   @Override

@@ -641,7 +641,7 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
     if (run.recordTokens(command)) {
       RosterIndex roster = run.getSpec().createRosterIndex();
       SeenHistory history =
-          runs.getHistory(run).addTotal(command.updates(), roster::getAgentNumber);
+          runs.getHistory(run).addTotal(run.getTokens(), command.updates(), roster::getAgentNumber);
       history = run.isWithheld() ? history.markWithheld(run.getSpec()) : history;
       runs.putHistory(run.getHistoryKey(), command.hasLostRun() ? history.toIncomplete() : history);
     }

@@ -1,5 +1,7 @@
 package org.treeplan.protocol.ledger;
 
+import org.treeplan.protocol.token.Token;
+import java.util.Arrays;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -22,12 +24,14 @@ import org.treeplan.protocol.topology.RosterIndex;
  * @param count the number of totals, which rises in an incomplete history too
  * @param blocks in the order of their totals
  * @param withheldDigest of the base and the zones of the newest total, if that is withheld; else 0
+ * @param tokenDigest the sum of the ciphertexts of all tokens of the newest total
  */
-public record SeenHistory(long id, int count, List<Block> blocks, long withheldDigest) {
+public record SeenHistory(long id, int count, List<Block> blocks, long withheldDigest, long tokenDigest) {
   private static final int MAX_NONCES_PER_BLOCK = 1 << Byte.SIZE;
 
   /**
-   * New tokens of one total, in the order of their agents' numbers.
+   * New tokens of one total, in the order of their agents' numbers. A block without any marks a
+   * restart: its total does not continue the previous one, as in a fresh run or after a lost total.
    *
    * @param agentWords a bit set of those numbers
    * @param ranks for each word, the number of bits that are set in the earlier ones
@@ -75,7 +79,7 @@ public record SeenHistory(long id, int count, List<Block> blocks, long withheldD
   }
 
   public static SeenHistory createEmpty(long id) {
-    return new SeenHistory(id, 0, List.of(), 0);
+    return new SeenHistory(id, 0, List.of(), 0, 0);
   }
 
   public long getId() {
@@ -95,7 +99,11 @@ public record SeenHistory(long id, int count, List<Block> blocks, long withheldD
       for (int index = findFirstBlock(firstIndexes[member]); index < blocks.size(); index++) {
         Block block = blocks.get(index);
         int row = block.findRow(agentNumbers[member]);
-        if (row >= 0) {
+        if (block.ciphertexts.length == 0) {
+          nonces.add(Token.STANDARD_PROFILE.nonce());
+          ciphertexts.add(block.totalIndex + 1);
+          tokenCounts[member]++;
+        } else if (row >= 0) {
           nonces.add(block.nonces[Byte.toUnsignedInt(block.nonceIndexes[row])]);
           ciphertexts.add(block.ciphertexts[row]);
           tokenCounts[member]++;
@@ -108,22 +116,31 @@ public record SeenHistory(long id, int count, List<Block> blocks, long withheldD
         new TokenTable(nonces.build().toArray(), ciphertexts.build().toArray(), new long[0]));
   }
 
-  /** Appends a total with {@code updates}, whose agents are roster indexes. */
-  public SeenHistory addTotal(List<TokenUpdate> updates, IntUnaryOperator getAgentNumber) {
+  /** Appends the total of {@code base} with {@code updates}, whose agents are roster indexes. */
+  public SeenHistory addTotal(TokenTable base, List<TokenUpdate> updates, IntUnaryOperator getAgentNumber) {
     List<Block> next = new ArrayList<>(blocks);
+ long baseDigest = Arrays.stream(base.ciphertexts()).sum();
     if (id != Poll.INCOMPLETE_HISTORY) {
+      if (baseDigest != tokenDigest) {
+        next.add(Block.create(count, List.of(), getAgentNumber));
+      }
       List<TokenUpdate> joined = updates.stream().filter(update -> update.nonce() != 0).toList();
       for (int first = 0; first < joined.size(); first += MAX_NONCES_PER_BLOCK) {
         int end = Math.min(joined.size(), first + MAX_NONCES_PER_BLOCK);
         next.add(Block.create(count, joined.subList(first, end), getAgentNumber));
       }
     }
-    return new SeenHistory(id, count + 1, List.copyOf(next), 0);
+    long digest = baseDigest;
+    for (TokenUpdate update : updates) {
+      digest += Arrays.stream(update.ciphertexts()).sum();
+      digest -= update.agents().stream().mapToLong(agent -> base.ciphertexts()[agent]).sum();
+    }
+    return new SeenHistory(id, count + 1, List.copyOf(next), 0, digest);
   }
 
   /** Records that the run {@code spec} withholds the newest total. */
   SeenHistory markWithheld(RunSpec spec) {
-    return new SeenHistory(id, count, blocks, computeDigest(spec, selectNewestAgents(spec)));
+    return new SeenHistory(id, count, blocks, computeDigest(spec, selectNewestAgents(spec)), tokenDigest);
   }
 
   /**
@@ -154,7 +171,7 @@ public record SeenHistory(long id, int count, List<Block> blocks, long withheldD
   }
 
   public SeenHistory toIncomplete() {
-    return new SeenHistory(Poll.INCOMPLETE_HISTORY, count, List.of(), 0);
+    return new SeenHistory(Poll.INCOMPLETE_HISTORY, count, List.of(), 0, 0);
   }
 
   long estimateBytes() {

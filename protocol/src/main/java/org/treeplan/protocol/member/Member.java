@@ -1,5 +1,6 @@
 package org.treeplan.protocol.member;
 
+import org.treeplan.protocol.message.Poll;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -61,6 +62,7 @@ public final class Member {
   public void invalidatePlans() {
     masker.requestKeyCheck();
     plans.invalidateCandidates();
+    seen.forgetPlans();
   }
 
   /**
@@ -191,15 +193,15 @@ public final class Member {
         changedParts,
         novelParts,
         plans.isExposed(),
-        novelParts == 0 && isRepeated(poll, parts, next.getPlan()));
+        novelParts == 0 && isRepeated(poll, parts, next.getPlan()),
+        !plans.isExposed() && !fitsBudget(poll, parts, next, changedParts & ~novelParts));
   }
 
   /** Slots that have been frozen since are not compared: a total keeps their committed values. */
   private boolean isRepeated(MemberPoll poll, PlanParts parts, CountedPlan next) {
     return seen.isComplete(poll.poll())
         && !history.hasLostRun()
-        && seen.findNewestDigest()
-            .flatMap(plans::findPlan)
+        && seen.findLatestPlan()
             .filter(
                 newest ->
                     newest.watts().length == next.watts().length
@@ -228,6 +230,9 @@ public final class Member {
       return maskDelta(poll, base, next, statistics, Change.NONE);
     }
     int novelParts = changedParts & findNovelParts(poll, parts, next, Stream::empty);
+    if (!plans.isExposed() && !fitsBudget(poll, parts, next, changedParts & ~novelParts)) {
+      return maskDelta(poll, base, counted, statistics, Change.NONE);
+    }
     boolean abstains = novelParts != changedParts && (seed & 1) == 0;
     return abstains
         ? maskDelta(poll, base, counted, statistics, new Change(0, changedParts, false))
@@ -246,8 +251,8 @@ public final class Member {
     return next.getNovelParts(
         seen,
         () -> {
-          List<Optional<CountedPlan>> found =
-              seen.streamDigests().mapToObj(plans::findPlan).toList();
+          seen.resolvePlans(plans);
+          List<Optional<CountedPlan>> found = seen.listPlans();
           return found.contains(Optional.<CountedPlan>empty())
               ? 0
               : parts.findNovelParts(
@@ -258,6 +263,40 @@ public final class Member {
                   next.getWatts(),
                   laterPlans.get());
         });
+  }
+
+  /** Applies the {@link ChangeBudget} to the {@code knownParts}, in which {@code next} is not novel. */
+  private boolean fitsBudget(MemberPoll poll, PlanParts parts, NamedPlan next, int knownParts) {
+    if (knownParts == 0) {
+      return true;
+    }
+    if (poll.poll().historyId() == Poll.INCOMPLETE_HISTORY || history.hasLostRun()) {
+      return ChangeBudget.permitsTotal(
+          masker.getMinMovers(), poll.poll().seenCount() + history.countLostRuns());
+    }
+    return next.fitsBudget(
+        seen,
+        knownParts,
+        () -> {
+          seen.resolvePlans(plans);
+          List<SeenPlans.Step> steps = seen.listSteps();
+          steps.add(new SeenPlans.Step(findPreviousWatts(parts, next), next.getWatts()));
+          return parts.fitsBudget(knownParts, steps, masker.getMinMovers());
+        });
+  }
+
+  /**
+   * Returns the start of the step that the next total would show. An update starts from the last
+   * round, so that total is a restart unless the counted plan is the latest seen one.
+   */
+  private int[] findPreviousWatts(PlanParts parts, NamedPlan next) {
+    NamedPlan counted = plans.getCounted();
+    return seen.findLatestPlan()
+        .map(CountedPlan::watts)
+        .filter(
+            latest ->
+                !plans.getStatus().canUpdate() || (counted != null && parts.findChangedParts(latest, counted.getWatts()) == 0))
+        .orElseGet(() -> new int[next.getWatts().length]);
   }
 
   private MaskedReply createDryRun(MemberPoll poll, Token base) {

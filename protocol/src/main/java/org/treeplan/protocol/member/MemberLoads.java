@@ -1,5 +1,11 @@
 package org.treeplan.protocol.member;
 
+import java.util.function.Supplier;
+import java.util.function.LongFunction;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -89,8 +95,26 @@ abstract sealed class MemberLoads permits MemberPlans, MeteredLoads {
    */
   abstract boolean pinCandidates();
 
-  /** Returns empty if the load with {@code digest} is lost. */
-  abstract Optional<CountedPlan> findPlan(long digest);
+  /** Returns the loads of those {@code digests} that are not lost. */
+  abstract Map<Long, CountedPlan> findPlans(Set<Long> digests);
+
+  /** Takes each load from {@code findKnown} if it can, and searches for the others at once. */
+  static Map<Long, CountedPlan> findPlans(
+      Set<Long> digests,
+      LongFunction<Optional<CountedPlan>> findKnown,
+      Supplier<TokenResolver> createResolver) {
+    Map<Long, CountedPlan> found = new HashMap<>();
+    Set<Long> missing = new HashSet<>();
+    for (long digest : digests) {
+      findKnown
+          .apply(digest)
+          .ifPresentOrElse(plan -> found.put(digest, plan), () -> missing.add(digest));
+    }
+    if (!missing.isEmpty()) {
+      found.putAll(createResolver.get().findPlans(missing));
+    }
+    return found;
+  }
 
   final MemberStatus getStatus() {
     return status;

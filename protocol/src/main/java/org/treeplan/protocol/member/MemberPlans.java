@@ -1,5 +1,7 @@
 package org.treeplan.protocol.member;
 
+import java.util.Set;
+import java.util.Map;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -150,11 +152,19 @@ final class MemberPlans extends MemberLoads {
   }
 
   @Override
-  Optional<CountedPlan> findPlan(long digest) {
+  Map<Long, CountedPlan> findPlans(Set<Long> digests) {
+    return findPlans(digests, this::findKnownPlan, this::createResolver);
+  }
+
+  private Optional<CountedPlan> findPlan(long digest) {
+    return Optional.ofNullable(findPlans(Set.of(digest)).get(digest));
+  }
+
+  private Optional<CountedPlan> findKnownPlan(long digest) {
     int rank = targets == null ? -1 : targets.findRank(digest);
-    return rank >= 0
-        ? Optional.of(Objects.requireNonNull(targets).getPlan(rank).getPlan())
-        : createResolver().resolveDigest(digest).map(TokenResolver.Match::getCounted);
+    return Optional.ofNullable(rank >= 0 ? Objects.requireNonNull(targets).getPlan(rank) : counted)
+        .filter(plan -> plan.getDigest() == digest)
+        .map(NamedPlan::getPlan);
   }
 
   private void loadCandidates(MemberPoll poll) {

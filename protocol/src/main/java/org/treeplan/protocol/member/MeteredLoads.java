@@ -1,5 +1,7 @@
 package org.treeplan.protocol.member;
 
+import java.util.Set;
+import java.util.Map;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -124,8 +126,8 @@ final class MeteredLoads extends MemberLoads {
   }
 
   @Override
-  Optional<CountedPlan> findPlan(long digest) {
-    return findMeteredLoad(digest).or(() -> findPlannedLoad(digest));
+  Map<Long, CountedPlan> findPlans(Set<Long> digests) {
+    return findPlans(digests, this::findMeteredLoad, this::createResolver);
   }
 
   private void loadReadings() {
@@ -178,7 +180,7 @@ final class MeteredLoads extends MemberLoads {
     long digest = key.decryptDigest(token);
     return findStoredLoad(digest)
         .map(load -> new NamedPlan(load, key))
-        .orElseGet(() -> findPlannedLoad(digest).isPresent() ? planned : null);
+        .orElseGet(() -> createResolver().resolveDigest(digest).isPresent() ? planned : null);
   }
 
   private MemberStatus deriveStatus(Token token) {
@@ -220,11 +222,9 @@ final class MeteredLoads extends MemberLoads {
         .findAny();
   }
 
-  private Optional<CountedPlan> findPlannedLoad(long digest) {
+  private TokenResolver createResolver() {
     int agent = identity.getNumber();
     return new TokenResolver(
-            identity, day.resultSlots(), source.getVersions(agent, date), history.getHistory(agent))
-        .resolveDigest(digest)
-        .map(TokenResolver.Match::getCounted);
+            identity, day.resultSlots(), source.getVersions(agent, date), history.getHistory(agent));
   }
 }

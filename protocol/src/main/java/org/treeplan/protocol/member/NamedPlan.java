@@ -1,5 +1,6 @@
 package org.treeplan.protocol.member;
 
+import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import org.treeplan.protocol.token.LinearChecksum;
 
@@ -10,6 +11,8 @@ final class NamedPlan {
   private final long checksum;
   private int novelParts;
   private int seenVersion = -1;
+  private boolean fitsBudget;
+  private long budgetVersion = -1;
 
   NamedPlan(CountedPlan plan, TokenKey key) {
     this.plan = plan;
@@ -41,5 +44,15 @@ final class NamedPlan {
       seenVersion = seen.getVersion();
     }
     return novelParts;
+  }
+
+  /** Calls {@code computeFit} only if {@code seen} or {@code parts} differ from the last call's. */
+  boolean fitsBudget(SeenPlans seen, int parts, BooleanSupplier computeFit) {
+    long version = (long) seen.getVersion() << Integer.SIZE | parts;
+    if (budgetVersion != version) {
+      fitsBudget = computeFit.getAsBoolean();
+      budgetVersion = version;
+    }
+    return fitsBudget;
   }
 }

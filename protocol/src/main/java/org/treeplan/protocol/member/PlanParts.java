@@ -1,6 +1,5 @@
 package org.treeplan.protocol.member;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
@@ -75,6 +74,51 @@ record PlanParts(RunSlots slots, int lookaheadEndSlot, boolean repeatsMorning) {
     return parts;
   }
 
+  /** Returns whether the last of {@code steps} is within the budget of each of {@code parts}. */
+  boolean fitsBudget(int parts, List<SeenPlans.Step> steps, int minMovers) {
+    if (new ChangeBudget(minMovers).fitsAny(steps.size())) {
+      return true;
+    }
+    for (Part part : Part.values()) {
+      if ((parts & Change.getBit(part)) == 0) {
+        continue;
+      }
+      Function<int[], double[]> selectPart =
+          switch (part) {
+            case LOAD -> this::selectLoad;
+            case ENERGY -> createEnergySelector(steps);
+            case LOOKAHEAD -> this::selectLookahead;
+          };
+      ChangeBudget budget = new ChangeBudget(minMovers);
+      boolean fits = true;
+      for (SeenPlans.Step step : steps) {
+        double[] change = selectPart.apply(step.next());
+        double[] previous = selectPart.apply(step.previous());
+        Arrays.setAll(change, index -> change[index] - previous[index]);
+        fits = budget.addChange(change);
+      }
+      if (!fits) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Each distinct energy is an unknown of its own, so it gets an axis. */
+  private Function<int[], double[]> createEnergySelector(List<SeenPlans.Step> steps) {
+    List<Long> energies =
+        steps.stream()
+            .flatMap(step -> Stream.of(step.previous(), step.next()))
+            .map(this::sumEnergy)
+            .distinct()
+            .toList();
+    return watts -> {
+      double[] vector = new double[energies.size()];
+      vector[energies.indexOf(sumEnergy(watts))] = 1;
+      return vector;
+    };
+  }
+
   private double[] selectLoad(int[] watts) {
     return Arrays.stream(watts, slots.getFreeze().firstSlot(), slots.getDaySlotCount())
         .asDoubleStream()
@@ -97,35 +141,11 @@ record PlanParts(RunSlots slots, int lookaheadEndSlot, boolean repeatsMorning) {
         .sum();
   }
 
-  /** Returns the distance of {@code next} from the span of {@code seen}, by Gram-Schmidt. */
+  /** Returns the distance of {@code next} from the span of {@code seen}. */
   private static double computeResidual(
       List<int[]> seen, int[] next, Function<int[], double[]> selectPart) {
-    List<double[]> basis = new ArrayList<>();
-    for (int[] plan : seen) {
-      double[] vector = selectPart.apply(plan);
-      double norm = removeProjection(vector, basis);
-      if (norm >= MIN_BASIS_NORM) {
-        Arrays.setAll(vector, index -> vector[index] / norm);
-        basis.add(vector);
-      }
-    }
-    return removeProjection(selectPart.apply(next), basis);
-  }
-
-  /** Makes {@code vector} orthogonal to the orthonormal {@code basis}, and returns its norm. */
-  private static double removeProjection(double[] vector, List<double[]> basis) {
-    for (double[] unit : basis) {
-      double coefficient = computeDotProduct(vector, unit);
-      Arrays.setAll(vector, index -> vector[index] - coefficient * unit[index]);
-    }
-    return Math.sqrt(computeDotProduct(vector, vector));
-  }
-
-  private static double computeDotProduct(double[] first, double[] second) {
-    double sum = 0;
-    for (int index = 0; index < first.length; index++) {
-      sum += first[index] * second[index];
-    }
-    return sum;
+    Subspace span = new Subspace();
+    seen.forEach(plan -> span.addVector(selectPart.apply(plan), MIN_BASIS_NORM));
+    return span.computeDistance(selectPart.apply(next));
   }
 }

@@ -21,6 +21,11 @@ public interface RunHistory {
   /** Returns whether the host has answered in a run of the date that the ledger lacks. */
   boolean hasLostRun();
 
+  /** Returns the number of such runs. */
+  default int countLostRuns() {
+    return hasLostRun() ? 1 : 0;
+  }
+
   /** Returns empty unless the run is a delivery run. */
   default Optional<MeteredDay> findMeteredDay() {
     return Optional.empty();

@@ -1,19 +1,38 @@
 package org.treeplan.protocol.member;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.treeplan.protocol.message.Poll;
+import org.treeplan.protocol.token.Token;
 
-/** The digests of a member's plans in the seen totals of its date. Not thread-safe. */
+/** A member's plans in the seen totals of its date, in their order. Not thread-safe. */
 final class SeenPlans {
+  /** Precedes a total that does not continue the one before it. */
+  private static final long RESTART = 0;
+
   private static final long[] NO_DIGESTS = {};
+
+  /** A change in a seen total. After a restart, {@code previous} is all zeros. */
+  record Step(int[] previous, int[] next) {}
 
   private long historyId = Poll.INCOMPLETE_HISTORY;
   private int totalCount;
+
+  /** No two neighbors are equal. */
   private long[] digests = NO_DIGESTS;
-  private long newestDigest;
+
+  private Token lastToken = Token.STANDARD_PROFILE;
   private int version;
+
+  /** By digest, the plans that have been resolved; empty for a lost one. */
+  private Map<Long, Optional<CountedPlan>> plansByDigest = Map.of();
 
   /** Adds the seen tokens of {@code row}, unless totals before them are missing. */
   void recordPoll(MemberPoll poll, int row, TokenKey key) {
@@ -21,6 +40,7 @@ final class SeenPlans {
       historyId = poll.poll().historyId();
       totalCount = 0;
       digests = NO_DIGESTS;
+      lastToken = Token.STANDARD_PROFILE;
       version++;
     }
     int seenCount = poll.poll().seenCount();
@@ -30,12 +50,21 @@ final class SeenPlans {
     if (historyId == Poll.INCOMPLETE_HISTORY) {
       totalCount = seenCount;
     } else if (poll.hasSeenTokensFrom(row, totalCount)) {
-      int knownCount = digests.length;
-      long[] added = poll.streamSeenTokens(row).mapToLong(key::decryptDigest).toArray();
-      digests = LongStream.concat(streamDigests(), Arrays.stream(added)).distinct().toArray();
-      newestDigest = added.length == 0 ? newestDigest : added[added.length - 1];
+      List<Token> tokens = poll.streamSeenTokens(row).toList();
+      // The poll may repeat tokens whose acknowledgement the coordinator lacks.
+      for (Token token : tokens.subList(tokens.indexOf(lastToken) + 1, tokens.size())) {
+        addDigest(token.isJoined() ? key.decryptDigest(token) : RESTART);
+        lastToken = token;
+      }
       totalCount = seenCount;
-      version += digests.length - knownCount;
+    }
+  }
+
+  private void addDigest(long digest) {
+    if (digest != (digests.length == 0 ? RESTART : digests[digests.length - 1])) {
+      digests = Arrays.copyOf(digests, digests.length + 1);
+      digests[digests.length - 1] = digest;
+      version++;
     }
   }
 
@@ -48,17 +77,60 @@ final class SeenPlans {
     return historyId != Poll.INCOMPLETE_HISTORY && totalCount >= poll.seenCount();
   }
 
-  /** Returns the digest of the last token that a seen total has added. */
-  Optional<Long> findNewestDigest() {
-    return Optional.of(newestDigest).filter(unused -> digests.length > 0);
-  }
-
-  LongStream streamDigests() {
-    return Arrays.stream(digests);
-  }
-
   /** Returns a non-negative number that changes whenever the digests do. */
   int getVersion() {
     return version;
+  }
+
+  /** Looks up, in one search of {@code loads}, the digests that no earlier call has. */
+  void resolvePlans(MemberLoads loads) {
+    Set<Long> missing =
+        streamDigests()
+            .boxed()
+            .filter(digest -> !plansByDigest.containsKey(digest))
+            .collect(Collectors.toSet());
+    if (!missing.isEmpty()) {
+      Map<Long, CountedPlan> found = loads.findPlans(missing);
+      Map<Long, Optional<CountedPlan>> merged = new HashMap<>(plansByDigest);
+      missing.forEach(digest -> merged.put(digest, Optional.ofNullable(found.get(digest))));
+      plansByDigest = Map.copyOf(merged);
+    }
+  }
+
+  /** Makes {@link #resolvePlans} look up all digests again, as a lost plan may have returned. */
+  void forgetPlans() {
+    plansByDigest = Map.of();
+  }
+
+  /** Returns each distinct plan; empty if it is lost. Like the next two, it needs them resolved. */
+  List<Optional<CountedPlan>> listPlans() {
+    return streamDigests().distinct().mapToObj(this::findPlan).toList();
+  }
+
+  /** Returns the plan in the newest total; empty if it is lost, or a restart has followed it. */
+  Optional<CountedPlan> findLatestPlan() {
+    return digests.length == 0 ? Optional.empty() : findPlan(digests[digests.length - 1]);
+  }
+
+  /** Returns the changes to each plan that is not lost. */
+  List<Step> listSteps() {
+    List<Step> steps = new ArrayList<>();
+    int[] previous = null;
+    for (long digest : digests) {
+      int[] next = findPlan(digest).map(CountedPlan::watts).orElse(null);
+      if (next != null) {
+        steps.add(new Step(previous == null ? new int[next.length] : previous, next));
+      }
+      previous = next;
+    }
+    return steps;
+  }
+
+  private Optional<CountedPlan> findPlan(long digest) {
+    return plansByDigest.getOrDefault(digest, Optional.empty());
+  }
+
+  private LongStream streamDigests() {
+    return Arrays.stream(digests).filter(digest -> digest != RESTART);
   }
 }

@@ -1,5 +1,9 @@
 package org.treeplan.protocol.member;
 
+import java.util.HashSet;
+import java.util.Set;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -110,11 +114,34 @@ public final class TokenResolver {
         .or(() -> findCandidate(digest, restored, fitsFreeze.negate()));
   }
 
+  /** Returns the plans of those {@code digests} that are not lost. */
+  Map<Long, CountedPlan> findPlans(Set<Long> digests) {
+    List<ResolvedPlan> restored = listRestoredPlans();
+    Map<Long, CountedPlan> found = new HashMap<>();
+    restored.forEach(plan -> found.put(key.computeDigest(plan.counted()), plan.counted()));
+    found.keySet().retainAll(digests);
+    Set<Long> missing = new HashSet<>(digests);
+    missing.removeAll(found.keySet());
+    List<Splice> stored = history.splices();
+    found.putAll(
+        PlanSearch.findPlans(
+            missing,
+            key,
+            slots,
+            versions,
+            stored.size() + 1,
+            (plans, group) ->
+                group < stored.size()
+                    ? selectFitting(plans, stored.subList(group, group + 1))
+                    : listSplices(plans, List.of(), restored)));
+    return found;
+  }
+
   private Optional<Match> findCandidate(
       long digest, List<ResolvedPlan> restored, BiPredicate<Splice, PlanSet> isTried) {
     for (PlanSet plans : versions) {
       for (Splice splice :
-          listSplices(plans, restored).stream()
+          listSplices(plans, history.splices(), restored).stream()
               .filter(other -> isTried.test(other, plans))
               .toList()) {
         for (int index = 0; index < plans.getPlanCount(); index++) {
@@ -133,14 +160,12 @@ public final class TokenResolver {
   }
 
   /** The splices from a {@code restored} plan replace those that were lost with the disk. */
-  private List<Splice> listSplices(PlanSet plans, List<ResolvedPlan> restored) {
+  private List<Splice> listSplices(PlanSet plans, List<Splice> stored, List<ResolvedPlan> restored) {
     if (!slots.canCount(plans)) {
       return List.of();
     }
     List<Splice> splices = new ArrayList<>(Splice.streamImplicit(slots, plans).toList());
-    history.splices().stream()
-        .filter(splice -> splice.fitsPlans(slots, plans))
-        .forEach(splices::add);
+    splices.addAll(selectFitting(plans, stored));
     for (ResolvedPlan plan : restored) {
       for (boolean isDayOnly : List.of(false, true)) {
         int ownSlotCount = slots.countOwnSlots(plans, isDayOnly);
@@ -149,6 +174,12 @@ public final class TokenResolver {
       }
     }
     return splices;
+  }
+
+  private List<Splice> selectFitting(PlanSet plans, List<Splice> splices) {
+    return splices.stream()
+        .filter(splice -> slots.canCount(plans) && splice.fitsPlans(slots, plans))
+        .toList();
   }
 
   private List<ResolvedPlan> listRestoredPlans() {

@@ -11,15 +11,16 @@ package org.treeplan.protocol.privacy;
  *     homes, and hides none
  * @param isRepeated whether the next plan equals that of the member's newest seen token in the
  *     unfrozen slots
+ * @param exceedsBudget whether the member has repeated its changes too often to make this one
  */
 @SuppressWarnings("EnumOrdinal")
-public record Change(int changedParts, int anonymousParts, boolean isExposed, boolean isRepeated) {
+public record Change(int changedParts, int anonymousParts, boolean isExposed, boolean isRepeated, boolean exceedsBudget) {
   public static final Change NONE = new Change(0, 0, false);
 
   public static final int ALL_PARTS = (1 << Part.values().length) - 1;
 
   public Change(int changedParts, int anonymousParts, boolean isExposed) {
-    this(changedParts, anonymousParts, isExposed, false);
+    this(changedParts, anonymousParts, isExposed, false, false);
   }
 
   public static int getBit(Part part) {

@@ -43,8 +43,9 @@ public final class UpdateSelection {
       int minMovers, int[] candidates, IntFunction<Change> changes, RandomGenerator random) {
     this.minMovers = minMovers;
     this.changes = changes;
-    members = candidates;
-    int[] eligible = candidates;
+    int[] eligible =
+        Arrays.stream(candidates).filter(agent -> !changes.apply(agent).exceedsBudget()).toArray();
+    members = eligible;
     for (List<Part> parts = listUnhiddenParts(members);
         !parts.isEmpty();
         parts = listUnhiddenParts(members)) {
@@ -74,7 +75,8 @@ public final class UpdateSelection {
 
   /** Returns whether the sum of {@code repliedAgents} may be opened. */
   public boolean permitsOpening(int[] repliedAgents) {
-    return listUnhiddenParts(repliedAgents).isEmpty() && hidesLocalCosts(repliedAgents);
+    return Arrays.stream(repliedAgents).noneMatch(agent -> changes.apply(agent).exceedsBudget())
+        && listUnhiddenParts(repliedAgents).isEmpty() && hidesLocalCosts(repliedAgents);
   }
 
   /** A member that changes no part changes its local cost. */

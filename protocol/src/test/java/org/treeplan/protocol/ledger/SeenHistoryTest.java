@@ -1,5 +1,6 @@
 package org.treeplan.protocol.ledger;
 
+import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -40,7 +41,7 @@ class SeenHistoryTest {
       totals.add(tokens);
       history =
           history.addTotal(
-              tokens.computeUpdates(TokenTable.create(agentCount)), index -> 3 * index + 1);
+              TokenTable.create(agentCount), tokens.computeUpdates(TokenTable.create(agentCount)), index -> 3 * index + 1);
     }
     int[] firstIndexes = random.ints(agentCount, 0, totals.size() + 1).toArray();
 
@@ -52,17 +53,18 @@ class SeenHistoryTest {
     for (int index = 0; index < agentCount; index++) {
       int agent = index;
       List<Token> expected =
-          totals.stream()
-              .skip(firstIndexes[agent])
-              .map(tokens -> tokens.get(agent))
-              .filter(Token::isJoined)
+          IntStream.range(firstIndexes[agent], totals.size())
+              .boxed()
+              // The first total is empty, and each later one than the second is a restart.
+              .flatMap(total -> Stream.of(total > 1 ? new Token(0, total + 1, 0) : Token.STANDARD_PROFILE, totals.get(total).get(agent)))
+              .filter(token -> !token.equals(Token.STANDARD_PROFILE))
               .toList();
       assertThat(IntStream.range(row, row + seen.tokenCounts()[agent]).mapToObj(seen.tokens()::get))
           .containsExactlyElementsOf(expected);
       row += expected.size();
     }
     assertThat(seen.tokens().getSize()).isEqualTo(row).isGreaterThan(agentCount);
-    assertThat(history.selectTokens(new int[] {0, 5000}, new int[2]).tokenCounts()).containsOnly(0);
+    assertThat(history.selectTokens(new int[] {0, 5000}, new int[2]).tokens().countJoined()).isZero();
   }
 
   @Test
@@ -96,6 +98,24 @@ class SeenHistoryTest {
 
     assertThat(listNonces(fresh, 0)).hasSize(1);
     assertThat(listNonces(fresh, 1)).hasSize(2).endsWith(nonce);
+  }
+
+  @Test
+  void marksATotalThatDoesNotContinueThePreviousOne() {
+    TokenTable first = TokenTable.create(1);
+    first.set(0, new Token(1, 11, 0));
+    TokenTable second = TokenTable.create(1);
+    second.set(0, new Token(2, 22, 0));
+    TokenTable profiles = TokenTable.create(1);
+
+    SeenHistory history =
+        SeenHistory.createEmpty(1)
+            .addTotal(profiles, first.computeUpdates(profiles), index -> index)
+            .addTotal(first, second.computeUpdates(first), index -> index)
+            .addTotal(first, second.computeUpdates(first), index -> index);
+
+    assertThat(history.selectTokens(new int[1], new int[1]).tokens().nonces())
+        .containsExactly(1, 2, 0, 2);
   }
 
   @Test
@@ -166,10 +186,7 @@ class SeenHistoryTest {
   }
 
   private long[] listNonces(RunRecord run, int agentNumber) {
-    return ledger
-        .getHistory(run)
-        .selectTokens(new int[] {agentNumber}, new int[1])
-        .tokens()
-        .nonces();
+    SeenTokens seen = ledger.getHistory(run).selectTokens(new int[] {agentNumber}, new int[1]);
+    return Arrays.stream(seen.tokens().nonces()).filter(nonce -> nonce != 0).toArray();
   }
 }

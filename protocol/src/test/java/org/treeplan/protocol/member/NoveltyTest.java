@@ -120,7 +120,7 @@ class NoveltyTest {
 
     assertThat(first).isEqualTo(new Change(LOAD | ENERGY, LOAD | ENERGY, false));
     assertThat(home.pollStatus().message().update())
-        .isEqualTo(new Change(LOAD | ENERGY, 0, false, /* isRepeated= */ true));
+        .isEqualTo(new Change(LOAD | ENERGY, 0, false, /* isRepeated= */ true, false));
   }
 
   @Test

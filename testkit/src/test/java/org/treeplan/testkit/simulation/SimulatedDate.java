@@ -36,6 +36,7 @@ final class SimulatedDate {
   private final List<PlanSet> plans;
   private String date;
   private int dayOffset = 1;
+  private int minMovers = TreeSettings.DEFAULT_MIN_MOVERS;
 
   /** Submits the plans of all {@code homes} but the first {@code lateCount}. */
   SimulatedDate(long seed, List<PlanSet> homes, int lateCount, LinkModel link) {
@@ -69,6 +70,11 @@ final class SimulatedDate {
 
   private static ClusterShape createShape(List<PlanSet> homes, LinkModel link) {
     return new ClusterShape(homes.size(), 8, 0, 3, SLOT_COUNT, link);
+  }
+
+  SimulatedDate withMinMovers(int count) {
+    minMovers = count;
+    return this;
   }
 
   void restartWithPowerLimit(int watts) {
@@ -151,8 +157,8 @@ final class SimulatedDate {
             TreeSettings.create(
                 TreeSettings.DEFAULT_FANOUT,
                 TreeSettings.DEFAULT_COHORT_SIZE,
-                TreeSettings.DEFAULT_MIN_MOVERS,
-                1),
+                minMovers,
+ 1),
             SearchSettings.create(objective),
             START_NANOS,
             START_NANOS + windowSeconds * SECOND,

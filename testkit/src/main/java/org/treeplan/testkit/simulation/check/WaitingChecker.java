@@ -275,11 +275,24 @@ final class WaitingChecker implements Observer {
                 .formatted(run.getId(), novelAtNight, zone));
     require(
         novelCount < minMovers
-            && changing.size() < minMovers + 2 * Math.max(minMovers, MIN_SPLIT_SIZE),
+            && changing.stream().filter(agent -> hasBudget(run, agent, minMovers)).count() < minMovers + 2 * Math.max(minMovers, MIN_SPLIT_SIZE),
         Invariant.LIVE,
         () ->
             "run %s never opened the new plans of agents %s in zone %s, of which %s are novel"
                 .formatted(run.getId(), changing, zone, novelCount));
+  }
+
+  /**
+   * Returns whether the agent may still make any change: it has made at most k/2 in the date's
+   * totals. After a restore, each total and each run counts.
+   */
+  private boolean hasBudget(RunTruth run, int agent, int minMovers) {
+    List<TotalTruth> totals = listSeenTotals(run, agent);
+    if (simulation.getLog().isRestored()) {
+      return totals.size() + totals.stream().map(TotalTruth::run).distinct().count()
+          < Math.max(minMovers, MIN_SPLIT_SIZE);
+    }
+    return listSeenPlans(run, agent).stream().filter(CountedPlan::isJoined).count() <= minMovers / 2;
   }
 
   /** Such a home also needs k others that change the lookahead. */
@@ -350,11 +363,13 @@ final class WaitingChecker implements Observer {
   }
 
   private List<CountedPlan> listSeenPlans(RunTruth run, int agent) {
+    return listSeenTotals(run, agent).stream().map(total -> total.plans()[agent]).distinct().toList();
+  }
+
+  private List<TotalTruth> listSeenTotals(RunTruth run, int agent) {
     return rounds.getRecordedTotals().stream()
         .filter(total -> total.run().getRequest().date().equals(run.getRequest().date()))
         .filter(total -> agent < total.plans().length)
-        .map(total -> total.plans()[agent])
-        .distinct()
         .toList();
   }
 
