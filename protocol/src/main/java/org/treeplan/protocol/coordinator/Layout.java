@@ -200,7 +200,9 @@ final class Layout {
           || needsReplacement(cohort, seat.agent)
           || (needsThem && (seat.isProvisional || isHostSilent(seat.agent)))) {
         fillSeat(
-            cohort, seat, seat.agent == VACANT || seat.isDisputed ? UNFIT : computeRank(seat.agent));
+            cohort,
+            seat,
+            seat.agent == VACANT || seat.isDisputed ? UNFIT : computeRank(seat.agent));
       } else if (run.attendance.isUnstable(seat.agent)) {
         fillSeat(cohort, seat, UNSTABLE_RANK);
       }
@@ -243,8 +245,8 @@ final class Layout {
   }
 
   /**
-   * Returns 0 for an agent that is prompt, stable and has no role, and more for a worse choice. A holder
-   * that also opened sums could misreport the mover count to its own advantage.
+   * Returns 0 for an agent that is prompt, stable and has no role, and more for a worse choice. A
+   * holder that also opened sums could misreport the mover count to its own advantage.
    */
   int computeRank(int agent) {
     if (!run.attendance.canTakeRole(agent)) {

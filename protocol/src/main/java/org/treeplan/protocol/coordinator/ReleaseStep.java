@@ -111,7 +111,7 @@ final class ReleaseStep {
         forwardings,
         this::assignForwarding,
         RoleResult.SealedOutput.class,
-        ReleaseStep::addFollower,
+        this::addFollower,
         () -> {},
         () -> mergeBranches(remaining, onFinished));
   }
@@ -149,9 +149,20 @@ final class ReleaseStep {
         () -> onFinished.accept(released));
   }
 
-  private static void addFollower(Forwarding forwarding, List<RoleResult.SealedOutput> outputs) {
+  private void addFollower(Forwarding forwarding, List<RoleResult.SealedOutput> outputs) {
     Branch source = forwarding.source();
     Branch target = forwarding.target();
+    for (int side = 0; side < outputs.size(); side++) {
+      if (outputs.get(side).hasPad() != outputs.get(side).padCiphertext().length > 0) {
+        context.run().environment.drops().recordDrop(DropReason.CHECKSUM);
+        context
+            .run()
+            .attendance
+            .excludeFaulty(
+                source.getLeader().holders().get(side).agent(), "its forwarded pad is damaged");
+        return;
+      }
+    }
     target.cohorts().addAll(source.cohorts());
     target
         .parts()

@@ -124,7 +124,9 @@ final class UpdatePlanner {
         !context.poll().hasRounds()
             && !run.lookaheadPolicy.selectZones().equals(run.lookaheadPolicy.getZones());
     boolean awaitsRepetition = selections.stream().anyMatch(ZoneUpdate::awaitsRepetition);
-    if ((hasStaleHorizon || awaitsRepetition || strandsMembers(permitted, context.poll().hasRounds()))
+    if ((hasStaleHorizon
+            || awaitsRepetition
+            || strandsMembers(permitted, context.poll().hasRounds()))
         && claimRetry(context.startNanos())) {
       return List.of();
     }
@@ -139,7 +141,7 @@ final class UpdatePlanner {
     int repliedCount = polledAgents.cardinality() - omitted.cardinality();
     omitted.and(run.waitingMembers.selectCandidates());
     BitSet stable = (BitSet) omitted.clone();
- omitted.stream().filter(run.attendance::isUnstable).forEach(stable::clear);
+    omitted.stream().filter(run.attendance::isUnstable).forEach(stable::clear);
     int stableCount = stable.cardinality();
     omitted.or(reservedAgents);
     omitted.stream().forEach(agent -> countsByZone[run.zones.getZone(agent)]++);

@@ -99,7 +99,8 @@ final class WaitingMembers {
   Change getChange(int agent) {
     Change change = changes[agent];
     if (run.seenTotals.hasLostRun()) {
-      return new Change(change.changedParts(), 0, change.isExposed(), false, change.exceedsBudget());
+      return new Change(
+          change.changedParts(), 0, change.isExposed(), false, change.exceedsBudget());
     }
     return run.seenTotals.isLagging(agent)
         ? new Change(change.changedParts(), Change.ALL_PARTS, change.isExposed())

@@ -39,9 +39,13 @@ final class StoredHistory implements RunHistory {
     date = definition.spec().request().date();
     store = environment.rounds();
     scheduler = environment.scheduler();
-    lostRunCount = (int) known.answeredRuns().stream()
-            .filter(run -> run != definition.spec().key())
-            .filter(run -> Arrays.stream(definition.recordedRuns()).noneMatch(key -> key == run)).count();
+    lostRunCount =
+        (int)
+            known.answeredRuns().stream()
+                .filter(run -> run != definition.spec().key())
+                .filter(
+                    run -> Arrays.stream(definition.recordedRuns()).noneMatch(key -> key == run))
+                .count();
   }
 
   /**

@@ -1,8 +1,7 @@
 package org.treeplan.protocol.ledger;
 
-import org.treeplan.protocol.token.Token;
-import java.util.Arrays;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
@@ -12,6 +11,7 @@ import org.treeplan.protocol.message.Poll;
 import org.treeplan.protocol.message.SeenTokens;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunSpec;
+import org.treeplan.protocol.token.Token;
 import org.treeplan.protocol.token.TokenTable;
 import org.treeplan.protocol.token.TokenUpdate;
 import org.treeplan.protocol.topology.RosterIndex;
@@ -26,7 +26,8 @@ import org.treeplan.protocol.topology.RosterIndex;
  * @param withheldDigest of the base and the zones of the newest total, if that is withheld; else 0
  * @param tokenDigest the sum of the ciphertexts of all tokens of the newest total
  */
-public record SeenHistory(long id, int count, List<Block> blocks, long withheldDigest, long tokenDigest) {
+public record SeenHistory(
+    long id, int count, List<Block> blocks, long withheldDigest, long tokenDigest) {
   private static final int MAX_NONCES_PER_BLOCK = 1 << Byte.SIZE;
 
   /**
@@ -117,9 +118,10 @@ public record SeenHistory(long id, int count, List<Block> blocks, long withheldD
   }
 
   /** Appends the total of {@code base} with {@code updates}, whose agents are roster indexes. */
-  public SeenHistory addTotal(TokenTable base, List<TokenUpdate> updates, IntUnaryOperator getAgentNumber) {
+  public SeenHistory addTotal(
+      TokenTable base, List<TokenUpdate> updates, IntUnaryOperator getAgentNumber) {
     List<Block> next = new ArrayList<>(blocks);
- long baseDigest = Arrays.stream(base.ciphertexts()).sum();
+    long baseDigest = Arrays.stream(base.ciphertexts()).sum();
     if (id != Poll.INCOMPLETE_HISTORY) {
       if (baseDigest != tokenDigest) {
         next.add(Block.create(count, List.of(), getAgentNumber));
@@ -140,7 +142,8 @@ public record SeenHistory(long id, int count, List<Block> blocks, long withheldD
 
   /** Records that the run {@code spec} withholds the newest total. */
   SeenHistory markWithheld(RunSpec spec) {
-    return new SeenHistory(id, count, blocks, computeDigest(spec, selectNewestAgents(spec)), tokenDigest);
+    return new SeenHistory(
+        id, count, blocks, computeDigest(spec, selectNewestAgents(spec)), tokenDigest);
   }
 
   /**

@@ -1,6 +1,5 @@
 package org.treeplan.protocol.member;
 
-import org.treeplan.protocol.message.Poll;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -14,6 +13,7 @@ import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.message.MaskedReply;
 import org.treeplan.protocol.message.MemberStatus;
 import org.treeplan.protocol.message.Message;
+import org.treeplan.protocol.message.Poll;
 import org.treeplan.protocol.message.ReplyLayout;
 import org.treeplan.protocol.privacy.Change;
 import org.treeplan.protocol.privacy.Part;
@@ -265,7 +265,9 @@ public final class Member {
         });
   }
 
-  /** Applies the {@link ChangeBudget} to the {@code knownParts}, in which {@code next} is not novel. */
+  /**
+   * Applies the {@link ChangeBudget} to the {@code knownParts}, in which {@code next} is not novel.
+   */
   private boolean fitsBudget(MemberPoll poll, PlanParts parts, NamedPlan next, int knownParts) {
     if (knownParts == 0) {
       return true;
@@ -295,7 +297,8 @@ public final class Member {
         .map(CountedPlan::watts)
         .filter(
             latest ->
-                !plans.getStatus().canUpdate() || (counted != null && parts.findChangedParts(latest, counted.getWatts()) == 0))
+                !plans.getStatus().canUpdate()
+                    || (counted != null && parts.findChangedParts(latest, counted.getWatts()) == 0))
         .orElseGet(() -> new int[next.getWatts().length]);
   }
 

@@ -1,11 +1,11 @@
 package org.treeplan.protocol.member;
 
-import java.util.Set;
-import java.util.Map;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -225,6 +225,6 @@ final class MeteredLoads extends MemberLoads {
   private TokenResolver createResolver() {
     int agent = identity.getNumber();
     return new TokenResolver(
-            identity, day.resultSlots(), source.getVersions(agent, date), history.getHistory(agent));
+        identity, day.resultSlots(), source.getVersions(agent, date), history.getHistory(agent));
   }
 }

@@ -1,13 +1,13 @@
 package org.treeplan.protocol.member;
 
-import java.util.HashSet;
-import java.util.Set;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -160,7 +160,8 @@ public final class TokenResolver {
   }
 
   /** The splices from a {@code restored} plan replace those that were lost with the disk. */
-  private List<Splice> listSplices(PlanSet plans, List<Splice> stored, List<ResolvedPlan> restored) {
+  private List<Splice> listSplices(
+      PlanSet plans, List<Splice> stored, List<ResolvedPlan> restored) {
     if (!slots.canCount(plans)) {
       return List.of();
     }

@@ -31,6 +31,7 @@ public record MaskedReply(
   /** Binds an update to the change that its member states, so a damaged statement voids it. */
   public static long bindChange(long basis, Change change) {
     return SplitMix.mix(SplitMix.mix(basis, change.changedParts()), change.anonymousParts())
-        + (change.isExposed() ? 1 : 0) + (change.exceedsBudget() ? 2 : 0);
+        + (change.isExposed() ? 1 : 0)
+        + (change.exceedsBudget() ? 2 : 0);
   }
 }

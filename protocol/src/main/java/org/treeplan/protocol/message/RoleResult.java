@@ -32,16 +32,18 @@ public sealed interface RoleResult {
    * @param opensDelta whether the masks of the delta section are released
    * @param lookaheadMoverCount of the whole pool, in answer to {@link RoleTask.Release#DELTA}
    * @param remainder the masks that are released to a collector, less the pad in {@code ciphertext}
+   * @param hasPad tells an absent {@code padCiphertext} from one that a faulty device has emptied
    */
   record SealedOutput(
       byte[] ciphertext,
       byte[] padCiphertext,
       boolean opensDelta,
       int lookaheadMoverCount,
-      Optional<SealedContent.MaskSum> remainder)
+      Optional<SealedContent.MaskSum> remainder,
+      boolean hasPad)
       implements RoleResult {
     public SealedOutput(byte[] ciphertext) {
-      this(ciphertext, new byte[0], false, 0, Optional.empty());
+      this(ciphertext, new byte[0], false, 0, Optional.empty(), false);
     }
   }
 

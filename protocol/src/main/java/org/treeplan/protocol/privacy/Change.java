@@ -14,7 +14,12 @@ package org.treeplan.protocol.privacy;
  * @param exceedsBudget whether the member has repeated its changes too often to make this one
  */
 @SuppressWarnings("EnumOrdinal")
-public record Change(int changedParts, int anonymousParts, boolean isExposed, boolean isRepeated, boolean exceedsBudget) {
+public record Change(
+    int changedParts,
+    int anonymousParts,
+    boolean isExposed,
+    boolean isRepeated,
+    boolean exceedsBudget) {
   public static final Change NONE = new Change(0, 0, false);
 
   public static final int ALL_PARTS = (1 << Part.values().length) - 1;

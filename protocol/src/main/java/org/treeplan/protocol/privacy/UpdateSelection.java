@@ -76,7 +76,8 @@ public final class UpdateSelection {
   /** Returns whether the sum of {@code repliedAgents} may be opened. */
   public boolean permitsOpening(int[] repliedAgents) {
     return Arrays.stream(repliedAgents).noneMatch(agent -> changes.apply(agent).exceedsBudget())
-        && listUnhiddenParts(repliedAgents).isEmpty() && hidesLocalCosts(repliedAgents);
+        && listUnhiddenParts(repliedAgents).isEmpty()
+        && hidesLocalCosts(repliedAgents);
   }
 
   /** A member that changes no part changes its local cost. */

@@ -6,7 +6,8 @@ import org.treeplan.protocol.run.RunSpec;
 /**
  * Decides when the root opens an update after round 0. Each one costs a search and a seen total, so
  * a few waiting homes get only a few updates. Where slow or failing homes make each attempt last
- * for seconds, its measured duration keeps most of the time for the search. Times are in milliseconds until the run closes.
+ * for seconds, its measured duration keeps most of the time for the search. Times are in
+ * milliseconds until the run closes.
  */
 final class UpdatePolicy {
   /**
@@ -102,7 +103,8 @@ final class UpdatePolicy {
     return task.memberCounts().updateCount() > 0
         && hasOmittedMembers
         && openedCount < PROMPT_UPDATE_COUNT
-        && (openedCount == 0 || endMillis - durationMillis >= (1 - MAX_GATE_SHARE) * firstStartMillis)
+        && (openedCount == 0
+            || endMillis - durationMillis >= (1 - MAX_GATE_SHARE) * firstStartMillis)
         && isAwaited();
   }
 

@@ -195,7 +195,8 @@ public final class Holder {
         padCiphertext,
         false,
         0,
-        Optional.empty());
+        Optional.empty(),
+        padCiphertext.length > 0);
   }
 
   /** The coordinator subtracts the remainder, so a collector receives one vector per pool. */
@@ -214,7 +215,8 @@ public final class Holder {
         new byte[0],
         opensDelta,
         asksForDelta ? size.parts().lookaheadMoverCount() : 0,
-        Optional.of(new SealedContent.MaskSum(masks.words(), residual).subtractPad(pad)));
+        Optional.of(new SealedContent.MaskSum(masks.words(), residual).subtractPad(pad)),
+        false);
   }
 
   /** The answer to a request for the delta has a hidden count, which a small list would expose. */

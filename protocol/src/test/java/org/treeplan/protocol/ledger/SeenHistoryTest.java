@@ -1,11 +1,11 @@
 package org.treeplan.protocol.ledger;
 
-import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -41,7 +41,9 @@ class SeenHistoryTest {
       totals.add(tokens);
       history =
           history.addTotal(
-              TokenTable.create(agentCount), tokens.computeUpdates(TokenTable.create(agentCount)), index -> 3 * index + 1);
+              TokenTable.create(agentCount),
+              tokens.computeUpdates(TokenTable.create(agentCount)),
+              index -> 3 * index + 1);
     }
     int[] firstIndexes = random.ints(agentCount, 0, totals.size() + 1).toArray();
 
@@ -56,7 +58,11 @@ class SeenHistoryTest {
           IntStream.range(firstIndexes[agent], totals.size())
               .boxed()
               // The first total is empty, and each later one than the second is a restart.
-              .flatMap(total -> Stream.of(total > 1 ? new Token(0, total + 1, 0) : Token.STANDARD_PROFILE, totals.get(total).get(agent)))
+              .flatMap(
+                  total ->
+                      Stream.of(
+                          total > 1 ? new Token(0, total + 1, 0) : Token.STANDARD_PROFILE,
+                          totals.get(total).get(agent)))
               .filter(token -> !token.equals(Token.STANDARD_PROFILE))
               .toList();
       assertThat(IntStream.range(row, row + seen.tokenCounts()[agent]).mapToObj(seen.tokens()::get))
@@ -64,7 +70,8 @@ class SeenHistoryTest {
       row += expected.size();
     }
     assertThat(seen.tokens().getSize()).isEqualTo(row).isGreaterThan(agentCount);
-    assertThat(history.selectTokens(new int[] {0, 5000}, new int[2]).tokens().countJoined()).isZero();
+    assertThat(history.selectTokens(new int[] {0, 5000}, new int[2]).tokens().countJoined())
+        .isZero();
   }
 
   @Test

@@ -141,7 +141,7 @@ public record FieldConditions(
                   : OptionalDouble.of(
                       offlineDraw < 0.01 ? -LEAD_SECONDS : random.nextDouble(7, 15)),
               random.nextDouble() < outageShare,
- List.of()));
+              List.of()));
     }
     boolean revisesUntilCutoff = addLateRevisions(new SplittableRandom(~seed).split(), homes);
     return new FieldConditions(

@@ -139,7 +139,7 @@ final class FleetField {
       faults.injectDueFaults(status);
     }
     faults.setOutage(
-conditions.outage().filter(outage -> outage.contains(seconds)).isEmpty()
+        conditions.outage().filter(outage -> outage.contains(seconds)).isEmpty()
             ? Set.of()
             : IntStream.range(0, agentIds.size())
                 .filter(agent -> conditions.homes().get(agent).isInOutage())

@@ -15,8 +15,9 @@
  *       least 120 s before the final entry.
  *   <li>Failures: Ten faulty devices, one of them a collector or the root; a replica is killed with
  *       its gateway.
- *   <li>With {@code --repeated-failures}: 5-25% of the homes are down for 1-8 s at a time, at random
- *       intervals of up to 10-60 s. Another 2-30% revise until 60-180 s before the final entry.
+ *   <li>With {@code --repeated-failures}: 5-25% of the homes are down for 1-8 s at a time, at
+ *       random intervals of up to 10-60 s. Another 2-30% revise until 60-180 s before the final
+ *       entry.
  * </ul>
  *
  * <p>The figures are:

@@ -1,12 +1,10 @@
 package org.treeplan.testkit.simulation;
 
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.treeplan.testkit.simulation.SimulatedDate.SLOT_COUNT;
 import static org.treeplan.testkit.simulation.SimulatedDate.addLoad;
 
-
-
+import java.time.Duration;
 import java.util.SplittableRandom;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -21,7 +19,6 @@ import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.member.MeterReadings;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunTerms;
-
 import org.treeplan.testkit.privacy.PrivacyAudit;
 
 /**
@@ -40,7 +37,8 @@ class RepeatedTotalsTest {
 
   private final SimulatedDate date =
       SimulatedDate.createEnrolled(
-          IntStream.range(0, HOME_COUNT).mapToObj(agent -> createPlans(agent, 0)).toList()).withMinMovers(MIN_MOVERS);
+              IntStream.range(0, HOME_COUNT).mapToObj(agent -> createPlans(agent, 0)).toList())
+          .withMinMovers(MIN_MOVERS);
   private final PrivacyAudit audit = PrivacyAudit.observeCluster(date.cluster);
 
   @Test
@@ -104,7 +102,7 @@ class RepeatedTotalsTest {
           .crashAgent(random.nextInt(HOME_COUNT), random.nextInt(4) / 3 * 20 * EventQueue.SECOND);
       if (random.nextDouble() < freshShare) {
         executeFreshRun();
-      
+
       } else if (random.nextDouble() < revisionShare) {
         int factor = random.nextInt(versionCount);
         amendPlans(agent -> createPlans(agent, factor), 0);
@@ -133,7 +131,8 @@ class RepeatedTotalsTest {
     IntFunction<PlanSet> drawPlans =
         unused -> SimulatedDate.createPlans(random.ints(SLOT_COUNT, 200, 2000).toArray());
     SimulatedDate day =
-        SimulatedDate.createEnrolled(IntStream.range(0, homeCount).mapToObj(drawPlans).toList()).withMinMovers(MIN_MOVERS);
+        SimulatedDate.createEnrolled(IntStream.range(0, homeCount).mapToObj(drawPlans).toList())
+            .withMinMovers(MIN_MOVERS);
     day.executeRun(createPrices(EARLY_SLOT));
     for (int slot = 1; slot < EARLY_SLOT; slot++) {
       day.submitPlans(IntStream.range(0, homeCount), drawPlans);
@@ -151,7 +150,8 @@ class RepeatedTotalsTest {
     date.simulation.advanceWallClock(Duration.ofHours(48));
     for (int run = 0; run < runCount; run++) {
       for (int agent = 0; agent < HOME_COUNT; agent++) {
-        SplittableRandom random = new SplittableRandom(~(agent * versionCount + run % versionCount));
+        SplittableRandom random =
+            new SplittableRandom(~(agent * versionCount + run % versionCount));
         date.cluster
             .getRounds()
             .getDeliveries()
@@ -183,13 +183,13 @@ class RepeatedTotalsTest {
   private static RunRequest createRollingRequest(SimulatedDate date, int firstSlot) {
     return date.createRequest(createPrices(EARLY_SLOT), 120, true)
         .withFrozenSlotCount(firstSlot)
-        .withTerms(
-            RunTerms.create(RunTerms.Condition.ALWAYS, "", /* isRolling= */ true));
+        .withTerms(RunTerms.create(RunTerms.Condition.ALWAYS, "", /* isRolling= */ true));
   }
 
   private static Objective createPrices(int cheapSlot) {
     return Objective.of(
-        "price", IntStream.range(0, SLOT_COUNT).mapToLong(slot -> slot == cheapSlot ? 1 : 2).toArray());
+        "price",
+        IntStream.range(0, SLOT_COUNT).mapToLong(slot -> slot == cheapSlot ? 1 : 2).toArray());
   }
 
   /** A base load, {@code factor} times a load of its own, and an appliance in one of two slots. */

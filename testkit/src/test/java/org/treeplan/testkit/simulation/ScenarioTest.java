@@ -82,9 +82,6 @@ class ScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the coordinator passes on a pool without the pad that a faulty holder has emptied",
-      withExceptions = Violation.class)
   void aPoolHasThePadOfAFaultyHolder() {
     assertFinalRun(Name.RANDOM_ENROLLED, 3402473);
   }

@@ -155,10 +155,7 @@ final class SimulatedDate {
         .createRequest(
             dayOffset,
             TreeSettings.create(
-                TreeSettings.DEFAULT_FANOUT,
-                TreeSettings.DEFAULT_COHORT_SIZE,
-                minMovers,
- 1),
+                TreeSettings.DEFAULT_FANOUT, TreeSettings.DEFAULT_COHORT_SIZE, minMovers, 1),
             SearchSettings.create(objective),
             START_NANOS,
             START_NANOS + windowSeconds * SECOND,

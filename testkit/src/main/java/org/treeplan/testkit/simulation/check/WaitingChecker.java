@@ -275,7 +275,8 @@ final class WaitingChecker implements Observer {
                 .formatted(run.getId(), novelAtNight, zone));
     require(
         novelCount < minMovers
-            && changing.stream().filter(agent -> hasBudget(run, agent, minMovers)).count() < minMovers + 2 * Math.max(minMovers, MIN_SPLIT_SIZE),
+            && changing.stream().filter(agent -> hasBudget(run, agent, minMovers)).count()
+                < minMovers + 2 * Math.max(minMovers, MIN_SPLIT_SIZE),
         Invariant.LIVE,
         () ->
             "run %s never opened the new plans of agents %s in zone %s, of which %s are novel"
@@ -292,7 +293,8 @@ final class WaitingChecker implements Observer {
       return totals.size() + totals.stream().map(TotalTruth::run).distinct().count()
           < Math.max(minMovers, MIN_SPLIT_SIZE);
     }
-    return listSeenPlans(run, agent).stream().filter(CountedPlan::isJoined).count() <= minMovers / 2;
+    return listSeenPlans(run, agent).stream().filter(CountedPlan::isJoined).count()
+        <= minMovers / 2;
   }
 
   /** Such a home also needs k others that change the lookahead. */
@@ -363,7 +365,10 @@ final class WaitingChecker implements Observer {
   }
 
   private List<CountedPlan> listSeenPlans(RunTruth run, int agent) {
-    return listSeenTotals(run, agent).stream().map(total -> total.plans()[agent]).distinct().toList();
+    return listSeenTotals(run, agent).stream()
+        .map(total -> total.plans()[agent])
+        .distinct()
+        .toList();
   }
 
   private List<TotalTruth> listSeenTotals(RunTruth run, int agent) {
