@@ -17,6 +17,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.treeplan.node.http.HttpApi;
 import org.treeplan.node.http.HttpServer;
+import org.treeplan.node.raft.SupersededLogException;
 import org.treeplan.node.tls.Certificates;
 import org.treeplan.node.tls.Credentials;
 import org.treeplan.node.tls.Tls;
@@ -98,15 +99,36 @@ public final class NodeProcess implements AutoCloseable {
     return CompletableFuture.runAsync(
         () -> {
           try {
-            var unused =
-                addService(starter.startNode(settings))
-                    .termination
-                    .thenAccept(failure -> failure.ifPresent(this::reportFailure));
+            superviseMember(addService(starter.startNode(settings)), settings, starter);
           } catch (IOException e) {
             throw new UncheckedIOException(e);
           }
         },
         task -> new Thread(task, "start").start());
+  }
+
+  private void superviseMember(NodeProcess member, ProcessSettings settings, Starter starter) {
+    var unused =
+        member.termination.thenAccept(
+            failure -> {
+              if (failure.filter(SupersededLogException.class::isInstance).isPresent()) {
+                new Thread(() -> restartMember(member, settings, starter), "restart").start();
+              } else {
+                failure.ifPresent(this::reportFailure);
+              }
+            });
+  }
+
+  private synchronized void restartMember(
+      NodeProcess member, ProcessSettings settings, Starter starter) {
+    if (services.remove(member)) {
+      member.close();
+      try {
+        superviseMember(addService(starter.startNode(settings)), settings, starter);
+      } catch (IOException | RuntimeException e) {
+        reportFailure(new IOException("The replica cannot restart: " + e.getMessage(), e));
+      }
+    }
   }
 
   /** Blocks until {@link #close}, or throws the failure that has stopped a service. */

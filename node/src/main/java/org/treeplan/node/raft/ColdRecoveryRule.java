@@ -29,8 +29,8 @@ final class ColdRecoveryRule {
   private ColdRecoveryRule() {}
 
   /**
-   * {@code reports} has one report of every voter. If the result's history is pending, its replica
-   * must start the restored history.
+   * {@code reports} has one report of every voter. If the result's log is pending or new, its
+   * replica must start the history.
    */
   static LogSource selectSource(Collection<ReplicaReport> reports) throws BlockedException {
     List<ReplicaReport> intact =
@@ -40,7 +40,7 @@ final class ColdRecoveryRule {
     unusable.values().removeIf(LogCondition.INTACT::equals);
     if (intact.stream().allMatch(report -> report.log().last().equals(LogPosition.EMPTY))
         && unusable.values().stream().allMatch(LogCondition.NEW::equals)) {
-      return selectHighestLog(reports);
+      return selectHighestLog(intact.isEmpty() ? reports : intact);
     }
     if (2 * unusable.size() > reports.size()) {
       throw new BlockedException(
@@ -102,7 +102,8 @@ final class ColdRecoveryRule {
               ? "restored but not started"
               : history.equals(History.ORIGINAL)
                   ? "original"
-                  : "restore " + Long.toHexString(history.restoreId()));
+                  : (history.restoreNonces().isEmpty() ? "format " : "restore ")
+                      + Long.toHexString(history.restoreId()));
     }
     return descriptions;
   }

@@ -8,10 +8,10 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.ratis.conf.Parameters;
@@ -50,7 +50,9 @@ import org.treeplan.node.raft.ReplicaProtocol.Receipt;
 import org.treeplan.node.raft.ReplicaProtocol.ReplicaReport;
 import org.treeplan.node.raft.ReplicaProtocol.Submission;
 import org.treeplan.node.raft.ReplicaProtocol.TermReport;
+import org.treeplan.node.raft.ReplicaProtocol.VoterChange;
 import org.treeplan.node.tls.Credentials;
+import org.treeplan.protocol.registry.ReplicaRecord;
 import org.treeplan.protocol.runtime.ReplicatedLog;
 
 /**
@@ -72,20 +74,21 @@ final class LocalReplica implements Closeable {
   private final SnapshotStore snapshots;
   private final LogRepair logRepair;
   private final StateMachineAdapter stateMachine;
-  private final RaftGroupId groupId;
+  private final Supplier<List<ReplicaRecord>> members;
   private final RaftServer server;
   private final ClientId clientId = ClientId.randomId();
   private final AtomicLong callIds = new AtomicLong();
   private final long bootNonce = new SecureRandom().nextLong();
   private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
   private volatile LogSummary storedLog;
+  private volatile boolean isSuperseded;
   private volatile String recoveryDetail = "starting";
   private volatile RaftServer.@Nullable Division division;
 
   LocalReplica(
       RaftConfig config,
       Credentials credentials,
-      UUID group,
+      Supplier<List<ReplicaRecord>> members,
       ReplicaStorage storage,
       ReplicaClient client,
       ReplicatedLog.StateMachine state,
@@ -95,20 +98,20 @@ final class LocalReplica implements Closeable {
     this.storage = storage;
     this.client = client;
     storedLog = storage.inspectLog(BootstrapMarker.exists(config));
-    addPeers(storedLog);
+    this.members = members;
+    storedLog.voters().stream().flatMap(Voters::streamPeers).forEach(client::addPeer);
     snapshots = new SnapshotStore(storage);
-    logRepair =
-        new LogRepair(storage.getLog(), syncTracker::getSyncedIndex, () -> storedLog.history());
+    logRepair = new LogRepair(storage, syncTracker::getSyncedIndex, () -> storedLog.history());
     stateMachine =
         new StateMachineAdapter(
             state,
             snapshots,
             new SnapshotDownloader(client, storage, failure::complete),
-            storage.getLog(),
+            storage,
             syncTracker,
             flushListener,
             failure::complete);
-    groupId = RaftGroupId.valueOf(group);
+
     var parameters = new Parameters();
     GrpcConfigKeys.TLS.setConf(parameters, ReplicaClient.createTlsConfig(credentials));
     GrpcConfigKeys.Server.setServicesCustomizer(
@@ -121,10 +124,13 @@ final class LocalReplica implements Closeable {
                 .intercept(
                     new SnapshotOfferInterceptor(
                         () -> getControl().division().getRaftLog().getLastCommittedIndex(),
+                        syncTracker::getSyncedIndex,
                         stateMachine::getAppliedIndex))
                 .intercept(new HeartbeatReplyInterceptor())
-                .intercept(new RecoveryInterceptor(() -> division != null))
-                .addService(ReplicaService.createDefinition(this, client, storage.getLog())));
+                .intercept(
+                    new RecoveryInterceptor(
+                        () -> division != null && !getVoters().isSoleVoter(config.replicaIndex())))
+                .addService(ReplicaService.createDefinition(this, client, storage)));
     RaftProperties properties = RatisSettings.createProperties(config);
     // Ratis starts every group that it finds in its storage directory; this one contains none.
     RaftServerConfigKeys.setStorageDir(properties, List.of(storage.getStaging().root().toFile()));
@@ -168,15 +174,17 @@ final class LocalReplica implements Closeable {
 
   /** Joins the Raft group, without the right to vote for another replica in {@code log.term()}. */
   RaftControl startRaft(LogSummary log) throws IOException {
+    RaftGroupId groupId = RaftGroupId.valueOf(storage.assignGroup(log.history()));
     storage.getLog().writeTerm(log.term(), server.getId());
     storage.getLog().writeSnapshotConfiguration();
     storage.getLog().syncDirectories();
-    addPeers(log);
+    log.voters().stream().flatMap(Voters::streamPeers).forEach(client::updatePeer);
     List<RaftPeer> initialVoters =
         IntStream.range(0, config.initialReplicaCount())
             .mapToObj(number -> client.getPeer(number).toRaftPeer())
             .toList();
     storedLog = log;
+    isSuperseded = false;
     BootstrapMarker.delete(config);
     RaftServerConfigKeys.setStorageDir(
         server.getProperties(), List.of(storage.getGroupParent().toFile()));
@@ -198,8 +206,32 @@ final class LocalReplica implements Closeable {
     return control;
   }
 
-  private void addPeers(LogSummary log) {
-    log.voters().stream().flatMap(Voters::streamPeers).forEach(client::addPeer);
+  /** Stops this replica if it is a sole voter whose log {@code other} supersedes. */
+  void checkSuperseded(LogSummary other) {
+    boolean isRunning = division != null;
+    // The last change is known only once the last configuration entry is applied.
+    if ((!isRunning || getVoters().index() <= stateMachine.getAppliedIndex())
+        && SoleVoterRule.isSuperseded(config.replicaIndex(), summarizeLog(), other)) {
+      isSuperseded = true;
+      if (isRunning) {
+        failure.complete(
+            new SupersededLogException("another replica has the ledger's later voters"));
+      }
+    }
+  }
+
+  /** Archives a superseded log, and returns whether there was one. Ratis must not be running. */
+  boolean archiveIfSuperseded() throws IOException {
+    if (!isSuperseded || storedLog.condition() != LogCondition.INTACT) {
+      return false;
+    }
+    BootstrapMarker.delete(config);
+    storedLog = LogSummary.createUnusable(LogCondition.MISSING, 0);
+    LOG.warn(
+        "The log names replica {} as the only voter, but the ledger has gained others since. It was moved to {}, and the replica recovers from the others",
+        config.replicaIndex(),
+        storage.archiveLog());
+    return true;
   }
 
   /** Throws {@link IllegalStateException} until Raft has started. */
@@ -219,7 +251,8 @@ final class LocalReplica implements Closeable {
     }
     Voters voters = Voters.of(running.getRaftConf());
     return snapshots
-        .findAppliedVoters()
+        .findAppliedChange()
+        .map(VoterChange::voters)
         .filter(applied -> applied.index() > voters.index())
         .orElse(voters);
   }
@@ -251,7 +284,7 @@ final class LocalReplica implements Closeable {
                 RaftClientRequest.newBuilder()
                     .setClientId(clientId)
                     .setServerId(server.getId())
-                    .setGroupId(groupId)
+                    .setGroupId(getControl().getGroupId())
                     .setCallId(callIds.incrementAndGet())
                     .setMessage(Message.valueOf(envelope.encode()))
                     .setType(RaftClientRequest.writeRequestType())
@@ -260,7 +293,7 @@ final class LocalReplica implements Closeable {
           return reply.thenApply(LocalReplica::decodeReceipt);
         }
       }
-    } catch (IOException e) {
+    } catch (IOException | IllegalStateException e) {
       return CompletableFuture.failedFuture(e);
     }
   }
@@ -283,7 +316,7 @@ final class LocalReplica implements Closeable {
               SnapshotManagementRequest.newCreate(
                   clientId,
                   server.getId(),
-                  groupId,
+                  getControl().getGroupId(),
                   callIds.incrementAndGet(),
                   PURGE_TIMEOUT_MILLIS,
                   1));
@@ -365,11 +398,13 @@ final class LocalReplica implements Closeable {
                   ? "it is no voter; unless it was removed, a leader adds it once both are running and connected"
                   : "no quorum has elected a leader; check that a majority of the replicas is running and connected";
           case FAILED ->
-              "stopped after "
-                  + JavaUtils.unwrapCompletionException(failure.join())
-                  + "; check the free space and the disk of "
-                  + config.dataDirectory()
-                  + ", then restart the replica";
+              isSuperseded
+                  ? "its log is outdated; it restarts, and recovers from the other replicas"
+                  : "stopped after "
+                      + JavaUtils.unwrapCompletionException(failure.join())
+                      + "; check the free space and the disk of "
+                      + config.dataDirectory()
+                      + ", then restart the replica";
           default -> "";
         };
     RaftServer.Division running = division;
@@ -413,7 +448,10 @@ final class LocalReplica implements Closeable {
         running.getInfo().getCurrentTerm(),
         last,
         storedLog.history(),
-        Optional.of(getVoters()));
+        Optional.of(getVoters()),
+        Stream.concat(storedLog.lastChange().stream(), snapshots.findAppliedChange().stream())
+            .max(Comparator.comparing(VoterChange::getPosition)),
+        isLeaderReady() ? members.get().stream().map(ReplicaRecord::number).toList() : List.of());
   }
 
   /**

@@ -191,11 +191,16 @@ public final class LogBackup {
         throw new CorruptLogException(
             "the last index is " + last.index() + ", expected " + comment.group(2));
       }
+      History source = staging.getHistoryFile().readHistory();
       staging
           .getHistoryFile()
           .writeHistory(
               new History(
-                  0, List.of(new SecureRandom().nextLong()), replicas.stream().sorted().toList()));
+                  0,
+                  List.of(new SecureRandom().nextLong()),
+                  replicas.stream().sorted().toList(),
+                  replicas.isEmpty() ? source.getPrecedence() : source.computeNextPrecedence()));
+
       staging.writeTerm(last.term(), LocalReplica.getPeerId(config.replicaIndex()));
       // A replica that is started with another data directory must not format a new ledger.
       BootstrapMarker.delete(config);

@@ -8,13 +8,16 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -25,7 +28,11 @@ import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.util.MD5FileUtil;
+import org.treeplan.node.raft.ReplicaProtocol.History;
+import org.treeplan.node.raft.ReplicaProtocol.LogCondition;
 import org.treeplan.node.raft.ReplicaProtocol.LogPosition;
+import org.treeplan.node.raft.ReplicaProtocol.LogSummary;
+import org.treeplan.node.raft.ReplicaProtocol.VoterChange;
 import org.treeplan.node.storage.DurableFiles;
 
 /**
@@ -34,7 +41,7 @@ import org.treeplan.node.storage.DurableFiles;
  * <pre>
  * current/raft-meta       term and vote
  * current/raft-meta.conf  Ratis's copy of a configuration entry, rewritten at each start
- * current/history         the restore that the log continues, if any
+ * current/history         the format or restore that the log continues
  * current/log_*           segments
  * sm/snapshot.TERM_INDEX  state machine snapshot, with its digest in a .md5 file
  * </pre>
@@ -126,24 +133,99 @@ record LogDirectory(Path root) {
     }
   }
 
-  /** Returns the voters of a trimmed log, unless it has no configuration entry. */
-  Optional<Voters> readVoters() throws IOException {
-    List<Integer> restoredReplicas = getHistoryFile().readHistory().restoredReplicas();
-    if (!restoredReplicas.isEmpty()) {
-      return Optional.of(Voters.ofNumbers(restoredReplicas));
+  /** Describes a trimmed log that ends at {@code last}. */
+  LogSummary readSummary(long term, LogPosition last) throws IOException {
+    History history = getHistoryFile().readHistory();
+    Optional<VoterChange> change = readLastChange();
+    return new LogSummary(
+        LogCondition.INTACT,
+        term,
+        last,
+        history,
+        history.restoredReplicas().isEmpty()
+            ? change.map(VoterChange::voters)
+            : Optional.of(Voters.ofNumbers(history.restoredReplicas())),
+        change,
+        List.of());
+  }
+
+  private Optional<VoterChange> readLastChange() throws IOException {
+    Optional<VoterChange> inSnapshot = readSnapshotConfiguration().map(VoterChange::of);
+    Optional<VoterChange> last =
+        findLastEntry(LogEntryProto::hasConfigurationEntry)
+            .map(VoterChange::of)
+            .or(() -> inSnapshot);
+    if (last.isEmpty() || last.get().voters().listNumbers().size() > 1) {
+      return last;
     }
-    List<SegmentFile> segments =
-        listDataFiles().stream()
-            .flatMap(name -> SegmentFile.parseName(root.resolve(name)).stream())
-            .sorted(Comparator.comparingLong(SegmentFile::startIndex).reversed())
-            .toList();
-    for (SegmentFile segment : segments) {
-      Optional<LogEntryProto> entry = segment.readPrefix().lastConfigurationEntry();
-      if (entry.isPresent()) {
-        return entry.map(Voters::of);
+    List<VoterChange> changes = new ArrayList<>(inSnapshot.stream().toList());
+    for (SegmentFile segment : listSegments()) {
+      segment.readPrefix().entries().stream()
+          .filter(LogEntryProto::hasConfigurationEntry)
+          .map(VoterChange::of)
+          .forEach(changes::add);
+    }
+    return changes.stream()
+        .sorted(Comparator.comparingLong(change -> change.voters().index()))
+        .reduce(
+            (earlier, later) ->
+                later.voters().repeatsSoleVoter(earlier.voters()) ? earlier : later);
+  }
+
+  /**
+   * Returns whether {@code copy}, which ends at {@code copyLast}, provably lacks the last entry
+   * that this trimmed log shows to be committed. An entry in the snapshot of either counts as
+   * present.
+   */
+  boolean hasCommitMissingFrom(LogDirectory copy, LogPosition copyLast) throws IOException {
+    long index =
+        findLastEntry(entry -> getCommittedIndex(entry) >= 0)
+            .map(LogDirectory::getCommittedIndex)
+            .orElse(-1L);
+    Optional<LogEntryProto> local = findEntry(index);
+    Optional<LogEntryProto> copied = copy.findEntry(index);
+    return copyLast.index() < index
+        || (local.isPresent() && copied.isPresent() && !local.equals(copied));
+  }
+
+  /** Returns an index that was committed before {@code entry} was created, or -1. */
+  private static long getCommittedIndex(LogEntryProto entry) {
+    if (entry.hasMetadataEntry()) {
+      return entry.getMetadataEntry().getCommitIndex();
+    }
+    return entry.hasStateMachineLogEntry() ? Envelope.decode(entry).committedIndex() : -1;
+  }
+
+  private Optional<LogEntryProto> findEntry(long index) throws IOException {
+    for (SegmentFile segment : listSegments()) {
+      if (segment.startIndex() <= index) {
+        return segment.readPrefix().entries().stream()
+            .filter(entry -> entry.getIndex() == index)
+            .findAny();
       }
     }
-    return readSnapshotConfiguration().map(Voters::of);
+    return Optional.empty();
+  }
+
+  private Optional<LogEntryProto> findLastEntry(Predicate<LogEntryProto> filter)
+      throws IOException {
+    for (SegmentFile segment : listSegments()) {
+      List<LogEntryProto> entries = new ArrayList<>(segment.readPrefix().entries());
+      Collections.reverse(entries);
+      Optional<LogEntryProto> entry = entries.stream().filter(filter).findFirst();
+      if (entry.isPresent()) {
+        return entry;
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Returns the segments, the latest first. */
+  private List<SegmentFile> listSegments() {
+    return listDataFiles().stream()
+        .flatMap(name -> SegmentFile.parseName(root.resolve(name)).stream())
+        .sorted(Comparator.comparingLong(SegmentFile::startIndex).reversed())
+        .toList();
   }
 
   private Optional<LogEntryProto> readSnapshotConfiguration() throws IOException {
@@ -223,8 +305,7 @@ record LogDirectory(Path root) {
   private LogPosition appendEntry(LogPosition last, LogEntryProto.Builder entry)
       throws IOException {
     long index = last.index() + 1;
-    listDataFiles().stream()
-        .flatMap(name -> SegmentFile.parseName(root.resolve(name)).stream())
+    listSegments().stream()
         .filter(segment -> segment.endIndex().isEmpty())
         .findAny()
         .orElse(
@@ -251,7 +332,7 @@ record LogDirectory(Path root) {
   private LogPosition verifyFiles(List<Path> files, Map<Path, Long> retainedLengths)
       throws IOException {
     HistoryFile history = getHistoryFile();
-    if (!history.readHistory().equals(ReplicaProtocol.History.ORIGINAL)) {
+    if (!history.readHistory().equals(History.ORIGINAL)) {
       retainedLengths.put(history.path(), Files.size(history.path()));
     }
     return verifySegments(files, verifySnapshot(files, retainedLengths), retainedLengths);
@@ -296,7 +377,7 @@ record LogDirectory(Path root) {
         throw new CorruptLogException(segment.path() + " does not follow entry " + last.index());
       }
       SegmentFile.Prefix prefix = segment.readPrefix();
-      List<LogPosition> positions = prefix.positions();
+      List<LogPosition> positions = prefix.listPositions();
       if (positions.size() > overlap) {
         if (overlap > 0 && !positions.contains(snapshot)) {
           break; // An uncommitted tail that conflicts with a snapshot from the leader.

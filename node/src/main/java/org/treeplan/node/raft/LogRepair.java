@@ -23,7 +23,7 @@ final class LogRepair {
   private static final Logger LOG = LoggerFactory.getLogger(LogRepair.class);
   private static final Duration RETRY_INTERVAL = Duration.ofMinutes(1);
 
-  private final LogDirectory log;
+  private final ReplicaStorage storage;
   private final LongSupplier syncedIndex;
   private final Supplier<History> history;
   private final AtomicBoolean isVerificationDue = new AtomicBoolean();
@@ -31,9 +31,9 @@ final class LogRepair {
   private List<String> verifiedFiles = List.of();
   private long nextRepairNanos;
 
-  LogRepair(LogDirectory log, LongSupplier syncedIndex, Supplier<History> history) {
+  LogRepair(ReplicaStorage storage, LongSupplier syncedIndex, Supplier<History> history) {
     this.history = history;
-    this.log = log;
+    this.storage = storage;
     this.syncedIndex = syncedIndex;
   }
 
@@ -50,7 +50,7 @@ final class LogRepair {
   /** Must be called regularly by one thread. {@code submitter} delivers to the leader. */
   void repairIfDamaged(Consumer<Submission> submitter) {
     if (isVerificationDue.getAndSet(false)
-        || (isDamaged && !log.listDataFiles().equals(verifiedFiles))) {
+        || (isDamaged && !storage.getLog().listDataFiles().equals(verifiedFiles))) {
       verifyFiles();
     }
     if (isDamaged && System.nanoTime() - nextRepairNanos >= 0) {
@@ -61,7 +61,7 @@ final class LogRepair {
   }
 
   private void verifyFiles() {
-    verifiedFiles = log.listDataFiles();
+    verifiedFiles = storage.getLog().listDataFiles();
     Optional<String> damage = findDamage();
     // A concurrent write, truncation or purge can fail a verification, but not twice at one entry.
     if (damage.isPresent() && !damage.equals(findDamage())) {
@@ -72,14 +72,14 @@ final class LogRepair {
       LOG.warn("{}. A new snapshot will replace the damaged file. Check this disk.", damage.get());
       nextRepairNanos = System.nanoTime();
     } else if (damage.isEmpty() && isDamaged) {
-      LOG.info("The log in {} is intact again", log.root());
+      LOG.info("The log in {} is intact again", storage.getLog().root());
     }
     isDamaged = damage.isPresent();
   }
 
   /** No snapshot supersedes the history file, so it is written again from memory. */
   private void repairHistory() throws IOException {
-    HistoryFile file = log.getHistoryFile();
+    HistoryFile file = storage.getLog().getHistoryFile();
     try {
       if (file.readHistory().equals(history.get())) {
         return;
@@ -95,14 +95,15 @@ final class LogRepair {
     long expectedIndex = syncedIndex.getAsLong();
     try {
       repairHistory();
-      long lastIndex = log.verifyChecksums().index();
+      long lastIndex = storage.getLog().verifyChecksums().index();
       return lastIndex >= expectedIndex
           ? Optional.empty()
-          : Optional.of(log.root() + " has lost the synced entries after index " + lastIndex);
+          : Optional.of(
+              storage.getLog().root() + " has lost the synced entries after index " + lastIndex);
     } catch (CorruptLogException e) {
       return Optional.ofNullable(e.getMessage());
     } catch (IOException e) {
-      return Optional.of("Cannot read " + log.root() + ": " + e);
+      return Optional.of("Cannot read " + storage.getLog().root() + ": " + e);
     }
   }
 }

@@ -147,7 +147,7 @@ record RaftControl(RaftServer.Division division, DurableReplyInterceptor appends
     return division.getRaftServer();
   }
 
-  private RaftGroupId getGroupId() {
+  RaftGroupId getGroupId() {
     return division.getMemberId().getGroupId();
   }
 }

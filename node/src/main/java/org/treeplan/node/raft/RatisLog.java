@@ -54,7 +54,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
   private final ReplicaStorage storage;
   private final LocalReplica replica;
   private final ReplicaClient client;
-  private final Supplier<List<ReplicaRecord>> listedReplicas;
+  private final Supplier<List<ReplicaRecord>> members;
   private final LeaderRouter router;
   private final BarrierBatcher<ReadIndex> readBarriers;
   private final BarrierBatcher<Receipt> writeBarriers;
@@ -69,9 +69,9 @@ public final class RatisLog implements ReplicatedLog, Closeable {
       ReplicaStorage storage,
       LocalReplica replica,
       ReplicaClient client,
-      Supplier<List<ReplicaRecord>> listedReplicas,
+      Supplier<List<ReplicaRecord>> members,
       Duration silenceTimeout) {
-    this.listedReplicas = listedReplicas;
+    this.members = members;
     supervisor = new Thread(() -> superviseReplica(silenceTimeout), "raft-supervisor");
     this.config = config;
     this.storage = storage;
@@ -114,12 +114,18 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     ReplicaStorage storage = ReplicaStorage.open(config.dataDirectory(), groupId);
     var client =
         new ReplicaClient(config.replicas(), Optional.of(config.getLocalPeer()), credentials);
+    Supplier<List<ReplicaRecord>> members =
+        () -> {
+          List<ReplicaRecord> listed = listedReplicas.get();
+          return listed.isEmpty() ? config.replicas() : listed;
+        };
     try {
       var replica =
           new LocalReplica(
-              config, credentials, groupId, storage, client, stateMachine, flushListener);
+              config, credentials, members, storage, client, stateMachine, flushListener);
+      client.setCallerLog(replica::summarizeLog);
       replica.startListening();
-      var log = new RatisLog(config, storage, replica, client, listedReplicas, silenceTimeout);
+      var log = new RatisLog(config, storage, replica, client, members, silenceTimeout);
       log.supervisor.setDaemon(true);
       log.supervisor.start();
       return log;
@@ -200,7 +206,10 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     return !closed && replica.isLeaderReady();
   }
 
-  /** Completes when a fatal error has stopped the replica. The process should then exit. */
+  /**
+   * Completes when a fatal error has stopped the replica. The process should then exit, or start
+   * the replica again after a {@link SupersededLogException}.
+   */
   public CompletableFuture<IOException> awaitFailure() {
     return failure;
   }
@@ -213,25 +222,20 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     return replica.getVoters();
   }
 
-  private List<ReplicaRecord> listMembers() {
-    List<ReplicaRecord> listed = listedReplicas.get();
-    return listed.isEmpty() ? config.replicas() : listed;
-  }
-
   /**
    * Asks every listed replica, and every removed one that still votes, for its health. Completes
    * within two seconds, in number order, and never fails.
    */
   public CompletableFuture<List<ReplicaHealth>> pollHealth() {
-    List<ReplicaRecord> members = listMembers();
+    List<ReplicaRecord> listed = members.get();
     return client
-        .pollMembers(members, replica.getVoters())
+        .pollMembers(listed, replica.getVoters())
         .thenApply(
             reports -> {
               Voters voters =
                   ReplicaReport.findLatestVoters(reports.values()).orElseGet(replica::getVoters);
               Set<Integer> numbers = voters.listNumbers();
-              members.forEach(member -> numbers.add(member.number()));
+              listed.forEach(member -> numbers.add(member.number()));
               return numbers.stream()
                   .map(
                       number ->
@@ -314,8 +318,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
           FlushWatchdog.CHECK_INTERVAL_MILLIS);
       scheduleTask(
           watchdogExecutor,
-          new VoterManager(number, replica, control, client, this::listMembers, silenceTimeout)
-              ::updateVoters,
+          new VoterManager(number, replica, control, client, members, silenceTimeout)::updateVoters,
           0,
           VoterManager.CHECK_INTERVAL_MILLIS);
       scheduleTask(
@@ -348,6 +351,10 @@ public final class RatisLog implements ReplicatedLog, Closeable {
       replica.getFailure().complete(e);
     }
     watchdogExecutor.shutdownNow();
+    if (replica.getFailure().join() instanceof SupersededLogException superseded) {
+      archiveLog(superseded);
+      return;
+    }
     var error =
         new IOException(
             "Ledger replica " + config.replicaIndex() + " " + getHealth().detail(),
@@ -357,6 +364,19 @@ public final class RatisLog implements ReplicatedLog, Closeable {
       var unused = failure.completeAsync(() -> error, callbackExecutor);
       IOUtils.cleanup(LOG, replica);
     }
+  }
+
+  private void archiveLog(SupersededLogException cause) {
+    IOException result = cause;
+    try {
+      replica.close();
+      replica.archiveIfSuperseded();
+    } catch (IOException e) {
+      result = e;
+    }
+    var unused =
+        CompletableFuture.completedFuture(result)
+            .thenAcceptAsync(failure::complete, callbackExecutor);
   }
 
   /** An exception would otherwise end the repetition without a message. */

@@ -36,7 +36,7 @@ final class Recovery {
   private static final long WARNING_DELAY_MILLIS = 5_000;
   private static final long WARNING_INTERVAL_MILLIS = 60_000;
 
-  /** The time for other replicas to call one whose old disk names it as the only voter. */
+  /** The time for other replicas to call one that takes itself for the only voter. */
   private static final long SOLE_VOTER_DELAY_MILLIS = 2_000;
 
   private enum Mode {
@@ -66,12 +66,7 @@ final class Recovery {
     long nextWarningMillis = WARNING_DELAY_MILLIS;
     while (true) {
       RecoveryScope scope = pollScope();
-      Optional<Target> target =
-          mayHaveOpenElection()
-              ? findColdTarget(scope)
-              : findWarmTarget(scope)
-                  .or(() -> findColdTarget(scope))
-                  .or(() -> findFencedTarget(scope));
+      Optional<Target> target = findTarget(scope);
       if (target.isPresent()) {
         try {
           return reachTarget(target.get());
@@ -91,11 +86,25 @@ final class Recovery {
     }
   }
 
-  private RecoveryScope pollScope() {
-    return RecoveryScope.compute(
-        replica.summarizeLog(),
-        client.discoverReports(ReplicaClient.REPORT_TIMEOUT).values(),
-        Voters.createInitial(config.initialReplicaCount()));
+  private Optional<Target> findTarget(RecoveryScope scope) throws IOException {
+    if (mayHaveOpenElection()) {
+      return findColdTarget(scope);
+    }
+    Optional<Target> warm = findWarmTarget(scope);
+    return warm.isPresent() ? warm : findColdTarget(scope).or(() -> findFencedTarget(scope));
+  }
+
+  private RecoveryScope pollScope() throws IOException {
+    Collection<ReplicaReport> reports =
+        client.discoverReports(ReplicaClient.REPORT_TIMEOUT).values();
+    reports.forEach(report -> replica.checkSuperseded(report.log()));
+    return replica.archiveIfSuperseded()
+        ? pollScope()
+        : RecoveryScope.compute(
+            config.replicaIndex(),
+            replica.summarizeLog(),
+            reports,
+            Voters.createInitial(config.initialReplicaCount()));
   }
 
   /** An election in which this replica cast a forgotten vote must have timed out first. */
@@ -103,15 +112,20 @@ final class Recovery {
     return getElapsedMillis() < RatisSettings.MAX_ELECTION_TIMEOUT_MILLIS;
   }
 
-  /** Warm recovery: the other replicas commit a barrier. */
+  /** Warm recovery: the other replicas commit a barrier, under a leader that names this one. */
   private Optional<Target> findWarmTarget(RecoveryScope scope) {
+    LogSummary stored = replica.summarizeLog();
     return client
-        .commitBarrier(scope.reports())
+        .commitBarrier(
+            scope.reports().stream()
+                .filter(report -> report.log().namesReplica(config.replicaIndex()))
+                .filter(report -> scope.mayFollow(stored, report.log()))
+                .toList())
         .map(source -> new Target(Mode.WARM, source, scope.reports()));
   }
 
   /** Cold recovery: the highest log of all voters, none of which rebooted between two polls. */
-  private Optional<Target> findColdTarget(RecoveryScope firstPoll) {
+  private Optional<Target> findColdTarget(RecoveryScope firstPoll) throws IOException {
     RecoveryScope scope =
         firstPoll.listVoterReports().size() < firstPoll.voters().size() ? firstPoll : pollScope();
     List<ReplicaReport> reports = scope.listVoterReports();
@@ -127,27 +141,30 @@ final class Recovery {
     }
     if (!scope.voters().contains(config.replicaIndex())) {
       replica.setRecoveryDetail(
-          "it is no voter, and waits for a leader among the replicas " + scope.voters());
+          "it is no voter; unless it was removed, it recovers from a leader among the replicas "
+              + scope.voters());
       return Optional.empty();
     }
-    LogSummary stored = replica.summarizeLog();
-    if (reports.size() == 1
-        && stored.condition() == LogCondition.INTACT
-        && !stored.history().isPending()
-        && getElapsedMillis() < SOLE_VOTER_DELAY_MILLIS) {
+    if (reports.size() == 1 && getElapsedMillis() < SOLE_VOTER_DELAY_MILLIS) {
       return Optional.empty();
     }
     try {
       LogSource source = ColdRecoveryRule.selectSource(reports);
-      if (!source.history().isPending() || source.replica() == config.replicaIndex()) {
+      if (!(source.history().isPending() || isUnformatted(reports))
+          || source.replica() == config.replicaIndex()) {
         return Optional.of(new Target(Mode.COLD, source, reports));
       }
-      replica.setRecoveryDetail("replica " + source.replica() + " is starting the restored log");
+      replica.setRecoveryDetail(
+          "replica " + source.replica() + " is starting the new or restored log");
     } catch (ColdRecoveryRule.BlockedException e) {
       replica.setRecoveryDetail(
           e.getMessage() + " (this replica's --data-dir is " + config.dataDirectory() + ")");
     }
     return Optional.empty();
+  }
+
+  private static boolean isUnformatted(Collection<ReplicaReport> reports) {
+    return reports.stream().allMatch(report -> report.log().condition() == LogCondition.NEW);
   }
 
   private String describeAbsentVoters(Set<Integer> absent) {
@@ -179,6 +196,12 @@ final class Recovery {
       return Optional.empty();
     }
     return findFencingVoters(scope.listVoterReports())
+        // A leader may have a quorum with voters that only this replica cannot reach.
+        .filter(
+            running ->
+                running.stream()
+                    .filter(report -> report.health().role() == ReplicaHealth.Role.LEADER)
+                    .noneMatch(client::isLeaderConfirmed))
         .flatMap(
             running ->
                 findFencingVoters(
@@ -226,6 +249,10 @@ final class Recovery {
     if (source.history().isPending()) {
       last = stageRestoredLog(target);
       installStaging(term);
+    } else if (isUnformatted(target.reports())) {
+      storage.getStaging().createEmpty();
+      storage.getStaging().getHistoryFile().writeHistory(new History(drawHistoryId(), List.of()));
+      installStaging(term);
     } else if (!stored.history().equals(source.history())
         || last.compareTo(source.position()) < 0
         // No stored log contains this boot's barrier, whatever its position.
@@ -234,11 +261,15 @@ final class Recovery {
       replica.setRecoveryDetail("copying the log from replica " + source.replica());
       last = LogTransfer.downloadLog(client, source, target.reports(), storage).position();
       term = Math.max(term, last.term());
-      if (hasOtherHistory(stored, source.history()) && !stored.history().isPending()) {
+      if (stored.condition() == LogCondition.INTACT
+          && !stored.history().isPending()
+          && (hasOtherHistory(stored, source.history())
+              || storage.getLog().hasCommitMissingFrom(storage.getStaging(), last))) {
         LOG.warn(
-            "The log belongs to another restore than that of the majority, and was moved to {}",
+            "The log has entries that the majority's lacks, as after a restore, and was moved to {}",
             storage.archiveLog());
       }
+
       installStaging(term);
     }
     LOG.info(
@@ -251,12 +282,7 @@ final class Recovery {
         last.index(),
         term);
     replica.setRecoveryDetail("loading the log");
-    return new LogSummary(
-        LogCondition.INTACT,
-        term,
-        last,
-        storage.getLog().getHistoryFile().readHistory(),
-        storage.getLog().readVoters());
+    return storage.getLog().readSummary(term, last);
   }
 
   /**
@@ -264,12 +290,17 @@ final class Recovery {
    * any new replicas, and returns its last position. The other replicas copy it.
    */
   private LogPosition stageRestoredLog(Target target) throws IOException {
+    History pending = target.source().history();
     var history =
         new History(
-            new SecureRandom().nextLong(1, Long.MAX_VALUE),
+            drawHistoryId(),
             target.reports().stream()
                 .flatMap(report -> report.log().history().restoreNonces().stream())
-                .toList());
+                .toList(),
+            List.of(),
+            target.reports().size() > 1
+                ? pending.computeNextPrecedence()
+                : pending.getPrecedence());
     LogDirectory staging = storage.getStaging();
     staging.createEmpty();
     for (String name : storage.getLog().listDataFiles()) {
@@ -280,7 +311,7 @@ final class Recovery {
         staging.appendCommand(
             target.source().position(),
             LedgerFormat.encodeCommand(new Command.MarkRestored(history.restoreId())));
-    if (!target.source().history().restoredReplicas().isEmpty()) {
+    if (!pending.restoredReplicas().isEmpty()) {
       List<ReplicaRecord> replicas =
           target.reports().stream()
               .map(report -> report.addresses().orElseThrow())
@@ -298,6 +329,10 @@ final class Recovery {
                   new Command.Administer(new RegistryCommand.ChangeReplicas(List.of(), replicas))));
     }
     return last;
+  }
+
+  private static long drawHistoryId() {
+    return new SecureRandom().nextLong(1, Long.MAX_VALUE);
   }
 
   private void installStaging(long term) throws IOException {

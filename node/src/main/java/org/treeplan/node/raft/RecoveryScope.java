@@ -2,12 +2,13 @@ package org.treeplan.node.raft;
 
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.BinaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.treeplan.node.raft.ReplicaProtocol.History;
 import org.treeplan.node.raft.ReplicaProtocol.LogCondition;
 import org.treeplan.node.raft.ReplicaProtocol.LogSummary;
@@ -18,13 +19,29 @@ import org.treeplan.node.raft.ReplicaProtocol.ReplicaReport;
  * entry that changed them, so following the highest log ends at the latest voters. See
  * journal/1302-membership.md.
  *
- * @param voters according to the highest log of each history among {@code reports}
- * @param reports of those voters and of the replicas with the local history; of every replica if
- *     the local log is unusable
+ * @param history the one that this replica follows, if a majority of that history's voters has it
+ * @param voters of {@code history}, or else of each history among {@code reports}
+ * @param reports of those voters and of the replicas with {@code history} or else the local one; of
+ *     every replica if neither exists
  */
-record RecoveryScope(SortedSet<Integer> voters, List<ReplicaReport> reports) {
+record RecoveryScope(
+    Optional<History> history, SortedSet<Integer> voters, List<ReplicaReport> reports) {
   static RecoveryScope compute(
-      LogSummary local, Collection<ReplicaReport> answers, Voters initial) {
+      int replica, LogSummary local, Collection<ReplicaReport> allAnswers, Voters initial) {
+    List<ReplicaReport> answers =
+        allAnswers.stream().filter(report -> !isSuperseded(report, local, allAnswers)).toList();
+    Optional<LogSummary> followed = findFollowedLog(replica, local, answers, initial);
+    if (followed.isPresent()) {
+      SortedSet<Integer> voters = followed.get().voters().orElse(initial).listNumbers();
+      History history = followed.get().history();
+      return new RecoveryScope(
+          Optional.of(history),
+          voters,
+          answers.stream()
+              .filter(
+                  report -> hasHistory(report, history) || voters.contains(report.health().index()))
+              .toList());
+    }
     SortedSet<Integer> included = new TreeSet<>();
     while (true) {
       List<ReplicaReport> reports =
@@ -37,27 +54,93 @@ record RecoveryScope(SortedSet<Integer> voters, List<ReplicaReport> reports) {
               .toList();
       SortedSet<Integer> voters = listVoters(local, reports, initial);
       if (!included.addAll(voters)) {
-        return new RecoveryScope(voters, reports);
+        return new RecoveryScope(Optional.empty(), voters, reports);
       }
     }
   }
 
+  private static boolean isSuperseded(
+      ReplicaReport report, LogSummary local, Collection<ReplicaReport> answers) {
+    return streamLogs(local, answers)
+        .anyMatch(log -> SoleVoterRule.isSuperseded(report.health().index(), report.log(), log));
+  }
+
+  /**
+   * Returns the highest log of a history that a majority of its voters has. It is the local
+   * history, that of a majority of the local voters, or one that names this replica and is not from
+   * an earlier restore.
+   */
+  private static Optional<LogSummary> findFollowedLog(
+      int replica, LogSummary local, List<ReplicaReport> answers, Voters initial) {
+    boolean isIntact = local.condition() == LogCondition.INTACT;
+    return listHighestLogs(local, answers).stream()
+        .filter(log -> !log.history().isPending())
+        .filter(log -> hasMajority(log.history(), log.voters().orElse(initial), answers))
+        .filter(
+            log ->
+                (isIntact && log.history().includes(local.history()))
+                    || (isIntact
+                        && hasMajority(log.history(), local.voters().orElse(initial), answers))
+                    || (log.history().getPrecedence() >= local.history().getPrecedence()
+                        && answers.stream()
+                            .anyMatch(
+                                report ->
+                                    hasHistory(report, log.history())
+                                        && report.log().namesReplica(replica))))
+        .max(
+            Comparator.comparingLong((LogSummary log) -> log.history().getPrecedence())
+                .thenComparing(log -> log.history().includes(local.history())));
+  }
+
+  private static boolean hasMajority(History history, Voters voters, List<ReplicaReport> answers) {
+    SortedSet<Integer> numbers = voters.listNumbers();
+    return 2
+            * answers.stream()
+                .filter(report -> numbers.contains(report.health().index()))
+                .filter(report -> hasHistory(report, history))
+                .count()
+        > numbers.size();
+  }
+
+  private static boolean hasHistory(ReplicaReport report, History history) {
+    return report.log().condition() == LogCondition.INTACT
+        && history.includes(report.log().history());
+  }
+
   private static SortedSet<Integer> listVoters(
       LogSummary local, List<ReplicaReport> reports, Voters initial) {
-    Map<History, LogSummary> highestLogs = new HashMap<>(Map.of(local.history(), local));
-    highestLogs.values().removeIf(log -> log.condition() != LogCondition.INTACT);
-    reports.stream()
-        .map(ReplicaReport::log)
-        .filter(log -> log.condition() == LogCondition.INTACT)
-        .forEach(
-            log ->
-                highestLogs.merge(
-                    log.history(),
-                    log,
-                    BinaryOperator.maxBy(Comparator.comparing(LogSummary::last))));
     SortedSet<Integer> voters = new TreeSet<>();
-    highestLogs.values().forEach(log -> voters.addAll(log.voters().orElse(initial).listNumbers()));
+    listHighestLogs(local, reports)
+        .forEach(log -> voters.addAll(log.voters().orElse(initial).listNumbers()));
     return voters.isEmpty() ? initial.listNumbers() : voters;
+  }
+
+  /** Returns the highest intact log of each history. */
+  private static Collection<LogSummary> listHighestLogs(
+      LogSummary local, List<ReplicaReport> reports) {
+    return streamLogs(local, reports)
+        .filter(log -> log.condition() == LogCondition.INTACT)
+        .collect(
+            Collectors.toMap(
+                LogSummary::history,
+                log -> log,
+                BinaryOperator.maxBy(Comparator.comparing(LogSummary::last))))
+        .values();
+  }
+
+  private static Stream<LogSummary> streamLogs(
+      LogSummary local, Collection<ReplicaReport> reports) {
+    return Stream.concat(Stream.of(local), reports.stream().map(ReplicaReport::log));
+  }
+
+  /** Returns whether a replica that has {@code local} may replace it by {@code leader}'s log. */
+  boolean mayFollow(LogSummary local, LogSummary leader) {
+    return history
+        .map(leader.history()::equals)
+        .orElse(
+            local.condition() != LogCondition.INTACT
+                || local.history().isPending()
+                || leader.history().equals(local.history()));
   }
 
   List<ReplicaReport> listVoterReports() {

@@ -2,6 +2,7 @@ package org.treeplan.node.raft;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
@@ -15,10 +16,13 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.logging.Level;
 import java.util.logging.Logger;
+import java.util.stream.Collectors;
 import org.apache.ratis.grpc.GrpcTlsConfig;
 import org.apache.ratis.grpc.GrpcUtil;
+import org.apache.ratis.thirdparty.com.google.common.base.Throwables;
 import org.apache.ratis.thirdparty.io.grpc.CallOptions;
 import org.apache.ratis.thirdparty.io.grpc.ClientCall;
 import org.apache.ratis.thirdparty.io.grpc.ConnectivityState;
@@ -34,6 +38,7 @@ import org.treeplan.node.raft.ReplicaProtocol.DownloadRequest;
 import org.treeplan.node.raft.ReplicaProtocol.FileChunk;
 import org.treeplan.node.raft.ReplicaProtocol.History;
 import org.treeplan.node.raft.ReplicaProtocol.LogPosition;
+import org.treeplan.node.raft.ReplicaProtocol.LogSummary;
 import org.treeplan.node.raft.ReplicaProtocol.ReadIndex;
 import org.treeplan.node.raft.ReplicaProtocol.Receipt;
 import org.treeplan.node.raft.ReplicaProtocol.ReplicaReport;
@@ -68,6 +73,8 @@ final class ReplicaClient implements Closeable {
   private final Map<Integer, Connection> connections = new ConcurrentHashMap<>();
   private final SslContext sslContext;
   private final Optional<Voters.Peer> caller;
+  private final Set<Integer> configuredNumbers;
+  private volatile Supplier<Optional<LogSummary>> callerLog = Optional::empty;
   private boolean isClosed;
 
   /** {@code caller} is the replica that this process runs, if any. */
@@ -75,16 +82,34 @@ final class ReplicaClient implements Closeable {
       List<ReplicaRecord> replicas, Optional<Voters.Peer> caller, Credentials credentials) {
     this.caller = caller;
     sslContext = GrpcUtil.buildSslContextForClient(createTlsConfig(credentials));
-    replicas.forEach(this::addReplica);
+    replicas.stream().map(Voters.Peer::of).forEach(this::addPeer);
+    configuredNumbers = replicas.stream().map(ReplicaRecord::number).collect(Collectors.toSet());
   }
 
-  private void addReplica(ReplicaRecord replica) {
-    addPeer(Voters.Peer.of(replica));
+  /** Sends the result of {@code log} with each later request for a report. */
+  void setCallerLog(Supplier<LogSummary> log) {
+    callerLog = () -> Optional.of(log.get());
   }
 
-  /** Makes {@code peer} callable. The first address of a replica takes effect. */
+  /** Makes {@code peer} callable, unless its number has an address already. */
   synchronized void addPeer(Voters.Peer peer) {
-    if (!isClosed && !peer.address().isEmpty() && !connections.containsKey(peer.number())) {
+    if (!connections.containsKey(peer.number())) {
+      connectPeer(peer);
+    }
+  }
+
+  /**
+   * Like {@link #addPeer}, but replaces any address other than a configured one. A restore assigns
+   * the numbers again that were assigned after its backup.
+   */
+  synchronized void updatePeer(Voters.Peer peer) {
+    if (!configuredNumbers.contains(peer.number()) && !getPeer(peer.number()).equals(peer)) {
+      connectPeer(peer);
+    }
+  }
+
+  private void connectPeer(Voters.Peer peer) {
+    if (!isClosed && !peer.address().isEmpty()) {
       ManagedChannel channel =
           NettyChannelBuilder.forTarget("dns:///" + peer.address())
               .sslContext(sslContext)
@@ -93,7 +118,10 @@ final class ReplicaClient implements Closeable {
               .keepAliveTime(KEEPALIVE_SECONDS, TimeUnit.SECONDS)
               .keepAliveTimeout(KEEPALIVE_SECONDS, TimeUnit.SECONDS)
               .build();
-      connections.put(peer.number(), new Connection(peer.address(), channel));
+      Connection previous = connections.put(peer.number(), new Connection(peer.address(), channel));
+      if (previous != null) {
+        previous.channel().shutdownNow();
+      }
     }
   }
 
@@ -134,7 +162,7 @@ final class ReplicaClient implements Closeable {
 
   CompletableFuture<Map<Integer, ReplicaReport>> pollMembers(
       List<ReplicaRecord> members, Voters voters) {
-    members.forEach(this::addReplica);
+    members.stream().map(Voters.Peer::of).forEach(this::updatePeer);
     voters.streamPeers().forEach(this::addPeer);
     Set<Integer> numbers = voters.listNumbers();
     members.forEach(member -> numbers.add(member.number()));
@@ -144,7 +172,7 @@ final class ReplicaClient implements Closeable {
   /** Returns the reports by replica number, without the replicas that did not answer. */
   CompletableFuture<Map<Integer, ReplicaReport>> pollReports(
       Collection<Integer> replicas, long minTerm, Duration timeout) {
-    var request = new ReportRequest(caller, minTerm);
+    var request = new ReportRequest(caller, minTerm, callerLog.get());
     Map<Integer, ReplicaReport> reports = new ConcurrentHashMap<>();
     return CompletableFuture.allOf(
             replicas.stream()
@@ -160,6 +188,33 @@ final class ReplicaClient implements Closeable {
                                 }))
                 .toArray(CompletableFuture<?>[]::new))
         .handle((ignored, failure) -> reports);
+  }
+
+  /** Blocks, and returns whether the machine of {@code replica} answers that no process listens. */
+  boolean isConnectionRefused(int replica) {
+    return callUnary(
+            replica,
+            ReplicaProtocol.GET_REPORT,
+            new ReportRequest(caller, 0, callerLog.get()),
+            REPORT_TIMEOUT)
+        .handle(
+            (report, failure) ->
+                failure != null
+                    && Throwables.getCausalChain(failure).stream()
+                        .anyMatch(
+                            cause ->
+                                cause instanceof ConnectException
+                                    && String.valueOf(cause.getMessage()).contains("refused")))
+        .join();
+  }
+
+  /** Blocks, and returns whether a quorum of running voters confirms {@code leader}'s term. */
+  boolean isLeaderConfirmed(ReplicaReport leader) {
+    // The term keeps this caller from being counted.
+    var reader = new TermReport(-1, leader.log().history().restoreId(), Long.MAX_VALUE);
+    return getReadIndex(leader.health().index(), reader)
+        .handle((index, failure) -> failure == null)
+        .join();
   }
 
   CompletableFuture<TermReport> getTerm(int replica, TermReport local) {

@@ -8,6 +8,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.thirdparty.io.grpc.MethodDescriptor;
 import org.treeplan.protocol.registry.ReplicaRecord;
@@ -62,17 +63,35 @@ public final class ReplicaProtocol {
   }
 
   /**
-   * Identifies the logs that continue one another. A restore reuses log positions, so it starts a
-   * new history in two steps. {@code treeplan restore} gives each replica a pending history, with
-   * id 0 and one random nonce. One replica then draws the id, and lists the nonces of all.
+   * Identifies the logs that continue one another. A format and a restore reuse log positions, so
+   * each starts a new history: one replica draws its id, and the others copy it. Before that,
+   * {@code treeplan restore} gives each replica a pending history, with id 0 and one random nonce.
    *
+   * @param restoreId 0 also in a ledger that an earlier release formatted
+   * @param restoreNonces of the pending histories from which this one started
    * @param restoredReplicas in a pending history, the replicas that replace those of the backup
+   * @param precedence see {@link #getPrecedence}
    */
-  public record History(long restoreId, List<Long> restoreNonces, List<Integer> restoredReplicas) {
+  public record History(
+      long restoreId, List<Long> restoreNonces, List<Integer> restoredReplicas, long precedence) {
     static final History ORIGINAL = new History(0, List.of());
 
     History(long restoreId, List<Long> restoreNonces) {
-      this(restoreId, restoreNonces, List.of());
+      this(restoreId, restoreNonces, List.of(), 0);
+    }
+
+    /**
+     * Orders histories by the last restore that the operator has confirmed, with {@code --replicas}
+     * or at several replicas. Returns its Unix time in milliseconds, 0 if an earlier release made
+     * it, and -1 without one. The restore of a sole voter's backup keeps the backup's value.
+     */
+    long getPrecedence() {
+      return restoreNonces.isEmpty() ? -1 : precedence;
+    }
+
+    /** Returns the precedence of a restore of this history that the operator confirms now. */
+    long computeNextPrecedence() {
+      return Math.max(System.currentTimeMillis(), getPrecedence() + 1);
     }
 
     boolean isPending() {
@@ -85,16 +104,48 @@ public final class ReplicaProtocol {
     }
   }
 
+  /** The configuration entry that set {@code voters}. A sole voter's repetitions do not count. */
+  public record VoterChange(long term, Voters voters) {
+    static VoterChange of(LogEntryProto entry) {
+      return new VoterChange(entry.getTerm(), Voters.of(entry));
+    }
+
+    LogPosition getPosition() {
+      return new LogPosition(term, voters.index());
+    }
+  }
+
   /**
    * What a replica has stored. {@code last} is empty unless the log is intact, and {@code voters}
    * unless it has a configuration entry.
+   *
+   * @param lastChange while Raft runs, the last one that the replica has applied or started with
+   * @param listedReplicas the numbers in the ledger's state; empty except at a ready leader
    */
   public record LogSummary(
       LogCondition condition,
       long term,
       LogPosition last,
       History history,
-      Optional<Voters> voters) {}
+      Optional<Voters> voters,
+      Optional<VoterChange> lastChange,
+      List<Integer> listedReplicas) {
+    static LogSummary createUnusable(LogCondition condition, long term) {
+      return new LogSummary(
+          condition,
+          term,
+          LogPosition.EMPTY,
+          History.ORIGINAL,
+          Optional.empty(),
+          Optional.empty(),
+          List.of());
+    }
+
+    boolean namesReplica(int replica) {
+      return listedReplicas.contains(replica)
+          || voters.filter(present -> present.listNumbers().contains(replica)).isPresent();
+    }
+  }
 
   /**
    * Asks for a {@link ReplicaReport}.
@@ -102,8 +153,10 @@ public final class ReplicaProtocol {
    * @param caller makes the calling replica known to one whose log does not name it
    * @param minTerm if positive, a running replica first enters this term, and then also reports the
    *     entries that it has not synced yet
+   * @param callerLog lets a sole voter apply the {@link SoleVoterRule}
    */
-  public record ReportRequest(Optional<Voters.Peer> caller, long minTerm) {}
+  public record ReportRequest(
+      Optional<Voters.Peer> caller, long minTerm, Optional<LogSummary> callerLog) {}
 
   /** A replica's state during the boot that drew {@code bootNonce}. */
   public record ReplicaReport(

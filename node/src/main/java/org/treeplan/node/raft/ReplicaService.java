@@ -22,14 +22,21 @@ final class ReplicaService {
   private ReplicaService() {}
 
   static ServerServiceDefinition createDefinition(
-      LocalReplica replica, ReplicaClient client, LogDirectory log) {
+      LocalReplica replica, ReplicaClient client, ReplicaStorage storage) {
     var reads = new ReadIndexServer(replica, client);
     return ServerServiceDefinition.builder(ReplicaProtocol.SERVICE_NAME)
         .addMethod(
             ReplicaProtocol.GET_REPORT,
             createHandler(
                 request -> {
-                  request.caller().ifPresent(client::addPeer);
+                  // An old disk may name an earlier replica with the caller's number.
+                  request
+                      .caller()
+                      .ifPresent(
+                          replica.getRole() == ReplicaHealth.Role.RECOVERING
+                              ? client::updatePeer
+                              : client::addPeer);
+                  request.callerLog().ifPresent(replica::checkSuperseded);
                   return CompletableFuture.completedFuture(replica.getReport(request.minTerm()));
                 }))
         .addMethod(
@@ -48,7 +55,8 @@ final class ReplicaService {
             ServerCalls.asyncServerStreamingCall(
                 (request, observer) -> {
                   replica.getLogRepair().requestVerification();
-                  sendLog(log, request, (ServerCallStreamObserver<FileChunk>) observer);
+                  sendLog(
+                      storage.getLog(), request, (ServerCallStreamObserver<FileChunk>) observer);
                 }))
         .build();
   }

@@ -6,10 +6,8 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.UUID;
@@ -27,10 +25,10 @@ import org.treeplan.node.tls.Credentials;
  * A replica's locked data directory.
  *
  * <pre>
- * raft/GROUP_ID/  the log that Ratis runs on
+ * raft/GROUP_ID/  the log that Ratis runs on; see {@link #assignGroup}
  * staging/        an incomplete copy or snapshot, discarded at boot
  * verified/       a complete copy that is replacing the log, installed at boot
- * superseded/     the last log that was replaced by one of another history; never read
+ * superseded/     the logs that were replaced by one without their commits; never read
  * </pre>
  */
 final class ReplicaStorage implements Closeable {
@@ -40,13 +38,18 @@ final class ReplicaStorage implements Closeable {
 
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaStorage.class);
 
+  /** The characters of a UUID's upper 64 bits. */
+  private static final int CLUSTER_PREFIX_LENGTH = 18;
+
   private final DirectoryLock lock;
-  private final LogDirectory log;
+  private final UUID clusterId;
   private final LogDirectory staging;
   private final Path verifiedDirectory;
+  private volatile LogDirectory log;
 
   private ReplicaStorage(Path dataDirectory, UUID groupId) throws IOException {
     lock = DirectoryLock.acquire(dataDirectory);
+    clusterId = groupId;
     log = new LogDirectory(dataDirectory.resolve("raft").resolve(groupId.toString()));
     staging = new LogDirectory(dataDirectory.resolve("staging"));
     verifiedDirectory = dataDirectory.resolve("verified");
@@ -64,13 +67,17 @@ final class ReplicaStorage implements Closeable {
     var storage = new ReplicaStorage(dataDirectory, groupId);
     try {
       File[] groups = storage.getGroupParent().toFile().listFiles(File::isDirectory);
-      if (groups != null
-          && Arrays.stream(groups).anyMatch(group -> !group.getName().equals(groupId.toString()))) {
-        throw new IOException(
-            "Data directory "
-                + dataDirectory
-                + " belongs to a ledger with another cluster CA, initial replica count or format version");
+      String clusterPrefix = groupId.toString().substring(0, CLUSTER_PREFIX_LENGTH);
+      if (groups != null && groups.length > 0) {
+        if (groups.length > 1 || !groups[0].getName().startsWith(clusterPrefix)) {
+          throw new IOException(
+              "Data directory "
+                  + dataDirectory
+                  + " belongs to a ledger with another cluster CA, initial replica count or format version");
+        }
+        storage.log = new LogDirectory(groups[0].toPath());
       }
+
       storage.finishInstallation();
       DurableFiles.deleteRecursively(storage.staging.root());
 
@@ -89,6 +96,23 @@ final class ReplicaStorage implements Closeable {
     return log;
   }
 
+  /**
+   * Returns the Raft group of {@code history}, and renames the log to it, as Ratis requires. Every
+   * Ratis message names its group, so replicas of different histories exchange no entry or vote.
+   */
+  UUID assignGroup(History history) throws IOException {
+    var group =
+        new UUID(
+            clusterId.getMostSignificantBits(),
+            clusterId.getLeastSignificantBits() ^ history.restoreId());
+    Path root = getGroupParent().resolve(group.toString());
+    if (!root.equals(log.root())) {
+      DurableFiles.moveAtomically(log.root(), root);
+      log = new LogDirectory(root);
+    }
+    return group;
+  }
+
   LogDirectory getStaging() {
     return staging;
   }
@@ -97,31 +121,17 @@ final class ReplicaStorage implements Closeable {
   LogSummary inspectLog(boolean hasBootstrapMarker) throws IOException {
     OptionalLong term = log.readTerm();
     if (term.isEmpty() && log.listDataFiles().isEmpty()) {
-      return new LogSummary(
-          hasBootstrapMarker ? LogCondition.NEW : LogCondition.MISSING,
-          0,
-          LogPosition.EMPTY,
-          History.ORIGINAL,
-          Optional.empty());
+      return LogSummary.createUnusable(
+          hasBootstrapMarker ? LogCondition.NEW : LogCondition.MISSING, 0);
     }
     try {
       LogPosition last = log.verifyAndTrim();
-      return new LogSummary(
-          LogCondition.INTACT,
-          Math.max(term.orElse(0), last.term()),
-          last,
-          log.getHistoryFile().readHistory(),
-          log.readVoters());
+      return log.readSummary(Math.max(term.orElse(0), last.term()), last);
     } catch (CorruptLogException e) {
       LOG.warn(
           "{}. The log will be replaced by another replica's copy. Check this disk.",
           e.getMessage());
-      return new LogSummary(
-          LogCondition.CORRUPT,
-          term.orElse(0),
-          LogPosition.EMPTY,
-          History.ORIGINAL,
-          Optional.empty());
+      return LogSummary.createUnusable(LogCondition.CORRUPT, term.orElse(0));
     }
   }
 
@@ -131,10 +141,15 @@ final class ReplicaStorage implements Closeable {
     finishInstallation();
   }
 
-  /** Moves the log out of use, and returns its new directory. */
+  /** Moves the log out of use, and returns the new path of the directory {@code raft}. */
   Path archiveLog() throws IOException {
-    Path directory = verifiedDirectory.resolveSibling("superseded");
-    DurableFiles.deleteRecursively(directory);
+    Path parent = verifiedDirectory.resolveSibling("superseded");
+    DurableFiles.createDirectories(parent);
+    int number = 1;
+    while (Files.exists(parent.resolve("raft-" + number))) {
+      number++;
+    }
+    Path directory = parent.resolve("raft-" + number);
     DurableFiles.moveAtomically(getGroupParent(), directory);
     return directory;
   }

@@ -34,8 +34,13 @@ record SegmentFile(Path path, long startIndex, OptionalLong endIndex) {
   private static final byte TERM_TAG = 8;
 
   /** The valid entries at the start of a segment, and the number of bytes up to their end. */
-  record Prefix(
-      List<LogPosition> positions, int byteCount, Optional<LogEntryProto> lastConfigurationEntry) {}
+  record Prefix(List<LogEntryProto> entries, int byteCount) {
+    List<LogPosition> listPositions() {
+      return entries.stream()
+          .map(entry -> new LogPosition(entry.getTerm(), entry.getIndex()))
+          .toList();
+    }
+  }
 
   static Optional<SegmentFile> parseName(Path path) {
     Matcher matcher = NAME.matcher(String.valueOf(path.getFileName()));
@@ -67,7 +72,7 @@ record SegmentFile(Path path, long startIndex, OptionalLong endIndex) {
   Prefix readPrefix() throws IOException {
     ByteBuffer buffer = ByteBuffer.wrap(Files.readAllBytes(path));
     Prefix prefix = parsePrefix(buffer);
-    long nextIndex = startIndex + prefix.positions().size();
+    long nextIndex = startIndex + prefix.entries().size();
     if (endIndex.isPresent()
         ? endIndex.getAsLong() != nextIndex - 1
         : provesCommit(buffer.position(prefix.byteCount()), nextIndex)) {
@@ -79,21 +84,19 @@ record SegmentFile(Path path, long startIndex, OptionalLong endIndex) {
   /** Returns the valid entries at the start of {@code buffer}, which has this segment's content. */
   Prefix parsePrefix(ByteBuffer buffer) {
     ByteBuffer header = SegmentedRaftLogFormat.getHeaderBytebuffer();
-    List<LogPosition> positions = new ArrayList<>();
+    List<LogEntryProto> entries = new ArrayList<>();
     int byteCount = 0;
-    LogEntryProto configurationEntry = null;
     if (buffer.remaining() >= header.remaining()
         && buffer.slice(0, header.remaining()).equals(header)) {
       buffer.position(header.remaining());
       LogEntryProto entry;
       while ((entry = readEntry(buffer)) != null
-          && entry.getIndex() == startIndex + positions.size()) {
-        positions.add(new LogPosition(entry.getTerm(), entry.getIndex()));
+          && entry.getIndex() == startIndex + entries.size()) {
+        entries.add(entry);
         byteCount = buffer.position();
-        configurationEntry = entry.hasConfigurationEntry() ? entry : configurationEntry;
       }
     }
-    return new Prefix(positions, byteCount, Optional.ofNullable(configurationEntry));
+    return new Prefix(entries, byteCount);
   }
 
   /** Returns whether any entry in {@code buffer} was created after {@code index} was committed. */

@@ -2,12 +2,15 @@ package org.treeplan.node.raft;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 
 /**
- * Has a silent voter demoted at once, if this replica's stop would end the quorum. The next boot
- * then need not wait for the silent one. See journal/1303-demotion.md.
+ * Has a stopped voter demoted at once, if this replica's stop would end the quorum. The next boot
+ * then need not wait for that one, which could not recover without this replica anyway. A voter
+ * that is only paused or partitioned would restore the quorum, and keeps its vote. See
+ * journal/1303-demotion.md.
  */
 record ShutdownPreparer(int localIndex, LocalReplica replica, ReplicaClient client) {
   /** Covers an election. After it, the next boot waits for every voter. */
@@ -28,13 +31,18 @@ record ShutdownPreparer(int localIndex, LocalReplica replica, ReplicaClient clie
               replica.summarizeLog().history());
       List<Integer> silent =
           voters.listNumbers().stream().filter(number -> !running.contains(number)).toList();
+
       boolean hasQuorum = voters.isQuorum(running);
       running.remove(localIndex);
-      if (!hasQuorum || voters.isQuorum(running) || silent.isEmpty()) {
+      if (!hasQuorum || voters.isQuorum(running)) {
+        return;
+      }
+      Optional<Integer> stopped = silent.stream().filter(client::isConnectionRefused).findFirst();
+      if (stopped.isEmpty()) {
         return;
       }
       OptionalInt leader = replica.findLeader();
-      if (leader.isPresent() && client.requestDemotion(leader.getAsInt(), silent.get(0))) {
+      if (leader.isPresent() && client.requestDemotion(leader.getAsInt(), stopped.get())) {
         return;
       }
       Thread.sleep(RETRY_INTERVAL_MILLIS);

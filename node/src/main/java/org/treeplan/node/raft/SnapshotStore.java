@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.treeplan.node.raft.ReplicaProtocol.LogPosition;
+import org.treeplan.node.raft.ReplicaProtocol.VoterChange;
 import org.treeplan.node.storage.DurableFiles;
 import org.treeplan.protocol.runtime.ReplicatedLog;
 
@@ -31,18 +32,18 @@ final class SnapshotStore extends SimpleStateMachineStorage {
 
   private record Capture(ReplicatedLog.Snapshot snapshot, LogPosition position) {}
 
-  private final LogDirectory log;
+  private final ReplicaStorage storage;
   private final Path stagingDirectory;
   private volatile @Nullable Capture unwrittenCapture;
   private volatile @Nullable Path syncedFile;
   private volatile @Nullable SingleFileSnapshotInfo latestSnapshot;
   private volatile boolean awaitsReload;
 
-  /** The last applied one, which the next snapshot stores. */
+  /** The last applied {@link VoterChange}, which the next snapshot stores. */
   private volatile @Nullable LogEntryProto configurationEntry;
 
   SnapshotStore(ReplicaStorage storage) {
-    log = storage.getLog();
+    this.storage = storage;
     stagingDirectory = storage.getStaging().root();
   }
 
@@ -61,11 +62,15 @@ final class SnapshotStore extends SimpleStateMachineStorage {
   }
 
   void applyConfiguration(LogEntryProto entry) {
-    configurationEntry = entry;
+    if (findAppliedChange()
+        .filter(change -> change.voters().repeatsSoleVoter(Voters.of(entry)))
+        .isEmpty()) {
+      configurationEntry = entry;
+    }
   }
 
-  Optional<Voters> findAppliedVoters() {
-    return Optional.ofNullable(configurationEntry).map(Voters::of);
+  Optional<VoterChange> findAppliedChange() {
+    return Optional.ofNullable(configurationEntry).map(VoterChange::of);
   }
 
   long getSnapshotBytes() {
@@ -153,7 +158,8 @@ final class SnapshotStore extends SimpleStateMachineStorage {
 
   private void moveIntoLog(Path file) throws IOException {
     for (Path source : List.of(MD5FileUtil.getDigestFileForFile(file.toFile()).toPath(), file)) {
-      DurableFiles.moveAtomically(source, log.getSnapshotDirectory().resolve(source.getFileName()));
+      DurableFiles.moveAtomically(
+          source, storage.getLog().getSnapshotDirectory().resolve(source.getFileName()));
     }
   }
 

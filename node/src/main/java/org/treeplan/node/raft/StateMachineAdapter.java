@@ -46,7 +46,7 @@ final class StateMachineAdapter extends BaseStateMachine {
   private final ReplicatedLog.StateMachine delegate;
   private final SnapshotStore snapshots;
   private final SnapshotDownloader downloader;
-  private final LogDirectory log;
+  private final ReplicaStorage replicaStorage;
   private final SyncTracker syncTracker;
   private final Runnable flushListener;
   private final Consumer<Throwable> failureHandler;
@@ -62,14 +62,14 @@ final class StateMachineAdapter extends BaseStateMachine {
       ReplicatedLog.StateMachine delegate,
       SnapshotStore snapshots,
       SnapshotDownloader downloader,
-      LogDirectory log,
+      ReplicaStorage replicaStorage,
       SyncTracker syncTracker,
       Runnable flushListener,
       Consumer<Throwable> failureHandler) {
     this.delegate = delegate;
     this.snapshots = snapshots;
     this.downloader = downloader;
-    this.log = log;
+    this.replicaStorage = replicaStorage;
     this.syncTracker = syncTracker;
     this.flushListener = flushListener;
     this.failureHandler = failureHandler;
@@ -193,6 +193,7 @@ final class StateMachineAdapter extends BaseStateMachine {
   @Override
   public CompletableFuture<Void> flush(long index) {
     flushListener.run();
+    LogDirectory log = replicaStorage.getLog();
     try {
       if (syncTracker.finishTruncations()) {
         log.syncSegments();
@@ -249,12 +250,13 @@ final class StateMachineAdapter extends BaseStateMachine {
           getServer().join().getDivision(getGroupId()).getRaftLog().getLastCommittedIndex();
       // Ratis offers a snapshot to every new voter, which has usually copied the log already.
       Optional<Path> file =
-          snapshots.isAwaitingReload() || firstInLog.getIndex() <= committedIndex
+          snapshots.isAwaitingReload()
+                  || !SnapshotOfferInterceptor.needsSnapshot(firstInLog.getIndex(), committedIndex)
               ? Optional.empty()
               : downloader.pollSnapshot(
                   LocalReplica.getReplicaIndex(
                       RaftPeerId.valueOf(role.getFollowerInfo().getLeaderInfo().getId().getId())),
-                  Math.max(firstInLog.getIndex() - 1, committedIndex + 1));
+                  firstInLog.getIndex() - 1);
       if (file.isPresent()) {
         snapshots.installSnapshot(file.get());
         return CompletableFuture.completedFuture(

@@ -25,14 +25,18 @@ import org.treeplan.protocol.registry.ReplicaRecord;
  * <ol>
  *   <li>Remove a voter that is not listed, if the other running voters are a quorum without it. A
  *       leader first hands over to one of them.
- *   <li>Promote a listed replica that has recovered its log.
  *   <li>Demote a voter that has been silent, if a quorum keeps its size.
+ *   <li>Promote a listed replica that has recovered its log.
  * </ol>
+ *
+ * <p>A promotion takes as long as the replica needs to catch up. After {@link #STEP_TIMEOUT} it
+ * yields to an earlier step, or to the removal of that replica.
  */
 final class VoterManager {
   static final long CHECK_INTERVAL_MILLIS = 500;
   static final Duration SILENCE_TIMEOUT = Duration.ofMinutes(1);
 
+  private static final Duration STEP_TIMEOUT = Duration.ofSeconds(10);
   private static final Logger LOG = LoggerFactory.getLogger(VoterManager.class);
 
   private final int localIndex;
@@ -43,6 +47,8 @@ final class VoterManager {
   private final Duration silenceTimeout;
   private final Map<Integer, Long> silentSinceNanos = new HashMap<>();
   private CompletableFuture<?> step = CompletableFuture.completedFuture(true);
+  private Set<Integer> listedAtStep = Set.of();
+  private long stepStartNanos;
 
   VoterManager(
       int localIndex,
@@ -79,20 +85,37 @@ final class VoterManager {
     if (!replica.isLeaderReady() || voters.isChanging()) {
       return;
     }
-    if (!step.isDone()) {
+    List<ReplicaRecord> listed = members.get();
+    Set<Integer> listedNumbers =
+        listed.stream().map(ReplicaRecord::number).collect(Collectors.toSet());
+    try {
+      if (!step.isDone()) {
+        superviseStep(!listedNumbers.containsAll(listedAtStep) || findSilent(voters).isPresent());
+        return;
+      }
+      listedAtStep = listedNumbers;
+      stepStartNanos = System.nanoTime();
+      removeUnlisted(voters, listedNumbers, running)
+          .or(() -> findSilent(voters).map(number -> demoteVoter(control, number)))
+          .or(() -> promoteRecovered(voters, listed, running, reports))
+          .ifPresent(next -> step = next.whenComplete((done, failure) -> logFailure(failure)));
+
+    } catch (CompletionException e) {
+      logFailure(e);
+    }
+  }
+
+  private void superviseStep(boolean blocksOtherStep) {
+    if (blocksOtherStep && System.nanoTime() - stepStartNanos >= STEP_TIMEOUT.toNanos()) {
+      // Ratis cancels a promotion only if the replica is silent or the term ends.
+      LOG.warn(
+          "A replica has not caught up within {} s; an election cancels its promotion",
+          STEP_TIMEOUT.toSeconds());
+      var unused = control.transferLeadership(null);
+    } else {
       // Ratis regards a new voter as caught up only once it has acknowledged an entry. One that has
       // copied the whole log would wait for the next write.
       var unused = replica.submit(Submission.BARRIER);
-      return;
-    }
-    List<ReplicaRecord> listed = members.get();
-    try {
-      removeUnlisted(voters, listed, running)
-          .or(() -> promoteRecovered(voters, listed, running, reports))
-          .or(() -> demoteSilent(voters))
-          .ifPresent(next -> step = next.whenComplete((done, failure) -> logFailure(failure)));
-    } catch (CompletionException e) {
-      logFailure(e);
     }
   }
 
@@ -106,9 +129,7 @@ final class VoterManager {
   }
 
   private Optional<CompletableFuture<?>> removeUnlisted(
-      Voters voters, List<ReplicaRecord> listed, Set<Integer> running) {
-    Set<Integer> listedNumbers =
-        listed.stream().map(ReplicaRecord::number).collect(Collectors.toSet());
+      Voters voters, Set<Integer> listedNumbers, Set<Integer> running) {
     for (int number : voters.listNumbers()) {
       if (!listedNumbers.contains(number)
           && number != localIndex
@@ -153,12 +174,12 @@ final class VoterManager {
     return Optional.empty();
   }
 
-  private Optional<CompletableFuture<?>> demoteSilent(Voters voters) {
+  private Optional<Integer> findSilent(Voters voters) {
     return silentSinceNanos.entrySet().stream()
         .filter(entry -> voters.allowsDemotion() && entry.getKey() != localIndex)
         .filter(entry -> System.nanoTime() - entry.getValue() >= silenceTimeout.toNanos())
         .findFirst()
-        .map(entry -> demoteVoter(control, entry.getKey()));
+        .map(Map.Entry::getKey);
   }
 
   /** Fails unless this replica leads, and a quorum keeps its size without {@code number}. */

@@ -78,6 +78,16 @@ public record Voters(long index, List<Peer> current, List<Peer> previous) {
     return !previous.isEmpty();
   }
 
+  boolean isSoleVoter(int replica) {
+    return !isChanging() && current.size() == 1 && isCurrent(replica);
+  }
+
+  /** Returns whether both configurations have the same sole voter. */
+  boolean repeatsSoleVoter(Voters other) {
+    return current.stream()
+        .anyMatch(peer -> isSoleVoter(peer.number()) && other.isSoleVoter(peer.number()));
+  }
+
   boolean isCurrent(int replica) {
     return current.stream().anyMatch(peer -> peer.number() == replica);
   }

@@ -75,7 +75,13 @@ class ColdRecoveryRuleTest {
     return new ReplicaReport(
         0,
         new LogSummary(
-            LogCondition.INTACT, 1, new LogPosition(1, lastIndex), history, Optional.empty()),
+            LogCondition.INTACT,
+            1,
+            new LogPosition(1, lastIndex),
+            history,
+            Optional.empty(),
+            Optional.empty(),
+            List.of()),
         new ReplicaHealth(replica, "", role, 1, -1, ""),
         Optional.empty());
   }

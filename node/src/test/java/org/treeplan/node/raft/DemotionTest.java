@@ -31,7 +31,10 @@ class DemotionTest {
 
   @ClusterTest
   void remainingReplicasRestartInTurnBeforeTheTimeout() throws Exception {
-    startCluster(3, VoterManager.SILENCE_TIMEOUT);
+    cluster = new TestCluster(directory, 3, /* usesProxies= */ false);
+    cluster.startReplicas();
+    cluster.commitCommands(0);
+    cluster.assertConfirmedCommands();
     cluster.stopReplica(2);
     for (int index : new int[] {1, 0, 1}) {
       cluster.terminateReplica(index);
@@ -39,6 +42,19 @@ class DemotionTest {
     }
     restartAndCommit(2);
     cluster.awaitVoters(0, 1, 2);
+  }
+
+  @ClusterTest
+  void stoppingReplicaLeavesAPartitionedOneItsVote() throws Exception {
+    startCluster(3, VoterManager.SILENCE_TIMEOUT);
+    cluster.isolateReplicas(2);
+    cluster.commitCommands(0);
+    cluster.terminateReplica(1);
+    cluster.isolateReplicas();
+
+    assertThat(cluster.getLog(0).getVoters().listNumbers()).containsExactly(0, 1, 2);
+    cluster.commitCommands(2);
+    cluster.assertConfirmedCommands();
   }
 
   @ClusterTest
@@ -157,6 +173,56 @@ class DemotionTest {
     cluster.awaitVoters(0, 1, 2);
     cluster.stopReplica(0);
     cluster.commitCommands(2);
+    cluster.assertConfirmedCommands();
+  }
+
+  /** The leader has purged only entries that the replica has, so that it needs no snapshot. */
+  @ClusterTest
+  void partitionedReplicaIsPromotedAfterAPurgeOfItsEarlierEntries() throws Exception {
+    startCluster(3, SHORT_SILENCE_TIMEOUT);
+    cluster.commitCommands(0, 10, 1_000_000);
+    cluster.commitCommands(0, 300, 10);
+    cluster.assertConfirmedCommands();
+    cluster.isolateReplicas(2);
+    waitUntil(() -> !cluster.getLog(2).isLeader());
+    cluster.awaitVoters(0, 1);
+    cluster.createSnapshot(0);
+    int leader = cluster.awaitLeader();
+    waitUntil(() -> cluster.listFiles(leader, "log_0-").isEmpty());
+    cluster.isolateReplicas();
+
+    cluster.awaitVoters(0, 1, 2);
+    cluster.assertConfirmedCommands();
+  }
+
+  @ClusterTest
+  void replicaThatCannotCatchUpDoesNotBlockARemoval() throws Exception {
+    startCluster(3, VoterManager.SILENCE_TIMEOUT);
+    int added = cluster.addReplica();
+    cluster.stallDisks(added);
+    cluster.startReplica(added);
+    waitUntil(() -> cluster.getLog(added).getHealth().isServing());
+    cluster.removeReplica(2);
+
+    cluster.awaitVoters(0, 1);
+  }
+
+  /** The recovering replica sees two of four voters, and their barrier times out. */
+  @ClusterTest
+  void recoveryDoesNotDeposeALeaderWithAQuorumThatItCannotReach() throws Exception {
+    startCluster(4, VoterManager.SILENCE_TIMEOUT);
+    int leader = cluster.awaitLeader();
+    int restarted = (leader + 1) % 4;
+    int unreachable = (leader + 2) % 4;
+    cluster.stopReplica(restarted);
+    cluster.cutLink(restarted, unreachable);
+    cluster.stallDisks(0, 1, 2, 3);
+    long term = cluster.getLog(leader).getHealth().term();
+    cluster.startReplica(restarted);
+    Thread.sleep(2 * OBSERVATION_MILLIS);
+
+    assertThat(cluster.getLog(leader).getHealth().term()).isEqualTo(term);
+    cluster.stallDisks();
     cluster.assertConfirmedCommands();
   }
 

@@ -111,6 +111,120 @@ class MembershipTest {
     cluster.assertConfirmedCommands();
   }
 
+  /** The copy's term passes that of the ledger, and a snapshot replaces its first entries. */
+  @ClusterTest
+  void formerOnlyReplicaYieldsAfterItHasServedItsOldDisk() throws Exception {
+    startSingleReplica();
+    cluster.stopReplica(0);
+    cluster.copyDisk(0);
+    cluster.startReplica(0);
+    growAndStop();
+    cluster.rollBackDisk(0);
+    for (int boot = 0; boot < 3; boot++) {
+      cluster.stopReplicas();
+      cluster.startReplica(0);
+      cluster.awaitVoters(0);
+    }
+    cluster.createSnapshot(0);
+
+    assertFirstReplicaYields();
+  }
+
+  @ClusterTest
+  void formerOnlyReplicaYieldsAfterItHasFormattedAnotherLedger() throws Exception {
+    startSingleReplica();
+    growAndStop();
+    cluster.deleteDisk(0);
+    BootstrapMarker.create(cluster.getConfig(0).credentialsDirectory());
+    cluster.startReplica(0);
+    cluster.awaitVoters(0);
+
+    assertFirstReplicaYields();
+  }
+
+  @ClusterTest
+  void backupOfTheFormerOnlyReplicaYieldsToRunningVoters() throws Exception {
+    startSingleReplica();
+    Path archive = directory.resolve("backup.zip");
+    cluster.createBackup(archive, false);
+    growAndStop();
+    startReplicas(0, 1, 2);
+    cluster.assertConfirmedCommands();
+    cluster.stopReplica(0);
+    restoreBackup(archive, 0, Set.of());
+    cluster.startReplica(0);
+
+    cluster.assertConfirmedCommands();
+  }
+
+  @ClusterTest
+  void removedReplicaDoesNotSupersedeTheLastVoter() throws Exception {
+    startSingleReplica();
+    startReplicas(cluster.addReplica());
+    cluster.awaitVoters(0, 1);
+    cluster.stopReplica(1);
+    cluster.copyDisk(1);
+    cluster.startReplica(1);
+    cluster.removeReplica(1);
+    cluster.awaitVoters(0);
+    cluster.createSnapshot(0);
+    cluster.stopReplicas();
+    cluster.rollBackDisk(1);
+    startReplicas(1, 0);
+    cluster.commitCommands(0);
+
+    cluster.assertRecoveryBlocks(1, "no voter");
+    cluster.assertConfirmedCommands(0);
+  }
+
+  /** The earlier voters keep sending entries of a higher term to replica 0. */
+  @ClusterTest
+  void restoreWithOtherReplicasRunsBesideTheEarlierVoters() throws Exception {
+    cluster = TestCluster.startWithCommands(directory);
+    Path archive = directory.resolve("backup.zip");
+    cluster.createBackup(archive, false);
+    cluster.stopReplica(0);
+    byte[] lostCommand = CommandSet.createCommand(1000, 10);
+    waitUntil(() -> TestCluster.awaitSuccess(cluster.getLog(1).append(lostCommand)));
+    restoreBackup(archive, 0, Set.of(0));
+    cluster.startReplica(0);
+    cluster.commitCommands(0);
+    cluster.stopReplica(1);
+    cluster.startReplica(1);
+    cluster.assertRecoveryBlocks(1, "replica 0 runs on the log of another restore");
+
+    cluster.assertConfirmedCommands(0);
+  }
+
+  /** Two of the three disks are rolled back, which loses the last commands. */
+  @ClusterTest
+  void logIsArchivedIfTheMajorityLacksItsCommits() throws Exception {
+    cluster = TestCluster.startWithCommands(directory);
+    cluster.stopReplicas();
+    cluster.copyDisk(0);
+    cluster.copyDisk(1);
+    cluster.copyDisk(2);
+    cluster.startReplicas();
+    cluster.commitCommands(2);
+    cluster.assertConfirmedCommands();
+    cluster.stopReplicas();
+    Path data = cluster.getConfig(2).dataDirectory();
+    Path current = Files.move(data, directory.resolve("current"));
+    for (int index = 0; index < 3; index++) {
+      cluster.rollBackDisk(index);
+    }
+    cluster.forgetCommands(5);
+    cluster.startReplicas();
+    cluster.assertConfirmedCommands();
+    cluster.stopReplica(2);
+    cluster.deleteDisk(2);
+    Files.move(current, data);
+    cluster.startReplica(2);
+
+    cluster.assertConfirmedCommands();
+    assertThat(data.resolve("superseded")).isNotEmptyDirectory();
+  }
+
   /** The removed replica's vote is needed to finish the change. */
   @ClusterTest
   void restartDuringAChangeFromTwoVotersToOneElectsALeader() throws Exception {
@@ -165,6 +279,21 @@ class MembershipTest {
     cluster = new TestCluster(directory, 1);
     cluster.startReplicas();
     cluster.commitCommands(0);
+  }
+
+  private void growAndStop() throws Exception {
+    startReplicas(cluster.addReplica(), cluster.addReplica());
+    cluster.awaitVoters(0, 1, 2);
+    cluster.commitCommands(0);
+    cluster.stopReplicas();
+  }
+
+  private void assertFirstReplicaYields() throws Exception {
+    startReplicas(1, 2);
+    cluster.assertConfirmedCommands(1);
+    cluster.assertConfirmedCommands();
+    cluster.awaitVoters(0, 1, 2);
+    assertThat(cluster.getConfig(0).dataDirectory().resolve("superseded")).isNotEmptyDirectory();
   }
 
   private void moveEveryReplica() throws Exception {

@@ -113,7 +113,7 @@ class PendingTruncationTest {
     resources.push(client);
     var replica =
         new LocalReplica(
-            config, credentials, groupId.getUuid(), storage, client, new CommandSet(), () -> {});
+            config, credentials, config::replicas, storage, client, new CommandSet(), () -> {});
     resources.push(replica);
     replica.startListening();
     return replica.startRaft(replica.summarizeLog()).division();

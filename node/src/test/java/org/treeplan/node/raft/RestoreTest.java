@@ -87,7 +87,7 @@ class RestoreTest {
     mountOldDisk(0);
     DurableFiles.deleteRecursively(cluster.getConfig(1).dataDirectory());
     cluster.startReplicas();
-    cluster.assertRecoveryBlocks(2, "different restores {0=original, 2=restore ");
+    cluster.assertRecoveryBlocks(2, "different restores {0=format ");
     assertThatThrownBy(() -> cluster.createBackup(directory.resolve("stale.zip"), true))
         .hasMessageContaining("different restores");
   }

@@ -40,6 +40,7 @@ final class TestCluster implements Closeable {
   private final Map<Integer, CommandSet> states = new ConcurrentHashMap<>();
   private final List<Integer> confirmedIds = new ArrayList<>();
   private volatile Set<Integer> isolated = Set.of();
+  private volatile Set<Integer> cutLink = Set.of();
   private final Path directory;
   private volatile Duration silenceTimeout = VoterManager.SILENCE_TIMEOUT;
   private volatile int slowDisk = -1;
@@ -47,12 +48,20 @@ final class TestCluster implements Closeable {
   private volatile Set<Integer> stalled = Set.of();
 
   TestCluster(Path directory, int replicaCount) throws IOException {
+    this(directory, replicaCount, true);
+  }
+
+  /** Without proxies, which accept every connection, a stopped replica refuses connections. */
+  TestCluster(Path directory, int replicaCount, boolean usesProxies) throws IOException {
     this.directory = directory;
     int[] ports = IntStream.generate(TestPorts::allocatePort).limit(replicaCount).toArray();
     for (int index = 0; index < replicaCount; index++) {
       List<String> addresses = new ArrayList<>();
       for (int target = 0; target < replicaCount; target++) {
-        addresses.add(LOOPBACK + ":" + openLink(index, target, ports[target]));
+        addresses.add(
+            LOOPBACK
+                + ":"
+                + (usesProxies ? openLink(index, target, ports[target]) : ports[target]));
       }
       Path credentials = directory.resolve("config-" + index);
       authority.issueCredentials(Certificates.getReplicaPeer(index), List.of()).write(credentials);
@@ -79,7 +88,9 @@ final class TestCluster implements Closeable {
     var proxy =
         new TcpProxy(
             port,
-            () -> isolated.contains(source) != isolated.contains(target),
+            () ->
+                isolated.contains(source) != isolated.contains(target)
+                    || cutLink.equals(Set.of(source, target)),
             () -> slowReplica == target);
     proxies.add(proxy);
     return proxy.getPort();
@@ -124,13 +135,33 @@ final class TestCluster implements Closeable {
         });
   }
 
+  /** Like the ledger's process, starts the replica again once it has archived its log. */
   void startReplica(int index) throws IOException {
-    states.put(index, new CommandSet());
-    CommandSet state = getState(index);
-    logs.put(
-        index,
+    var state = new CommandSet();
+    states.put(index, state);
+    RatisLog log =
         RatisLog.start(
-            getConfig(index), state, state::listReplicas, () -> awaitDisk(index), silenceTimeout));
+            getConfig(index), state, state::listReplicas, () -> awaitDisk(index), silenceTimeout);
+    logs.put(index, log);
+    var unused =
+        log.awaitFailure()
+            .thenAccept(
+                failure -> {
+                  if (failure instanceof SupersededLogException) {
+                    restartReplica(index, log);
+                  }
+                });
+  }
+
+  private void restartReplica(int index, RatisLog failed) {
+    try {
+      if (failed.equals(logs.get(index))) {
+        failed.closeAtOnce();
+        startReplica(index);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Starts the replicas that are not running. */
@@ -165,6 +196,11 @@ final class TestCluster implements Closeable {
    */
   void isolateReplicas(Integer... indexes) {
     isolated = Set.of(indexes);
+  }
+
+  /** Silently partitions two replicas from each other only. */
+  void cutLink(int first, int second) {
+    cutLink = Set.of(first, second);
   }
 
   /** Limits the rate of the other replicas' connections to {@code index}. */
@@ -313,9 +349,17 @@ final class TestCluster implements Closeable {
   /** Checks the first successful linearizable read at every running replica. */
   void assertConfirmedCommands() throws Exception {
     for (int index : logs.keySet()) {
-      waitUntil(() -> awaitSuccess(getLog(index).awaitReadBarrier()));
-      assertThat(getState(index).getIds()).as("replica %d", index).isEqualTo(confirmedIds);
+      assertConfirmedCommands(index);
     }
+  }
+
+  void assertConfirmedCommands(int index) throws Exception {
+    waitUntil(() -> awaitSuccess(getLog(index).awaitReadBarrier()));
+    assertThat(getState(index).getIds()).as("replica %d", index).isEqualTo(confirmedIds);
+  }
+
+  int getConfirmedCount() {
+    return confirmedIds.size();
   }
 
   /** Lists the segments and snapshots of a replica whose relative path matches {@code regex}. */

@@ -22,9 +22,12 @@ public record ReplicaSet(List<ReplicaRecord> replicas, int nextNumber) {
     replicas = List.copyOf(replicas);
   }
 
-  /** Returns this set, or one of the {@code configured} replicas if there has been no change. */
+  /**
+   * Returns this set, or one of the {@code configured} replicas if there has been no change. Their
+   * numbers count as used in either case, since a restore can drop them before any other change.
+   */
   public ReplicaSet orElse(List<ReplicaRecord> configured) {
-    return replicas.isEmpty() ? withReplicas(configured) : this;
+    return withReplicas(configured).withReplicas(replicas.isEmpty() ? configured : replicas);
   }
 
   ReplicaSet applyChange(RegistryCommand.ChangeReplicas change) {

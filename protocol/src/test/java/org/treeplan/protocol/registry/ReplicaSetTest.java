@@ -49,6 +49,14 @@ class ReplicaSetTest {
     assertThat(registry.getReplicaSet()).isEqualTo(new ReplicaSet(createReplicas(1), 3));
   }
 
+  @Test
+  void numbersThatARestoreDropsAreNotReused() {
+    changeReplicas(List.of(), createReplicas(0));
+
+    assertThat(registry.getReplicaSet().orElse(createReplicas(0, 1, 2)))
+        .isEqualTo(new ReplicaSet(createReplicas(0), 3));
+  }
+
   private void changeReplicas(List<ReplicaRecord> previous, List<ReplicaRecord> next) {
     registry.apply(new RegistryCommand.ChangeReplicas(previous, next), 0);
   }
