@@ -5,7 +5,10 @@ import java.util.List;
 import java.util.Locale;
 import org.treeplan.node.raft.ReplicaHealth;
 
-/** Names each replica that does not serve, what that means for the ledger, and the next step. */
+/**
+ * Names each replica that does not serve or vote, what that means for the ledger, and the next
+ * step.
+ */
 final class ReplicaWarnings {
   private ReplicaWarnings() {}
 
@@ -19,7 +22,7 @@ final class ReplicaWarnings {
             && replicas.stream()
                 .anyMatch(replica -> replica.role() == ReplicaHealth.Role.RECOVERING);
     return replicas.stream()
-        .filter(replica -> !replica.isServing())
+        .filter(replica -> !replica.isServing() || !replica.isVoter())
         .sorted(Comparator.comparing(ReplicaHealth::role).reversed())
         .map(replica -> createWarning(replica, hasQuorum, isRecoveryBlocked))
         .toList();
@@ -28,6 +31,13 @@ final class ReplicaWarnings {
   private static Warning createWarning(
       ReplicaHealth replica, boolean hasQuorum, boolean isRecoveryBlocked) {
     String subject = "Replica " + replica.index();
+    if (replica.isServing()) {
+      return new Warning(
+          "replica_not_serving",
+          subject + " does not vote yet, so the ledger tolerates fewer failures.",
+          "It votes once it has caught up; if this persists, check its disk and its network.",
+          null);
+    }
     if (replica.role() != ReplicaHealth.Role.UNREACHABLE) {
       String state = replica.role().name().toLowerCase(Locale.ROOT);
       return new Warning(

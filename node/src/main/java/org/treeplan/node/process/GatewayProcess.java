@@ -40,6 +40,8 @@ public final class GatewayProcess implements HttpApi {
 
   private static final long SUPERVISION_INTERVAL_NANOS = 100_000_000;
 
+  private static final long LEADER_SEARCH_INTERVAL_NANOS = 2_000_000_000;
+
   private final EventLoopScheduler scheduler = new EventLoopScheduler();
   private final LinkFaultInjector linkFaults = new LinkFaultInjector();
   private final DropCounter drops = new DropCounter();
@@ -82,7 +84,13 @@ public final class GatewayProcess implements HttpApi {
             },
             hostTransport::reauthorizeKeys);
     node.watchGateways(
-        new Reply.Gateways(List.of(), directory.getReplicaRecords()), directory::replaceReplicas);
+        new Reply.Gateways(List.of(), directory.getReplicaRecords()),
+        list -> {
+          directory.replaceReplicas(list);
+          if (!node.hasLeader()) {
+            directory.alternateAddresses(list);
+          }
+        });
   }
 
   /** Returns once the HTTP routes are served. Health is 503 until the ledger's leader answers. */
@@ -130,6 +138,7 @@ public final class GatewayProcess implements HttpApi {
         Shardings.HANDSHAKE_THREAD_COUNT);
     node.start();
     scheduler.execute(this::superviseHandshakes);
+    scheduler.execute(this::searchLeader);
     process.startHttpServer(
         settings.getApiBindAddress(config.apiAddress()),
         credentials,
@@ -142,6 +151,11 @@ public final class GatewayProcess implements HttpApi {
           }
         });
     LOG.info("Gateway {} accepts hosts at {}", config.name(), config.transportAddress());
+  }
+
+  private void searchLeader() {
+    scheduler.schedule(LEADER_SEARCH_INTERVAL_NANOS, this::searchLeader);
+    node.fetchListIfLeaderless();
   }
 
   /** Without the ledger no key can be checked, while all homes look for another gateway. */

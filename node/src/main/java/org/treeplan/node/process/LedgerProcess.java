@@ -101,7 +101,8 @@ public final class LedgerProcess {
                 gatewayTransport,
                 gatewayTransport,
                 clock::millis,
-                drops),
+                drops,
+                config.cluster().listReplicaRecords()),
             Gateway.createProxy(gateway, hostTransport));
     ClusterConfig.Replica replica = config.getReplica();
     transport.setDisconnectListener(node::onDisconnected);

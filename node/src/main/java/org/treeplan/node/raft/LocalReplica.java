@@ -402,7 +402,9 @@ final class LocalReplica implements Closeable {
                   ? "its log is outdated; it restarts, and recovers from the other replicas"
                   : "stopped after "
                       + JavaUtils.unwrapCompletionException(failure.join())
-                      + "; check the free space and the disk of "
+                      + "; check the free space ("
+                      + (config.dataDirectory().toFile().getUsableSpace() >> 20)
+                      + " MiB now) and the disk of "
                       + config.dataDirectory()
                       + ", then restart the replica";
           default -> "";

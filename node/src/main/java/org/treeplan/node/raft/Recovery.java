@@ -88,7 +88,15 @@ final class Recovery {
 
   private Optional<Target> findTarget(RecoveryScope scope) throws IOException {
     if (mayHaveOpenElection()) {
-      return findColdTarget(scope);
+      // A log that is ahead of the leader's must be compared with it.
+      LogPosition last = replica.summarizeLog().last();
+      return scope.reports().stream()
+              .anyMatch(
+                  report ->
+                      report.health().role() == ReplicaHealth.Role.LEADER
+                          && report.log().last().compareTo(last) < 0)
+          ? Optional.empty()
+          : findColdTarget(scope);
     }
     Optional<Target> warm = findWarmTarget(scope);
     return warm.isPresent() ? warm : findColdTarget(scope).or(() -> findFencedTarget(scope));

@@ -209,7 +209,15 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
 
   /** Must be called once, after the TLS handshake. */
   void authorizePeer(PeerIdentity identity) {
-    peer = identity.peer();
+    // A later replica may have taken over the address, and can tell a client the current ones.
+    boolean acceptsAnyReplica =
+        !Peers.isReplica(context.localPeer())
+            && isOutbound()
+            && Peers.isReplica(dialedPeer.getAsInt());
+    peer =
+        acceptsAnyReplica && Peers.isReplica(identity.peer())
+            ? dialedPeer.getAsInt()
+            : identity.peer();
     keyFingerprint = identity.keyFingerprint();
     if (dialedPeer.orElse(peer) == peer) {
       checkAuthorization();

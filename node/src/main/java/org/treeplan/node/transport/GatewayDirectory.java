@@ -30,6 +30,7 @@ public final class GatewayDirectory extends ClusterDirectory {
   private final Executor eventLoop;
   private final AtomicLong keyVersion = new AtomicLong();
   private volatile List<ReplicaRecord> replicas;
+  private volatile List<ReplicaRecord> alternativeReplicas = List.of();
   private boolean isQuerying;
 
   /** {@code ledger} returns the records of the given hosts, and completes on {@code eventLoop}. */
@@ -46,7 +47,7 @@ public final class GatewayDirectory extends ClusterDirectory {
 
   @Override
   public List<ReplicaRecord> getReplicaRecords() {
-    return replicas;
+    return replicas.isEmpty() ? alternativeReplicas : replicas;
   }
 
   /** Uses the replicas of {@code list} from now on, and after a restart. */
@@ -55,6 +56,14 @@ public final class GatewayDirectory extends ClusterDirectory {
       replicas = list.replicas();
       store.writeReplicas(replicas);
     }
+  }
+
+  /**
+   * Switches between the configured addresses and those in a replica's configuration, while the
+   * ledger lists none. Either may be right: a replica may have moved, or be behind a proxy.
+   */
+  public void alternateAddresses(Reply.Gateways list) {
+    alternativeReplicas = alternativeReplicas.isEmpty() ? list.configuredReplicas() : List.of();
   }
 
   /** Marks all earlier authorizations as stale. */

@@ -10,6 +10,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -195,20 +196,26 @@ class DemotionTest {
     cluster.assertConfirmedCommands();
   }
 
+  /** Ratis waits for a replica that lacks 1,000 entries for as long as it answers heartbeats. */
   @ClusterTest
+  @Tag("slow")
   void replicaThatCannotCatchUpDoesNotBlockARemoval() throws Exception {
-    startCluster(3, VoterManager.SILENCE_TIMEOUT);
-    int added = cluster.addReplica();
-    cluster.stallDisks(added);
-    cluster.startReplica(added);
-    waitUntil(() -> cluster.getLog(added).getHealth().isServing());
-    cluster.removeReplica(2);
-
+    startCluster(3, SHORT_SILENCE_TIMEOUT);
+    cluster.isolateReplicas(2);
+    waitUntil(() -> !cluster.getLog(2).isLeader());
     cluster.awaitVoters(0, 1);
+    cluster.commitCommands(0, 1100, 10);
+    cluster.stallDisks(2);
+    cluster.isolateReplicas();
+    Thread.sleep(2 * OBSERVATION_MILLIS);
+    cluster.removeReplica(1);
+
+    cluster.awaitVoters(0);
   }
 
   /** The recovering replica sees two of four voters, and their barrier times out. */
   @ClusterTest
+  @Tag("slow")
   void recoveryDoesNotDeposeALeaderWithAQuorumThatItCannotReach() throws Exception {
     startCluster(4, VoterManager.SILENCE_TIMEOUT);
     int leader = cluster.awaitLeader();

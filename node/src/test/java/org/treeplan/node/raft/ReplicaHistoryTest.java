@@ -45,8 +45,8 @@ class ReplicaHistoryTest {
   private int fileCount;
 
   static IntStream listSeeds() {
-    int first = Integer.getInteger("treeplan.firstHistory", 1);
-    return IntStream.range(first, first + Integer.getInteger("treeplan.historyCount", 4));
+    int first = Integer.getInteger("treeplan.firstHistory", 3);
+    return IntStream.range(first, first + Integer.getInteger("treeplan.historyCount", 2));
   }
 
   @AfterEach

@@ -195,6 +195,18 @@ class TransportTest {
   }
 
   @Test
+  void hostAcceptsALaterReplicaAtTheAddressOfAReplica() throws Exception {
+    Peer host = network.startPeer(0);
+    Peer replica = network.startPeer(-4);
+    network.addresses.put(-1, network.addresses.remove(-4));
+
+    host.sendPacket(-1, 1);
+    replica.expectPacket(0, 1);
+    replica.sendPacket(0, 2);
+    host.expectPacket(-1, 2);
+  }
+
+  @Test
   void sendsNothingToAHostAtTheAddressOfAReplica() throws Exception {
     Peer sender = network.startPeer(0);
     Peer host = network.startPeer(1);

@@ -19,7 +19,14 @@ public final class GatewayListWatcher {
   }
 
   public void compareHash(int announcedHash) {
-    if (announcedHash != knownHash && !isFetching) {
+    if (announcedHash != knownHash) {
+      fetchList();
+    }
+  }
+
+  /** Asks any replica for the list, unless a request is pending. */
+  public void fetchList() {
+    if (!isFetching) {
       isFetching = true;
       ledger.call(new Query.GetGateways(), this::receiveReply);
     }

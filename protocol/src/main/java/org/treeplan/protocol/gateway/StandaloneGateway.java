@@ -93,6 +93,13 @@ public final class StandaloneGateway {
     gateway.onDisconnected(peer);
   }
 
+  /** Only the leader announces a new list, and it may be a replica that this gateway lacks. */
+  public void fetchListIfLeaderless() {
+    if (!hasLeader()) {
+      watcher.ifPresent(GatewayListWatcher::fetchList);
+    }
+  }
+
   /** Returns whether the ledger's leader has answered recently. */
   public boolean hasLeader() {
     return gateway.hasLeader();

@@ -268,7 +268,10 @@ final class HostRequests {
     }
     return query instanceof Query.GetRuns listing
         ? listRuns(runs, listing.date())
-        : state.readRegistry(Reply.Gateways::read);
+        : state
+            .readRegistry(Reply.Gateways::read)
+            .withConfiguredReplicas(
+                Peers.isHost(hosts[0]) ? List.of() : environment.configuredReplicas());
   }
 
   private Reply describeRun(RunCatalog runs, RunRecord run, int[] hosts) {

@@ -1,9 +1,11 @@
 package org.treeplan.protocol.ledger;
 
+import java.util.List;
 import java.util.function.LongSupplier;
 import org.treeplan.protocol.authority.DropCounter;
 import org.treeplan.protocol.crypto.LedgerKey;
 import org.treeplan.protocol.message.Message;
+import org.treeplan.protocol.registry.ReplicaRecord;
 import org.treeplan.protocol.runtime.Network;
 import org.treeplan.protocol.runtime.Scheduler;
 
@@ -14,4 +16,16 @@ public record ReplicaEnvironment(
     Scheduler scheduler,
     Network<Message> network,
     LongSupplier wallClockMillis,
-    DropCounter drops) {}
+    DropCounter drops,
+    List<ReplicaRecord> configuredReplicas) {
+  /** Creates the environment of a replica without addresses. */
+  public ReplicaEnvironment(
+      Ledger ledger,
+      LedgerKey key,
+      Scheduler scheduler,
+      Network<Message> network,
+      LongSupplier wallClockMillis,
+      DropCounter drops) {
+    this(ledger, key, scheduler, network, wallClockMillis, drops, List.of());
+  }
+}

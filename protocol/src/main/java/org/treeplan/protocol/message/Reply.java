@@ -130,8 +130,22 @@ public sealed interface Reply {
    * The peers at which a host may connect.
    *
    * @param replicas empty while they are the configured ones
+   * @param configuredReplicas those in the configuration of the answering replica; only for a
+   *     gateway
    */
-  record Gateways(List<GatewayRecord> gateways, List<ReplicaRecord> replicas) implements Reply {
+  record Gateways(
+      List<GatewayRecord> gateways,
+      List<ReplicaRecord> replicas,
+      List<ReplicaRecord> configuredReplicas)
+      implements Reply {
+    public Gateways(List<GatewayRecord> gateways, List<ReplicaRecord> replicas) {
+      this(gateways, replicas, List.of());
+    }
+
+    public Gateways withConfiguredReplicas(List<ReplicaRecord> configured) {
+      return new Gateways(gateways, replicas, configured);
+    }
+
     public static Gateways read(Registry registry) {
       return new Gateways(registry.listGateways(), registry.getReplicaSet().replicas());
     }
