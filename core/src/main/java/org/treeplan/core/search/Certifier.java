@@ -1,5 +1,7 @@
 package org.treeplan.core.search;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
@@ -53,6 +55,7 @@ final class Certifier {
   /** The limits whose proof has failed since the last cycle. */
   private final List<NodeLimit> unprovableLimits = new ArrayList<>();
 
+  /** The most nearly met first, since those are the likeliest to be feasible. */
   private List<NodeLimit> violatedLimits = List.of();
   private Optional<Certificate> certificate;
   private boolean hasHeardAll;
@@ -70,6 +73,7 @@ final class Certifier {
     certificate = state.certificate();
     proofs = new ArrayList<>(state.proofs());
     bestPrices = TermPrices.expandAll(state.bestPrices(), slotCount);
+    limits.forEach(limit -> limit.setConceded(isProven(limit)));
   }
 
   State getState() {
@@ -120,7 +124,39 @@ final class Certifier {
 
   /** Records the totals of the best cost, whose violations need proofs. */
   void setBestTotals(List<long[]> zoneTotals) {
-    violatedLimits = limits.stream().filter(limit -> limit.isViolated(zoneTotals)).toList();
+    Map<NodeLimit, Double> shares = new LinkedHashMap<>();
+    for (NodeLimit limit : limits) {
+      double share = limit.computeShortfallShare(zoneTotals);
+      if (share > 0) {
+        shares.put(limit, share);
+      } else {
+        limit.setConceded(false);
+      }
+    }
+    violatedLimits = shares.keySet().stream().sorted(Comparator.comparing(shares::get)).toList();
+  }
+
+  /** Takes every violated limit as infeasible, unless its proof has failed or until it does. */
+  void concedeLimits() {
+    violatedLimits.stream().filter(limit -> !unprovableLimits.contains(limit)).forEach(limit -> limit.setConceded(true));
+  }
+
+  /** Returns whether homes can still move for a violated limit. */
+  boolean needsRepair() {
+    return !violatedLimits.stream().allMatch(NodeLimit::isHeld);
+  }
+
+  boolean hasOpenViolation() {
+    return !violatedLimits.stream().allMatch(NodeLimit::isConceded);
+  }
+
+  /** Keeps every violated limit at its shortfall, until its proof fails. */
+  void holdLimits() {
+    violatedLimits.forEach(NodeLimit::hold);
+  }
+
+  int countProofs() {
+    return proofs.size();
   }
 
   boolean provesAllViolations() {
@@ -253,13 +289,14 @@ final class Certifier {
     if (shortfallWatts.isPresent() && outcome.isComplete()) {
       proofs.add(
           new LimitProof(
-              limit.nodeIndex(),
+              limit.getNodeIndex(),
               shortfallWatts.get(),
               outcome.countCoveredAgents(),
               outcome.waitingCount()));
     }
     if (shortfallWatts.isEmpty()) {
       unprovableLimits.add(limit);
+      limit.recordFailedProof();
     }
   }
 
@@ -288,7 +325,7 @@ final class Certifier {
   }
 
   private boolean isProven(NodeLimit limit) {
-    return proofs.stream().anyMatch(proof -> proof.nodeIndex() == limit.nodeIndex());
+    return proofs.stream().anyMatch(proof -> proof.nodeIndex() == limit.getNodeIndex());
   }
 
   /** A total is an integer, so a bound on it may be rounded up. */

@@ -1,22 +1,63 @@
 package org.treeplan.core.search;
 
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import org.treeplan.core.cost.Limits;
 import org.treeplan.core.plan.Aggregate;
 
 /**
- * The limits on the sum of {@code zones}.
+ * The limits on the sum of some zones, and how the search treats their violation. Not thread-safe.
  *
- * @param nodeIndex see {@link LimitProof}
- * @param initialShortfallWatts of the worst slot when the search began. If the limit was violated
- *     then, no round has a worse slot, even if that would lower the summed shortfall
+ * <pre>
+ * open -> conceded, when the search stalls;  conceded -> held, when its shortfall stops falling
+ * conceded, held -> open, when it is met or its proof fails
+ * </pre>
+ *
+ * <p>An open limit may get worse in an iteration, to leave a local optimum. A conceded one is taken
+ * to be infeasible: its shortfall only falls, so it keeps no better total from becoming a round.
  */
-record NodeLimit(int nodeIndex, BitSet zones, Limits limits, long initialShortfallWatts)
-    implements SubsetSearch.Term {
-  static NodeLimit create(int nodeIndex, BitSet zones, Limits limits, List<long[]> zoneTotals) {
-    long shortfallWatts = new NodeLimit(nodeIndex, zones, limits, 0).findMaxShortfall(zoneTotals);
-    return new NodeLimit(nodeIndex, zones, limits, shortfallWatts);
+final class NodeLimit implements SubsetSearch.Term {
+  /** A conceded limit is held after this many iterations without a lower shortfall. */
+  private static final int MAX_STALLED_COUNT = 12;
+
+  private final int nodeIndex;
+  private final BitSet zones;
+  private final Limits limits;
+
+  /** The slots that no round makes worse by themselves, even if another slot is further outside. */
+  private final BitSet keptSlots = new BitSet();
+
+  /** What no round may exceed. A limit that was met at the start needs none. */
+  private Limits bounds = Limits.NONE;
+
+  private boolean isConceded;
+  private int stalledCount;
+
+  /** Whether the last searched total was outside the bounds. */
+  private boolean isOutOfBounds;
+
+  /**
+   * Creates a limit whose worst slot no round makes worse than in {@code zoneTotals}.
+   *
+   * @param nodeIndex see {@link LimitProof}
+   * @param keepsMetSlots whether the slots that {@code zoneTotals} meet must also stay met
+   */
+  NodeLimit(
+      int nodeIndex, BitSet zones, Limits limits, List<long[]> zoneTotals, boolean keepsMetSlots) {
+    this.nodeIndex = nodeIndex;
+    this.zones = zones;
+    this.limits = limits;
+    if (keepsMetSlots) {
+      long[] total = sumTotals(zoneTotals);
+      keptSlots.set(0, Aggregate.getSlotCount(total));
+      limits.findViolations(total).forEach(violation -> keptSlots.clear(violation.slot()));
+    }
+    acceptShortfalls(zoneTotals);
+  }
+
+  int getNodeIndex() {
+    return nodeIndex;
   }
 
   @Override
@@ -26,24 +67,115 @@ record NodeLimit(int nodeIndex, BitSet zones, Limits limits, long initialShortfa
 
   @Override
   public double computeShortfall(double[] watts) {
-    double sum = 0;
+    return sumDistances(limits, watts);
+  }
+
+  /** Returns by how much {@code watts} is outside what a round may have, summed over the slots. */
+  double computeBoundExcess(double[] watts) {
+    return bounds.isEmpty() ? 0 : sumDistances(bounds, watts);
+  }
+
+  /** Returns each slot's excess over the upper limit, and then each one's below the lower. */
+  double[] computeExcesses(double[] watts) {
+    return computeExcesses(limits, watts);
+  }
+
+  /** Like {@link #computeExcesses(double[])}, for what a round may have. */
+  double[] computeBoundExcesses(double[] watts) {
+    return computeExcesses(bounds, watts);
+  }
+
+  private static double[] computeExcesses(Limits range, double[] watts) {
+    double[] excesses = new double[2 * watts.length];
     for (int slot = 0; slot < watts.length; slot++) {
-      double aboveWatts = watts[slot] - (double) limits.getUpperWatts(slot);
-      double belowWatts = (double) limits.getLowerWatts(slot) - watts[slot];
-      sum += aboveWatts > 0 ? aboveWatts : belowWatts > 0 ? belowWatts : 0;
+      excesses[slot] = watts[slot] - (double) range.getUpperWatts(slot);
+      excesses[watts.length + slot] = (double) range.getLowerWatts(slot) - watts[slot];
     }
-    return sum;
+    return excesses;
   }
 
   boolean permitsRound(List<long[]> zoneTotals) {
-    return initialShortfallWatts == 0 || findMaxShortfall(zoneTotals) <= initialShortfallWatts;
+    return bounds.isEmpty() || bounds.findViolations(sumTotals(zoneTotals)).isEmpty();
   }
 
-  private long findMaxShortfall(List<long[]> zoneTotals) {
+  /** Lets rounds have the shortfalls of {@code zoneTotals} too. */
+  void acceptShortfalls(List<long[]> zoneTotals) {
+    long[] total = sumTotals(zoneTotals);
+    List<Limits.Violation> violations = limits.findViolations(total);
+    if (violations.isEmpty()) {
+      return;
+    }
+    long worstWatts =
+        violations.stream().mapToLong(Limits.Violation::computeDistanceWatts).max().orElseThrow();
+    long[] marginWatts = new long[Aggregate.getSlotCount(total)];
+    violations.forEach(slot -> marginWatts[slot.slot()] = slot.computeDistanceWatts());
+    Arrays.setAll(marginWatts, slot -> keptSlots.get(slot) ? marginWatts[slot] : worstWatts);
+    Limits earlier = bounds.isEmpty() ? limits : bounds;
+    long[] lowerWatts = limits.lowerWatts().clone();
+    long[] upperWatts = limits.upperWatts().clone();
+    Arrays.setAll(
+        lowerWatts,
+        slot -> Math.min(earlier.getLowerWatts(slot), lowerWatts[slot] - marginWatts[slot]));
+    Arrays.setAll(
+        upperWatts,
+        slot -> Math.max(earlier.getUpperWatts(slot), upperWatts[slot] + marginWatts[slot]));
+    bounds = new Limits(lowerWatts, upperWatts);
+  }
+
+  boolean isConceded() {
+    return isConceded;
+  }
+
+  void setConceded(boolean newValue) {
+    stalledCount = isConceded && newValue ? stalledCount : 0;
+    isConceded = newValue;
+  }
+
+  /** Returns whether the limit is conceded, and homes no longer move to lower its shortfall. */
+  boolean isHeld() {
+    return isConceded && stalledCount >= MAX_STALLED_COUNT;
+  }
+
+  /** Takes the total after an iteration in which homes below the limit could move. */
+  void recordAttempt(double[] watts, boolean hasGained) {
+    isOutOfBounds = computeBoundExcess(watts) > 0;
+    stalledCount = hasGained && !isHeld() ? 0 : stalledCount + 1;
+  }
+
+  /** Opens a limit whose proof has failed, unless it has just kept a total from being a round. */
+  void recordFailedProof() {
+    setConceded(isOutOfBounds);
+  }
+
+  void hold() {
+    isConceded = true;
+    stalledCount = MAX_STALLED_COUNT;
+  }
+
+  /** Tries again to lower the shortfall of a held limit, because other homes can move. */
+  void resumeAttempts() {
+    stalledCount = 0;
+  }
+
+  /** Returns the shortfall of the worst slot, as a share of its total or its limit. */
+  double computeShortfallShare(List<long[]> zoneTotals) {
     return limits.findViolations(sumTotals(zoneTotals)).stream()
-        .mapToLong(Limits.Violation::computeDistanceWatts)
+        .mapToDouble(
+            slot ->
+                slot.computeDistanceWatts()
+                    / (double) Math.max(Math.abs(slot.totalWatts()), Math.abs(slot.limitWatts())))
         .max()
         .orElse(0);
+  }
+
+  private static double sumDistances(Limits range, double[] watts) {
+    double sum = 0;
+    for (int slot = 0; slot < watts.length; slot++) {
+      double aboveWatts = watts[slot] - (double) range.getUpperWatts(slot);
+      double belowWatts = (double) range.getLowerWatts(slot) - watts[slot];
+      sum += aboveWatts > 0 ? aboveWatts : belowWatts > 0 ? belowWatts : 0;
+    }
+    return sum;
   }
 
   long[] sumTotals(List<long[]> zoneTotals) {
@@ -51,7 +183,7 @@ record NodeLimit(int nodeIndex, BitSet zones, Limits limits, long initialShortfa
   }
 
   boolean isViolated(List<long[]> zoneTotals) {
-    return findMaxShortfall(zoneTotals) > 0;
+    return !limits.findViolations(sumTotals(zoneTotals)).isEmpty();
   }
 
   /**

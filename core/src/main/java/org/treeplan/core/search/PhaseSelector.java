@@ -83,6 +83,9 @@ final class PhaseSelector {
   /** Proofs poll every home once per limit, so more of them wait for a repair that stalls. */
   private static final int MAX_EARLY_PROOF_COUNT = 2;
 
+  /** A repair interrupts the proofs after this many, and each time after twice as many. */
+  private static final int FIRST_PROOF_BATCH_SIZE = 4;
+
   /** The reason is present once the last iterations, which only prove bounds, have begun. */
   record State(Schedule schedule, Progress progress, Optional<StopReason> reason) {}
 
@@ -134,6 +137,13 @@ final class PhaseSelector {
   private boolean hasResumedTowardCost;
   private boolean hasRefinementGained;
   private double unpaidIterationCount;
+  private int proofBatchSize = FIRST_PROOF_BATCH_SIZE;
+  private int batchStartCount;
+
+  /** Whether the cost has been refined since the last repair, with every violated limit held. */
+  private boolean isCostRefined;
+
+  private boolean hasHadCostCycle;
   private SlowHomes slowHomes = SlowHomes.NONE_MISSED;
 
   PhaseSelector(SearchProblem problem, Certifier certifier, boolean canAnneal, State state) {
@@ -261,6 +271,16 @@ final class PhaseSelector {
     return isAbandoned;
   }
 
+  /** Returns whether a repair of only conceded limits has ended before its schedule. */
+  boolean abandonRepair() {
+    boolean isAbandoned = schedule.phase() == Phase.REPAIR && !certifier.hasOpenViolation();
+    if (isAbandoned) {
+      certifier.holdLimits();
+      schedule = endCycle();
+    }
+    return isAbandoned;
+  }
+
   /** Repeats the last iteration of a stopped search, which awaits every home. */
   void repeatBound() {
     schedule = Schedule.createFixed(Phase.BOUND);
@@ -269,6 +289,7 @@ final class PhaseSelector {
   /** Continues from a total of {@code cost} that no move has led to. */
   void restartAt(ApproximateCost cost) {
     hasResumedTowardCost = false;
+    isCostRefined = false;
     if (canAnneal && progress.totalIterationCount() == 0) {
       // No move has paid for this change of the cost, so it must not set the comfort price.
       progress = Progress.create(cost);
@@ -440,7 +461,7 @@ final class PhaseSelector {
               ? endCycle()
               : schedule.advanceShare(attendance, countRemaining());
       case REPAIR ->
-          schedule.share() == 1 || progress.best().meetsLimits()
+          schedule.share() == 1 || !certifier.needsRepair()
               ? endCycle()
               : schedule.advanceShare(
                   attendance,
@@ -500,10 +521,12 @@ final class PhaseSelector {
   }
 
   private Schedule endCycle() {
+    if (!progress.best().meetsLimits()) {
+      return endViolatedCycle();
+    }
     // A refinement first raises the working cost, so a short one gains nothing.
     boolean lacksIterations =
-        progress.best().meetsLimits()
-            && progress.cycleCount() > 0
+        progress.cycleCount() > 0
             && problem.settings().maxIterations() - progress.iterationCount() < CYCLE.length() / 2;
     Optional<StopReason> found =
         selectReason().or(() -> Optional.of(StopReason.BUDGET).filter(unused -> lacksIterations));
@@ -511,22 +534,61 @@ final class PhaseSelector {
       progress = progress.endCycle();
       return stopFor(found.get());
     }
-    if (needsProof()) {
-      return Schedule.createFixed(Phase.PROOF);
-    }
     boolean isGood = progress.isWithinShare(progress.computeGap(), StopPolicy.GOOD_GAP);
     progress = progress.endCycle();
     reason = Optional.empty();
-    if (!progress.best().meetsLimits()) {
-      return new Schedule(
-          Phase.REPAIR, 0, Math.max(MIN_REPAIR_LENGTH, progress.totalIterationCount() / 2));
-    }
     if (problem.isAmendment() && !stopPolicy.hasCostlyAmendment(progress)) {
       return selectFirst(problem, progress.best());
     }
     return hasRefinementGained && !isGood && StopPolicy.isWithinPollBudget(progress, 1)
         ? SLOW_CYCLE
         : CYCLE;
+  }
+
+  /** Repairs the limits until each is met or held, then refines the cost, and proves the rest. */
+  private Schedule endViolatedCycle() {
+    reason = Optional.empty();
+    if (schedule.phase() != Phase.PROOF) {
+      batchStartCount = certifier.countProofs();
+    }
+    if (certifier.countProofs() - batchStartCount >= proofBatchSize) {
+      proofBatchSize *= 2;
+      batchStartCount = certifier.countProofs();
+    } else if (needsProof()) {
+      certifier.concedeLimits();
+      return Schedule.createFixed(Phase.PROOF);
+    }
+    progress = progress.endCycle();
+    if (certifier.needsRepair()) {
+      isCostRefined = false;
+      return new Schedule(
+          Phase.REPAIR, 0, Math.max(MIN_REPAIR_LENGTH, progress.totalIterationCount() / 2));
+    }
+    if (!isCostRefined && needsCostCycle()) {
+      return startCostCycle();
+    }
+    return certifier.hasUntestedLimit()
+        ? Schedule.createFixed(Phase.PROOF)
+        : stopFor(selectLimitReason());
+  }
+
+  private boolean needsCostCycle() {
+    return !problem.isAmendment() || progress.best().value() > progress.initial().value();
+  }
+
+  private Schedule startCostCycle() {
+    certifier.holdLimits();
+    isCostRefined = true;
+    boolean hasOwnBudget =
+        !hasHadCostCycle
+            && !problem.isAmendment()
+            && problem.settings().maxIterations() >= SearchSettings.DEFAULT_MAX_ITERATIONS;
+    progress = hasOwnBudget ? progress.withIterationCount(0) : progress;
+    hasHadCostCycle = true;
+    if (problem.isAmendment()) {
+      return selectFirst(problem, progress.best());
+    }
+    return problem.hasLargeRoster() ? CYCLE : SLOW_CYCLE;
   }
 
   private boolean needsProof() {
@@ -540,6 +602,11 @@ final class PhaseSelector {
 
   private Schedule endProbe() {
     if (!progress.best().meetsLimits()) {
+      // Beside an infeasible limit, the cost gets its turn once the others have had their budget.
+      if (!hasHadCostCycle && certifier.provesAnyViolation() && needsCostCycle()) {
+        reason = Optional.empty();
+        return startCostCycle();
+      }
       return endCycle();
     }
     return stopPolicy.hasGapGrown(progress)
@@ -631,7 +698,8 @@ final class PhaseSelector {
     return Schedule.createFixed(certifier.needsAllReplies() ? Phase.BOUND : Phase.STOPPED);
   }
 
+  /** Each proof takes an iteration that does not count toward {@code max_iterations}. */
   private int countRemaining() {
-    return Math.min(timeLimitCount, problem.settings().maxIterations() - progress.iterationCount());
+    return Math.min(timeLimitCount, problem.settings().maxIterations() + certifier.countProofs() - progress.iterationCount());
   }
 }

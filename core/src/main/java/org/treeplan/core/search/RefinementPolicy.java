@@ -46,9 +46,6 @@ final class RefinementPolicy {
    */
   private static final double MAX_SLOW_SHARE = 0.02;
 
-  /** No approval raises a shortfall after this share of a phase. */
-  private static final double STRICT_SHARE = 0.82;
-
   /** A smooth cost has its plain gradient after this share of a refinement. */
   private static final double EXACT_SHARE = 0.65;
 
@@ -150,11 +147,11 @@ final class RefinementPolicy {
     List<IntStream.Builder> paths =
         Stream.generate(IntStream::builder).limit(zones.length).toList();
     for (NodeLimit limit : nodeLimits) {
-      limit.zones().stream().forEach(zone -> paths.get(zone).add(limits.size()));
+      limit.getZones().stream().forEach(zone -> paths.get(zone).add(limits.size()));
       limits.add(
           new SoftLimit(
               limit,
-              problem.countAgents(limit.zones()),
+              problem.countAgents(limit.getZones()),
               slotCount,
               Vectors.sumMagnitudes(prices[1 + limits.size()]) / computeCostPriceSum()));
     }
@@ -227,7 +224,7 @@ final class RefinementPolicy {
             sumZones(zoneWatts, limit),
             computeCostPriceSum(),
             reheatedShare,
-            /* newForbidsRise= */ schedule.share() > STRICT_SHARE);
+            schedule, movesFew);
         limitGains[index] = RefinementGains.createForLimit(costShare, limit, movesFew);
         if (!limit.isViolated() && !problem.getCostFunction().isPeak()) {
           limitGains[index] =
@@ -380,9 +377,14 @@ final class RefinementPolicy {
               ? 1
               : Vectors.interpolateGeometrically(FIRST_AVERAGE_RATE, LAST_AVERAGE_RATE, costShare);
       double[][] average = Vectors.interpolateRows(averagePrices, prices, rate);
-      IntStream.range(0, limits.size())
-          .filter(index -> !limits.get(index).hasPrices())
-          .forEach(index -> average[1 + index] = prices[1 + index]);
+      for (int index = 0; index < limits.size(); index++) {
+        if (limits.get(index).isConceded()) {
+          // Its proof needs the prices of the real limit.
+          average[1 + index] = averagePrices[1 + index];
+        } else if (!limits.get(index).hasPrices()) {
+          average[1 + index] = prices[1 + index];
+        }
+      }
       return average;
     }
 

@@ -7,6 +7,7 @@ package org.treeplan.core.search;
  * DESCENT -> ANNEALING -> BOUND, for a large roster; REFINEMENT if a gap or a violation remains
  * DESCENT -> REFINEMENT -> PROOF, per violated limit -> BOUND -> STOPPED -> PROBE
  * REFINEMENT, PROOF, REPAIR -> REPAIR while a limit is violated; REFINEMENT for another cycle
+ * REPAIR, PROOF -> REFINEMENT of the cost, once every violated limit is held
  * PROBE -> PROOF, BOUND or STOPPED, if the result still holds; else REFINEMENT or DESCENT
  * any phase -> DESCENT, if the regret jumps;  any phase -> BOUND, at the deadline
  * </pre>

@@ -35,11 +35,8 @@ public final class SearchLoop {
   private final PhaseSelector phases;
   private final SignalPolicy policy;
   private final MinimumGain minimumGain;
+  private final List<NodeLimit> limits;
   private List<long[]> zoneTotals;
-
-  /** With the shortfalls that no round may exceed. */
-  private List<NodeLimit> limits;
-
   private SignalPolicy.@Nullable Step step;
   private boolean hasApproved;
   private boolean isWithheld;
@@ -260,6 +257,14 @@ public final class SearchLoop {
   public void resume() {
     if (phases.hasTimeLeft()) {
       certifier.discardProofs();
+      limits.forEach(NodeLimit::resumeAttempts);
+      retryLimits();
+    }
+  }
+
+  /** Continues for an abandoned limit with the same homes, and so with the others' proofs. */
+  public void retryLimits() {
+    if (phases.hasTimeLeft()) {
       phases.resume();
       policy.recordReturns();
       step = null;
@@ -277,6 +282,12 @@ public final class SearchLoop {
   /** Ends a refinement that has not met the limits, so that their proofs or a repair follow. */
   public void abandonRefinement() {
     hasEndedPhase |= phases.abandonRefinement();
+    step = null;
+  }
+
+  /** Stops lowering the shortfalls, if every violated limit seems to be infeasible. */
+  public void abandonRepair() {
+    hasEndedPhase |= phases.abandonRepair();
     step = null;
   }
 
@@ -313,7 +324,7 @@ public final class SearchLoop {
 
   /** Lets rounds have the shortfalls of the working totals, which the operator has asked for. */
   public void acceptShortfalls() {
-    limits = problem.listLimits(zoneTotals);
+    limits.forEach(limit -> limit.acceptShortfalls(zoneTotals));
   }
 
   /** Returns a stopped search to {@code committedTotals}, from which it will resume. */
@@ -334,6 +345,7 @@ public final class SearchLoop {
     zoneTotals = copyTotals(newTotals);
     isWithheld = false;
     minimumGain.recordNewPlans();
+    limits.forEach(NodeLimit::resumeAttempts);
     policy.recordUpdate();
     certifier.discardProofs();
     certifier.setBestTotals(zoneTotals);
@@ -385,6 +397,15 @@ public final class SearchLoop {
             && !isWithheld);
   }
 
+  /** Returns the zones below the limits that keep {@code totals} from becoming a round. */
+  public BitSet findRefusedZones(List<long[]> totals) {
+    BitSet zones = new BitSet();
+    limits.stream()
+        .filter(limit -> !limit.permitsRound(totals))
+        .forEach(limit -> zones.or(limit.getZones()));
+    return zones;
+  }
+
   /** Returns the phase of the next iteration and its rule for slow homes, for a log. */
   public String describePhase() {
     return phases.getSchedule().phase() + "/" + getSlowHomeRule();
@@ -396,12 +417,16 @@ public final class SearchLoop {
 
   /** Returns whether the search has spent its iterations on a limit that may be feasible. */
   public boolean hasAbandonedLimit() {
-    return phases.getReason().equals(Optional.of(StopReason.BUDGET))
-        && !phases.getProgress().best().meetsLimits();
+    return phases
+            .getReason()
+            .filter(reason -> reason == StopReason.BUDGET || reason == StopReason.LIMIT_INFEASIBLE)
+            .isPresent()
+        && !phases.getProgress().best().meetsLimits()
+        && !certifier.provesAllViolations();
   }
 
   /**
-   * Returns whether a run that cannot wait should {@link #resume} at once for an abandoned limit. A
+   * Returns whether a run that cannot wait should {@link #retryLimits} at once for an abandoned limit. A
    * {@code max_iterations} below the default asks for a short search, and gets no retry.
    */
   public boolean claimLimitRetry() {

@@ -130,12 +130,12 @@ public record SearchProblem(
       Arrays.fill(
           upperWatts, slotCount - frozenLookaheadCount, slotCount, Objective.MAX_CURVE_VALUE);
       limits.add(
-          NodeLimit.create(
-              index, nodeZones.get(index), new Limits(lowerWatts, upperWatts), zoneTotals));
+          new NodeLimit(
+              index, nodeZones.get(index), new Limits(lowerWatts, upperWatts), zoneTotals, isAmendment));
     }
     if (!getObjective().limits().isEmpty()) {
       limits.add(
-          NodeLimit.create(Grid.NO_NODE, listAllZones(), getObjective().limits(), zoneTotals));
+          new NodeLimit(Grid.NO_NODE, listAllZones(), getObjective().limits(), zoneTotals, isAmendment));
     }
     return limits;
   }

@@ -11,6 +11,9 @@ import org.treeplan.core.optimize.Vectors;
  * weight rises while the limit or its proposals are in violation, and otherwise falls to 0. Prices
  * are positive at the upper limit and negative at the lower one. Once the limit is met, no approval
  * violates it again.
+ *
+ * <p>A {@linkplain NodeLimit conceded} limit is priced as if each violated slot were just met, so
+ * those slots do not outweigh the others, which must stay within their bounds.
  */
 final class SoftLimit extends SoftTerm {
   private static final CostFunction PEAK = Objective.of("peak").getCostFunction();
@@ -38,6 +41,9 @@ final class SoftLimit extends SoftTerm {
    */
   private static final double VIOLATED_SLOT_RATE = 0.2;
 
+  /** The same for a conceded limit, in a slot that the proposals would take out of its bounds. */
+  private static final double BOUND_SLOT_RATE = 0.5;
+
   private static final double MULTIPLIER_DECAY = 0.002;
   private static final double MULTIPLIER_LOG_RANGE = 14;
 
@@ -56,6 +62,9 @@ final class SoftLimit extends SoftTerm {
   private static final double MET_PRIORITY = 0x1p60;
 
   private static final double NODE_PRIORITY = 0x1p20;
+
+  /** No approval raises a shortfall after this share of a phase. */
+  private static final double STRICT_SHARE = 0.82;
 
   private final NodeLimit limit;
   private final int homeCount;
@@ -78,9 +87,11 @@ final class SoftLimit extends SoftTerm {
   private int violatedIterationCount;
   private double reheatedShare;
   private boolean forbidsRise;
+  private boolean enforcesBounds;
+  private boolean isConceded;
 
   SoftLimit(NodeLimit limit, int homeCount, int slotCount, double weight) {
-    super(limit.zones(), slotCount);
+    super(limit.getZones(), slotCount);
     this.limit = limit;
     this.homeCount = homeCount;
     this.slotCount = slotCount;
@@ -105,8 +116,13 @@ final class SoftLimit extends SoftTerm {
     return homeCount;
   }
 
+  /** Returns whether homes should move to lower a shortfall. */
   boolean isViolated() {
-    return shortfallWatts > 0;
+    return shortfallWatts > 0 && !limit.isHeld();
+  }
+
+  boolean isConceded() {
+    return limit.isConceded();
   }
 
   int getViolatedIterationCount() {
@@ -135,14 +151,19 @@ final class SoftLimit extends SoftTerm {
    * Takes the exact total before an iteration.
    *
    * @param newReheatedShare of the load is treated as a further excess, if there is any
-   * @param newForbidsRise whether no approval may raise the shortfall of a violated limit
+   * @param movesFew whether this is an amendment's first phase, which may leave the bounds for a time
    */
   void startIteration(
-      double[] watts, double newCostPriceSum, double newReheatedShare, boolean newForbidsRise) {
+      double[] watts, double newCostPriceSum, double newReheatedShare, Schedule schedule, boolean movesFew) {
+    if (schedule.isSearching() && isConceded != limit.isConceded()) {
+      isConceded = limit.isConceded();
+      resetIfViolated();
+    }
     double previousWatts = shortfallWatts;
     shortfallWatts = limit.computeShortfall(watts);
     costPriceSum = newCostPriceSum;
-    forbidsRise = newForbidsRise;
+    forbidsRise = isConceded || schedule.share() > STRICT_SHARE;
+    enforcesBounds = isConceded || (schedule.phase() != Schedule.Phase.REPAIR && (forbidsRise || !movesFew));
     // A large node would move many homes, so it is reheated fully only after a long violation.
     reheatedShare =
         isViolated()
@@ -153,7 +174,7 @@ final class SoftLimit extends SoftTerm {
       removableWatts = 0;
       return;
     }
-    double excessWatts = Vectors.findMax(computeExcesses(watts));
+    double excessWatts = Vectors.findMax(limit.computeExcesses(watts));
     loadWatts = Math.max(excessWatts, Vectors.computeMeanMagnitude(watts));
     weight = Math.max(weight, MIN_VIOLATED_WEIGHT);
     double keptWatts =
@@ -169,8 +190,8 @@ final class SoftLimit extends SoftTerm {
                 + WIDTH_PER_EXCESS * computeRemovableShare() * loadWatts);
     approvalWidthWatts = gains.computeApprovalWidthWatts(widthWatts, scales);
     unpricedWatts =
-        Arrays.stream(computeExcesses(watts))
-            .map(excess -> Math.min(0, MAX_PRICED_EXCESS * widthWatts - excess))
+        Arrays.stream(limit.computeExcesses(watts))
+            .map(excess -> Math.min(0, (isConceded ? 0 : MAX_PRICED_EXCESS) * widthWatts - excess))
             .toArray();
     double[] sides = maximum.computePrices(computePricedExcesses(watts), widthWatts);
     prices =
@@ -188,11 +209,12 @@ final class SoftLimit extends SoftTerm {
   @Override
   public double computeShortfall(double[] watts) {
     double trialWatts = limit.computeShortfall(watts);
-    if (!isViolated()) {
+    if (shortfallWatts == 0) {
       return MET_PRIORITY * trialWatts;
     }
-    return (limit.nodeIndex() == Grid.NO_NODE ? 1 : NODE_PRIORITY)
-        * (forbidsRise || trialWatts == 0 ? trialWatts : shortfallWatts);
+    return (enforcesBounds ? MET_PRIORITY * limit.computeBoundExcess(watts) : 0)
+        + (limit.getNodeIndex() == Grid.NO_NODE ? 1 : NODE_PRIORITY)
+            * (forbidsRise || trialWatts == 0 ? trialWatts : shortfallWatts);
   }
 
   @Override
@@ -201,7 +223,11 @@ final class SoftLimit extends SoftTerm {
         Vectors.createVector(
             2 * slotCount,
             index -> index < slotCount ? rejectedWatts[index] : -rejectedWatts[index - slotCount]);
-    maximum.raiseMultipliers(gains.computeRises(computeExcesses(watts), rejected, widthWatts));
+    double[] excesses = limit.computeExcesses(watts);
+    if (isConceded) {
+      Arrays.setAll(excesses, index -> Math.min(0, excesses[index]));
+    }
+    maximum.raiseMultipliers(gains.computeRises(excesses, rejected, widthWatts));
     maximum.decayMultipliers(MULTIPLIER_DECAY, MULTIPLIER_LOG_RANGE);
   }
 
@@ -210,15 +236,17 @@ final class SoftLimit extends SoftTerm {
     double[] offeredWatts = watts.clone();
     Vectors.addScaled(offeredWatts, 1, rejectedWatts);
     double stepShare = Vectors.interpolateGeometrically(1, LAST_WEIGHT_STEP, share);
-    if (limit.computeShortfall(watts) > 0) {
+    double nextWatts = limit.computeShortfall(watts);
+    limit.recordAttempt(watts, nextWatts < shortfallWatts);
+    if (isConceded) {
+      raiseMultipliers(limit.computeBoundExcesses(offeredWatts), BOUND_SLOT_RATE);
+    }
+    if (nextWatts > 0 && !limit.isHeld()) {
       weight *= StrictMath.exp(VIOLATED_WEIGHT_RATE);
-      maximum.raiseMultipliers(
-          Arrays.stream(computeExcesses(watts))
-              .map(excess -> excess > 0 ? VIOLATED_SLOT_RATE : 0)
-              .toArray());
-    } else if (hasPrices() && Vectors.findMax(computeExcesses(watts)) < -MAX_ROOM * widthWatts) {
+      raiseMultipliers(limit.computeExcesses(watts), isConceded ? 0 : VIOLATED_SLOT_RATE);
+    } else if (hasPrices() && Vectors.findMax(limit.computeExcesses(watts)) < -MAX_ROOM * widthWatts) {
       weight *= StrictMath.exp(-SLACK_WEIGHT_RATE);
-    } else if (limit.computeShortfall(offeredWatts) > 0) {
+    } else if (limit.computeShortfall(offeredWatts) > nextWatts) {
       weight = Math.max(MIN_WEIGHT, weight) * StrictMath.exp(BINDING_WEIGHT_RATE * stepShare);
     } else {
       weight *= StrictMath.exp(-SLACK_WEIGHT_RATE * stepShare);
@@ -232,18 +260,12 @@ final class SoftLimit extends SoftTerm {
   }
 
   private double[] computePricedExcesses(double[] watts) {
-    double[] excesses = computeExcesses(watts);
+    double[] excesses = limit.computeExcesses(watts);
     Vectors.addScaled(excesses, 1, unpricedWatts);
     return excesses;
   }
 
-  /** Returns each slot's excess over the upper limit, and then each one's below the lower. */
-  private double[] computeExcesses(double[] watts) {
-    double[] excesses = new double[2 * slotCount];
-    for (int slot = 0; slot < slotCount; slot++) {
-      excesses[slot] = watts[slot] - (double) limit.getPricedWatts(slot, 1);
-      excesses[slotCount + slot] = (double) limit.getPricedWatts(slot, -1) - watts[slot];
-    }
-    return excesses;
+  private void raiseMultipliers(double[] excesses, double rate) {
+    maximum.raiseMultipliers(Arrays.stream(excesses).map(excess -> excess > 0 ? rate : 0).toArray());
   }
 }

@@ -79,6 +79,8 @@ public final class SearchModel {
   private IntPredicate isAbsent = agent -> false;
   private IntUnaryOperator replyDelays = agent -> 0;
 
+  private SearchProblem problem;
+  private boolean hasUnpublishedBest;
   private boolean hasLateReplies;
   private boolean awaitsAllHomes;
   private int iteration;
@@ -257,7 +259,7 @@ public final class SearchModel {
       runIteration();
       history.add(getCommittedTotal());
       if (loop.claimLimitRetry()) {
-        loop.resume();
+        loop.retryLimits();
       }
     }
     return history;
@@ -296,13 +298,28 @@ public final class SearchModel {
     if (loop.needsReshuffle()) {
       drawCohorts(random.nextLong());
     }
-    if (loop.permitsRound(totals)
-        && computeCost(totals).compareTo(computeCost(committedTotals)) <= 0) {
+    boolean isBest = loop.permitsRound(totals)
+        && computeCost(totals).compareTo(computeCost(committedTotals)) <= 0;
+    if (isBest) {
       commitTotals();
+    }
+    hasUnpublishedBest |= isBest;
+    if (!loop.isSearching() || (loop.hasEndedPhase() && hasUnpublishedBest)) {
+      hasUnpublishedBest = false;
+      if (!isBest && !problem.computeCost(committedTotals).meetsLimits()) {
+        returnToCommitted();
+      }
     }
     if (hasDisclosureRule && loop.hasEndedPhase()) {
       publishSelections();
     }
+  }
+
+  /** Like the root, continues a repair and tests the proofs at the best total. */
+  private void returnToCommitted() {
+    totals = copyTotals(committedTotals);
+    System.arraycopy(committedSelections, 0, selections, 0, selections.length);
+    loop.returnToBest(totals, /* keepsProofs= */ true);
   }
 
   private Cost computeCost(List<long[]> zoneTotals) {
@@ -492,7 +509,7 @@ public final class SearchModel {
   }
 
   private SearchLoop createLoop(Optional<SearchState> saved) {
-    return new SearchLoop(
+    problem =
         new SearchProblem(
             search,
             grid,
@@ -500,8 +517,7 @@ public final class SearchModel {
             cohorts.getCohortCounts(),
             cohorts.getMinMovers(),
             isAmendment,
-            /* frozenLookaheadCount= */ 0),
-        totals,
-        saved);
+            /* frozenLookaheadCount= */ 0);
+    return new SearchLoop(problem, totals, saved);
   }
 }

@@ -21,6 +21,7 @@ final class ResumptionPolicy {
   private final double significantCount;
   private final long windowMillis;
   private final boolean finalizesWhenConverged;
+  private final boolean isRolling;
   private int returnedCount;
 
   /** Times are in milliseconds until the final entry, so they fall. */
@@ -33,21 +34,27 @@ final class ResumptionPolicy {
     significantCount = SIGNIFICANT_SHARE * spec.roster().getAgentCount();
     windowMillis = Math.max(1, spec.getCloseAtMillis() - spec.getStartAtMillis());
     finalizesWhenConverged = spec.request().finalizeWhenConverged();
+    isRolling = spec.request().terms().isRolling();
   }
 
-  boolean shouldResume(RoleTask.Decide task, SearchLoop loop) {
+  /** Continues {@code loop} if homes have returned, or a limit is due for another attempt. */
+  void resumeIfDue(RoleTask.Decide task, SearchLoop loop) {
     returnedCount += task.memberCounts().returnedCount();
-    boolean resumes =
-        returnedCount >= significantCount
-            || (returnedCount > 0 && isDue(task, loop))
-            || retriesLimit(task, loop);
+    boolean hasReturns =
+        returnedCount >= significantCount || (returnedCount > 0 && isDue(task, loop));
+    boolean resumes = hasReturns || retriesLimit(task, loop);
     if (resumes) {
       lastResumptionMillis = task.millisUntilFinal();
     }
+    boolean keepsProofs = returnedCount == 0;
     if (resumes || !loop.isStopped()) {
       returnedCount = 0;
     }
-    return resumes;
+    if (resumes && keepsProofs) {
+      loop.retryLimits();
+    } else if (resumes) {
+      loop.resume();
+    }
   }
 
   /**
@@ -84,10 +91,11 @@ final class ResumptionPolicy {
 
   /**
    * A limit that is neither met nor proved infeasible is tried again whenever the time has halved,
-   * or at once in a run that ends at convergence.
+   * or at once in a run that ends at convergence. A rolling amendment leaves it to the next.
    */
   private boolean retriesLimit(RoleTask.Decide task, SearchLoop loop) {
     return loop.hasAbandonedLimit()
+        && !isRolling
         && task.millisUntilFinal() > MIN_RETRY_SHARE * windowMillis
         && (finalizesWhenConverged
             ? loop.claimLimitRetry()

@@ -261,9 +261,7 @@ public final class Root {
       notice = Optional.of(condition.screenNotice(search.repeatLastRound(withheld)));
       return State.IDLE;
     }
-    if (resumption.shouldResume(task, loop)) {
-      loop.resume();
-    }
+    resumption.resumeIfDue(task, loop);
     if (loop.lacksReplies()
         && memberCounts.activeCount() > 0
         && resumption.claimRetry(task, loop)) {

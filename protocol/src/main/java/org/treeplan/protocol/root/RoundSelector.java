@@ -76,7 +76,7 @@ final class RoundSelector {
     int order = next.computeCost().compareTo((best == null ? last : best).computeCost());
     boolean isFirstWithUpdate = best == null && hasUpdate();
     boolean isBetter = order < 0 || (isFirstWithUpdate && (order == 0 || mayRaiseCost));
-    if (isBetter && ((mayRaiseCost && hasUpdate()) || permitsRound.test(next))) {
+    if (isBetter && ((mayRaiseCost && isFirstWithUpdate) || permitsRound.test(next))) {
       best = next;
       isBestUnannounced = true;
     }
@@ -121,9 +121,14 @@ final class RoundSelector {
       return;
     }
     hasRevertedSomeZones = true;
-    revertedZones = unfitZones;
-    working = working.replaceZones(last, unfitZones);
-    Arrays.stream(unfitZones).forEach(updatedZones::clear);
+    revertZones(unfitZones);
+  }
+
+  /** Returns {@code zones} of the working total to the last round, without their updates. */
+  void revertZones(int[] zones) {
+    revertedZones = zones;
+    working = working.replaceZones(last, zones);
+    Arrays.stream(zones).forEach(updatedZones::clear);
   }
 
   /** Returns the zones that have returned to the last round since the previous call. */

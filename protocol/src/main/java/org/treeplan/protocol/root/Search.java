@@ -188,6 +188,9 @@ final class Search {
     if (spec.request().terms().isRolling()
         && iterationCount >= MIN_ROLLING_ITERATION_COUNT
         && stalledCount >= MAX_ROLLING_STALL_COUNT) {
+      if (spec.request().terms().reduction().isEmpty()) {
+        loop.abandonRepair();
+      }
       loop.abandonRefinement();
     }
     LOG.debug(
@@ -225,6 +228,8 @@ final class Search {
       returnToLastRound();
     } else if (rounds.hasUpdate() && (isBlocked || loop.isStopped())) {
       handleUnfitUpdate(isBlocked);
+    } else if (rounds.hasUpdate() && !rounds.hasBest() && loop.hasEndedPhase()) {
+      revertRefusedZones();
     }
     return announceRound(source, withheld);
   }
@@ -252,6 +257,15 @@ final class Search {
     loop.returnToBest(
         rounds.getLast().copyUnfrozenSlots(), !(hasPolledOtherTotals && hasFixedHomes));
     hasPolledOtherTotals = false;
+  }
+
+  /** An update that worsens the worst slot of some nodes must not keep the others from a round. */
+  private void revertRefusedZones() {
+    BitSet zones = loop.findRefusedZones(rounds.getWorking().copyUnfrozenSlots());
+    if (!zones.isEmpty() && zones.cardinality() < spec.getGrid().getZoneCount()) {
+      rounds.revertZones(zones.stream().toArray());
+      restartAt(rounds.getWorking());
+    }
   }
 
   /** The search has stopped, and every total with the updates is worse than the last round. */

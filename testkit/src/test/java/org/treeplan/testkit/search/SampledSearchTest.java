@@ -247,7 +247,7 @@ class SampledSearchTest {
   }
 
   /** Returns the peak that a central greedy search on the sum of fourth powers reaches. */
-  private static long findFeasiblePeakWatts(List<PlanSet> homes) {
+  static long findFeasiblePeakWatts(List<PlanSet> homes) {
     long[] total = new long[Aggregate.getWidth(HomeGenerator.SLOT_COUNT)];
     int[] selections = new int[homes.size()];
     homes.forEach(home -> home.addTo(total, 0, 1));
