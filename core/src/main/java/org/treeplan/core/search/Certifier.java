@@ -1,14 +1,14 @@
 package org.treeplan.core.search;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -57,6 +57,7 @@ final class Certifier {
 
   /** The most nearly met first, since those are the likeliest to be feasible. */
   private List<NodeLimit> violatedLimits = List.of();
+
   private Optional<Certificate> certificate;
   private boolean hasHeardAll;
 
@@ -138,7 +139,9 @@ final class Certifier {
 
   /** Takes every violated limit as infeasible, unless its proof has failed or until it does. */
   void concedeLimits() {
-    violatedLimits.stream().filter(limit -> !unprovableLimits.contains(limit)).forEach(limit -> limit.setConceded(true));
+    violatedLimits.stream()
+        .filter(limit -> !unprovableLimits.contains(limit))
+        .forEach(limit -> limit.setConceded(true));
   }
 
   /** Returns whether homes can still move for a violated limit. */

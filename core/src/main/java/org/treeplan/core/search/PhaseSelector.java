@@ -700,6 +700,8 @@ final class PhaseSelector {
 
   /** Each proof takes an iteration that does not count toward {@code max_iterations}. */
   private int countRemaining() {
-    return Math.min(timeLimitCount, problem.settings().maxIterations() + certifier.countProofs() - progress.iterationCount());
+    return Math.min(
+        timeLimitCount,
+        problem.settings().maxIterations() + certifier.countProofs() - progress.iterationCount());
   }
 }

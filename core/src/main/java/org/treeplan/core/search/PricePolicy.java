@@ -149,6 +149,11 @@ final class PricePolicy implements SignalPolicy {
   }
 
   @Override
+  public void recordLimitRetry() {
+    refinement.startRetry();
+  }
+
+  @Override
   public void recordUpdate() {
     hasUpdate = true;
     refinement.resetViolatedLimits();

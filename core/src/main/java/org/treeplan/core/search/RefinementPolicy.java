@@ -76,6 +76,11 @@ final class RefinementPolicy {
   private static final double PERIODIC_REHEATING_EXPONENT = 3;
   private static final int REHEATING_PERIOD = 3;
 
+  /**
+   * Every other retry reheats by this factor, for sites as large as the load of all other homes.
+   */
+  private static final double HOT_RETRY_FACTOR = 4;
+
   /** The periodic ones also fade during a repair: a limit near the optimum needs fine steps. */
   private static final double FADING_EXPONENT = 2.2;
 
@@ -132,6 +137,7 @@ final class RefinementPolicy {
 
   private double slowShare;
   private boolean needsFullPoll;
+  private boolean isHotRetry;
 
   RefinementPolicy(
       SearchProblem problem, SearchParts parts, List<NodeLimit> nodeLimits, double[][] prices) {
@@ -179,6 +185,11 @@ final class RefinementPolicy {
     limits.forEach(SoftLimit::resetIfViolated);
   }
 
+  void startRetry() {
+    resetViolatedLimits();
+    isHotRetry = !isHotRetry;
+  }
+
   void requireFullPoll() {
     needsFullPoll = true;
   }
@@ -217,14 +228,14 @@ final class RefinementPolicy {
       movesFew = problem.isAmendment() && !isRepair && progress.cycleCount() == 0;
       costShare = isRepair ? 1 : schedule.share();
       costGains = RefinementGains.createForCost(costShare, problem.countAgents());
-      double reheatedShare = isRepair || movesFew ? computeReheatedShare(progress) : 0;
+      double reheatedShare =
+          isRepair || movesFew
+              ? (isHotRetry ? HOT_RETRY_FACTOR : 1) * computeReheatedShare(progress)
+              : 0;
       for (int index = 0; index < limitGains.length; index++) {
         SoftLimit limit = limits.get(index);
         limit.startIteration(
-            sumZones(zoneWatts, limit),
-            computeCostPriceSum(),
-            reheatedShare,
-            schedule, movesFew);
+            sumZones(zoneWatts, limit), computeCostPriceSum(), reheatedShare, schedule, movesFew);
         limitGains[index] = RefinementGains.createForLimit(costShare, limit, movesFew);
         if (!limit.isViolated() && !problem.getCostFunction().isPeak()) {
           limitGains[index] =

@@ -27,8 +27,8 @@ public final class SearchLoop {
    */
   private static final double MIN_HOT_GAIN_SHARE = 0.005;
 
-  /** A run that waits for its cutoff retries about as often. */
-  private static final int MAX_LIMIT_RETRY_COUNT = 4;
+  /** A run that ends at convergence starts no retry of a limit after this many iterations. */
+  private static final int MAX_RETRIED_ITERATION_COUNT = 9 * SearchSettings.DEFAULT_MAX_ITERATIONS;
 
   private final SearchProblem problem;
   private final Certifier certifier;
@@ -42,7 +42,6 @@ public final class SearchLoop {
   private boolean isWithheld;
   private boolean hasEndedPhase;
   private double slowShare;
-  private int limitRetryCount;
   private double recentReplyCount = Double.NaN;
 
   /** Starts at {@code committedTotals}, or resumes there from {@code saved}. */
@@ -258,7 +257,9 @@ public final class SearchLoop {
     if (phases.hasTimeLeft()) {
       certifier.discardProofs();
       limits.forEach(NodeLimit::resumeAttempts);
-      retryLimits();
+      phases.resume();
+      policy.recordReturns();
+      step = null;
     }
   }
 
@@ -266,7 +267,7 @@ public final class SearchLoop {
   public void retryLimits() {
     if (phases.hasTimeLeft()) {
       phases.resume();
-      policy.recordReturns();
+      policy.recordLimitRetry();
       step = null;
     }
   }
@@ -426,13 +427,13 @@ public final class SearchLoop {
   }
 
   /**
-   * Returns whether a run that cannot wait should {@link #retryLimits} at once for an abandoned limit. A
-   * {@code max_iterations} below the default asks for a short search, and gets no retry.
+   * Returns whether a run that cannot wait should {@link #retryLimits} at once for an abandoned
+   * limit. A {@code max_iterations} below the default asks for a short search, and gets no retry.
    */
-  public boolean claimLimitRetry() {
+  public boolean permitsLimitRetry() {
     return hasAbandonedLimit()
         && problem.settings().maxIterations() >= SearchSettings.DEFAULT_MAX_ITERATIONS
-        && limitRetryCount++ < MAX_LIMIT_RETRY_COUNT;
+        && phases.getProgress().totalIterationCount() <= MAX_RETRIED_ITERATION_COUNT;
   }
 
   public Optional<StopReport> getStopReport() {

@@ -131,11 +131,16 @@ public record SearchProblem(
           upperWatts, slotCount - frozenLookaheadCount, slotCount, Objective.MAX_CURVE_VALUE);
       limits.add(
           new NodeLimit(
-              index, nodeZones.get(index), new Limits(lowerWatts, upperWatts), zoneTotals, isAmendment));
+              index,
+              nodeZones.get(index),
+              new Limits(lowerWatts, upperWatts),
+              zoneTotals,
+              isAmendment));
     }
     if (!getObjective().limits().isEmpty()) {
       limits.add(
-          new NodeLimit(Grid.NO_NODE, listAllZones(), getObjective().limits(), zoneTotals, isAmendment));
+          new NodeLimit(
+              Grid.NO_NODE, listAllZones(), getObjective().limits(), zoneTotals, isAmendment));
     }
     return limits;
   }

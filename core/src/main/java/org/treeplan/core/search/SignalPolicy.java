@@ -43,6 +43,9 @@ interface SignalPolicy {
   /** Notes that homes have returned, whose cohorts a sample may lack. */
   default void recordReturns() {}
 
+  /** Notes that the search tries again to meet a limit. */
+  default void recordLimitRetry() {}
+
   /** Notes that an update has changed the totals. */
   default void recordUpdate() {}
 

@@ -151,10 +151,15 @@ final class SoftLimit extends SoftTerm {
    * Takes the exact total before an iteration.
    *
    * @param newReheatedShare of the load is treated as a further excess, if there is any
-   * @param movesFew whether this is an amendment's first phase, which may leave the bounds for a time
+   * @param movesFew whether this is an amendment's first phase, which may leave the bounds for a
+   *     time
    */
   void startIteration(
-      double[] watts, double newCostPriceSum, double newReheatedShare, Schedule schedule, boolean movesFew) {
+      double[] watts,
+      double newCostPriceSum,
+      double newReheatedShare,
+      Schedule schedule,
+      boolean movesFew) {
     if (schedule.isSearching() && isConceded != limit.isConceded()) {
       isConceded = limit.isConceded();
       resetIfViolated();
@@ -163,7 +168,8 @@ final class SoftLimit extends SoftTerm {
     shortfallWatts = limit.computeShortfall(watts);
     costPriceSum = newCostPriceSum;
     forbidsRise = isConceded || schedule.share() > STRICT_SHARE;
-    enforcesBounds = isConceded || (schedule.phase() != Schedule.Phase.REPAIR && (forbidsRise || !movesFew));
+    enforcesBounds =
+        isConceded || (schedule.phase() != Schedule.Phase.REPAIR && (forbidsRise || !movesFew));
     // A large node would move many homes, so it is reheated fully only after a long violation.
     reheatedShare =
         isViolated()
@@ -244,7 +250,8 @@ final class SoftLimit extends SoftTerm {
     if (nextWatts > 0 && !limit.isHeld()) {
       weight *= StrictMath.exp(VIOLATED_WEIGHT_RATE);
       raiseMultipliers(limit.computeExcesses(watts), isConceded ? 0 : VIOLATED_SLOT_RATE);
-    } else if (hasPrices() && Vectors.findMax(limit.computeExcesses(watts)) < -MAX_ROOM * widthWatts) {
+    } else if (hasPrices()
+        && Vectors.findMax(limit.computeExcesses(watts)) < -MAX_ROOM * widthWatts) {
       weight *= StrictMath.exp(-SLACK_WEIGHT_RATE);
     } else if (limit.computeShortfall(offeredWatts) > nextWatts) {
       weight = Math.max(MIN_WEIGHT, weight) * StrictMath.exp(BINDING_WEIGHT_RATE * stepShare);
@@ -266,6 +273,7 @@ final class SoftLimit extends SoftTerm {
   }
 
   private void raiseMultipliers(double[] excesses, double rate) {
-    maximum.raiseMultipliers(Arrays.stream(excesses).map(excess -> excess > 0 ? rate : 0).toArray());
+    maximum.raiseMultipliers(
+        Arrays.stream(excesses).map(excess -> excess > 0 ? rate : 0).toArray());
   }
 }

@@ -258,7 +258,7 @@ public final class SearchModel {
     while (!loop.isStopped()) {
       runIteration();
       history.add(getCommittedTotal());
-      if (loop.claimLimitRetry()) {
+      if (loop.permitsLimitRetry()) {
         loop.retryLimits();
       }
     }
@@ -298,8 +298,9 @@ public final class SearchModel {
     if (loop.needsReshuffle()) {
       drawCohorts(random.nextLong());
     }
-    boolean isBest = loop.permitsRound(totals)
-        && computeCost(totals).compareTo(computeCost(committedTotals)) <= 0;
+    boolean isBest =
+        loop.permitsRound(totals)
+            && computeCost(totals).compareTo(computeCost(committedTotals)) <= 0;
     if (isBest) {
       commitTotals();
     }

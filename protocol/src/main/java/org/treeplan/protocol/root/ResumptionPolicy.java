@@ -98,7 +98,7 @@ final class ResumptionPolicy {
         && !isRolling
         && task.millisUntilFinal() > MIN_RETRY_SHARE * windowMillis
         && (finalizesWhenConverged
-            ? loop.claimLimitRetry()
+            ? loop.permitsLimitRetry()
             : task.millisUntilFinal() <= lastResumptionMillis / 2);
   }
 

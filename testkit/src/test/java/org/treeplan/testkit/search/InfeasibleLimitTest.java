@@ -98,7 +98,12 @@ class InfeasibleLimitTest {
 
     long[] after = model.getCommittedTotal();
     assertThat(earlierCap.findViolations(after)).isEmpty();
-    assertThat(IntStream.range(firstSlot, 72).mapToLong(slot -> before[slot] - after[slot]).average().orElseThrow()).isGreaterThan(150_000);
+    assertThat(
+            IntStream.range(firstSlot, 72)
+                .mapToLong(slot -> before[slot] - after[slot])
+                .average()
+                .orElseThrow())
+        .isGreaterThan(150_000);
   }
 
   /** An infeasible node has too low a limit, or six hours of other load above its limit. */
@@ -116,7 +121,8 @@ class InfeasibleLimitTest {
         .withSlots(new SlotLimits(new long[0], new long[0], otherWatts));
   }
 
-  private static Limits addCap(Limits limits, long[] total, int firstSlot, int endSlot, long watts) {
+  private static Limits addCap(
+      Limits limits, long[] total, int firstSlot, int endSlot, long watts) {
     long[] upperWatts = new long[SLOT_COUNT];
     Arrays.setAll(upperWatts, slot -> Math.min(UNLIMITED, limits.getUpperWatts(slot)));
     IntStream.range(firstSlot, endSlot).forEach(slot -> upperWatts[slot] = total[slot] - watts);
