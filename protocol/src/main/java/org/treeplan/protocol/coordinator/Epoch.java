@@ -388,7 +388,16 @@ final class Epoch {
     if (hasRounds) {
       start.run();
     } else {
-      preparation.prepareIteration(order.kind(), start);
+      preparation.prepareIteration(
+          order.kind(),
+          () -> {
+            if (order.kind() == IterationKind.UPDATE && updates.hasUnsettledReserve()) {
+              startIteration(
+                  Order.createRollCall(Optional.empty(), order.waitNanos()), unused -> start.run());
+            } else {
+              start.run();
+            }
+          });
     }
   }
 
@@ -399,13 +408,7 @@ final class Epoch {
   /** Passes the iteration's duration to {@code onFinished}. An update plans its own members. */
   private void startIteration(Order order, IntPredicate members, LongConsumer onFinished) {
     run.timeline.recordWait("pause");
-    if (order.redraws() || layout.needsRedraw()) {
-      layout =
-          new Layout(
-              run,
-              grant.grant().createPlacement(run.rosterPolicy),
-              new Message.LayoutState(layout.getNumber() + 1, 0, new int[0]));
-    }
+    layout = layout.selectNext(grant.grant().createPlacement(run.rosterPolicy), order.redraws());
     updates.recordOrder(order);
     if (order.voidsLateReplies()) {
       run.replyValidity.voidReplies();

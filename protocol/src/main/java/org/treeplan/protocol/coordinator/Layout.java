@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.Party;
 import org.treeplan.protocol.timing.FailureDetector;
+import org.treeplan.protocol.timing.Timeouts;
 import org.treeplan.protocol.topology.CohortTree;
 import org.treeplan.protocol.topology.Role;
 import org.treeplan.protocol.topology.RoleDraw;
@@ -72,10 +73,14 @@ final class Layout {
 
   private int openingCount;
 
+  /** When {@link #lacksCandidates} was last false. */
+  private long sufficientNanos;
+
   Layout(CoordinatedRun run, RoleDraw placement, Message.LayoutState state) {
     this.run = run;
     number = state.number();
     openingCount = state.openingCount();
+    sufficientNanos = run.scheduler.getNanoTime();
     topology = new Topology(placement, run.zones, run.spec.request().tree(), number);
     members =
         IntStream.range(0, getTree().getCohortCount())
@@ -176,8 +181,47 @@ final class Layout {
     openingCount++;
   }
 
+  /**
+   * Returns the layout of the next iteration: this one, a new draw, or one with enough candidates
+   * if most have been offline for longer than a change of gateways takes.
+   */
+  Layout selectNext(RoleDraw placement, boolean redraws) {
+    long nowNanos = run.scheduler.getNanoTime();
+    sufficientNanos = lacksCandidates() ? sufficientNanos : nowNanos;
+    boolean widens = nowNanos - sufficientNanos >= Timeouts.MAX_LATENCY_NANOS;
+    Layout next = this;
+    while (widens && next.lacksCandidates()) {
+      next = next.draw(placement, Topology.WIDENING_STEP);
+    }
+    return !widens && (redraws || needsRedraw()) ? draw(placement, 1) : next;
+  }
+
+  private Layout draw(RoleDraw placement, int numberStep) {
+    return new Layout(run, placement, new Message.LayoutState(number + numberStep, 0, new int[0]));
+  }
+
+  /** Returns whether more candidates could help a cohort that has too few for its holders. */
+  private boolean lacksCandidates() {
+    int holderCount = run.rosterPolicy.getHolderCount();
+    return topology.canWiden()
+        && IntStream.range(0, members.length)
+            .anyMatch(
+                cohort ->
+                    topology
+                            .streamCandidates(Role.HOLDER, cohort)
+                            .filter(run.attendance::canTakeRole)
+                            .limit(holderCount)
+                            .count()
+                        < holderCount)
+        && run.getConnectedAgents().stream()
+                .filter(run.attendance::canTakeRole)
+                .limit(run.spec.request().tree().minMovers())
+                .count()
+            == run.spec.request().tree().minMovers();
+  }
+
   /** A new draw would give the sole cohort of a zone the same members. */
-  boolean needsRedraw() {
+  private boolean needsRedraw() {
     return IntStream.range(0, run.zones.getZoneCount())
         .filter(zone -> getZoneCohorts().getCohortCount(zone) > 1)
         .anyMatch(

@@ -91,6 +91,15 @@ final class UpdatePlanner {
         .sum();
   }
 
+  /**
+   * Returns whether a roll call must precede round 0. A reserve can only be updated by itself if
+   * its members change the same parts, and a new horizon changes their statements.
+   */
+  boolean hasUnsettledReserve() {
+    return !selectReserve(run.waitingMembers.selectCandidates()).stream()
+        .allMatch(run.attendance::isSettled);
+  }
+
   /** Returns who is polled. Round 0 also polls the members that have no current statement. */
   IntPredicate planUpdate(long iteration, boolean hasRounds) {
     BitSet candidates = run.waitingMembers.selectCandidates();

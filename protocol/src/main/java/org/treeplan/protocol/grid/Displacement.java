@@ -74,6 +74,12 @@ final class Displacement {
     return nodes;
   }
 
+  /** Returns the agents whose profiles are in the estimate of {@code node}, with either sign. */
+  IntStream streamEstimatedAgents(int node) {
+    return Stream.concat(estimatedAgents.get(node).stream(), relocatedAgents.get(node).stream())
+        .mapToInt(Integer::intValue);
+  }
+
   NodeCoverage createCoverage(BitSet restrictedNodes) {
     return agents.isEmpty()
         ? new NodeCoverage(restrictedNodes, agents, new int[0], new int[0], 0, 0)

@@ -29,6 +29,9 @@ public final class GridPlanner {
     /** Returns the lowest {@code min_movers} that an agent accepts. */
     int getFloor(int number);
 
+    /** Returns whether the agent's profile is a curve of its own, which only the operator reads. */
+    boolean hasFallback(int number);
+
     /** Returns the sum of the agents' standard profiles in each slot that the run may count. */
     long[] sumProfiles(IntStream numbers);
   }
@@ -290,7 +293,15 @@ public final class GridPlanner {
                 ::isEnforced;
     BitSet restricted = new BitSet();
     IntStream.range(0, indexes.length)
-        .forEach(node -> restricted.set(node, !isPublished.test(indexes[node])));
+        .forEach(
+            node ->
+                restricted.set(
+                    node,
+                    !isPublished.test(indexes[node])
+                        || displacement
+                            .streamEstimatedAgents(node)
+                            .map(this::getNumber)
+                            .anyMatch(homes::hasFallback)));
     Set<String> selectedIds = listIds(selected);
     IntPredicate hasEnoughHomes = node -> homeCounts[node] >= getMinHomeCount(smallMinMovers);
     return RunGrid.create(

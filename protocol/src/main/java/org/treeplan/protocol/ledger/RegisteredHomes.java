@@ -23,6 +23,11 @@ record RegisteredHomes(Registry registry, Optional<RunRequest> request)
   }
 
   @Override
+  public boolean hasFallback(int number) {
+    return registry.getFallbackWatts(number).length > 0;
+  }
+
+  @Override
   public long[] sumProfiles(IntStream numbers) {
     var profiles = new StandardProfiles(registry, List.of());
     return request

@@ -6,7 +6,7 @@ import java.util.BitSet;
  * Whose plans the totals of a run's enforced nodes hold, and who may read them.
  *
  * @param restrictedNodes the nodes whose totals, or whose differences from other totals, cover too
- *     few homes to be published
+ *     few homes to be published, and those whose estimated load has a fallback curve
  * @param displacedAgents the roster indexes whose zone is under other enforced nodes than their
  *     connection
  * @param estimatedCounts per node, its homes that are in none of its zones, and count against its

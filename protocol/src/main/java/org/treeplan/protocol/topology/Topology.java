@@ -17,6 +17,14 @@ public final class Topology {
   public static final int CANDIDATE_COUNT = 24;
 
   /**
+   * Each multiple of this in a layout's number doubles its candidates, for a roster that is mostly
+   * offline.
+   */
+  public static final int WIDENING_STEP = 1 << 27;
+
+  private static final int MAX_WIDENING_COUNT = 8;
+
+  /**
    * The cohorts of a private run grow rather than exceed this number, because the leader reads one
    * partial sum per cohort and gateway (journal/1540-leader-per-home-work.md).
    */
@@ -39,11 +47,14 @@ public final class Topology {
   private final long seed;
 
   private final RoleDraw roles;
+  private final int candidateCount;
 
   /** Draws layout number {@code layout}. */
   public Topology(RoleDraw placement, ZoneIndex zones, TreeSettings settings, int layout) {
     seed = SplitMix.mix(placement.seed(), layout);
     this.zones = zones;
+    candidateCount =
+        CANDIDATE_COUNT << Math.max(0, Math.min(MAX_WIDENING_COUNT, layout / WIDENING_STEP));
     cohorts = new ZoneCohorts(zones, settings);
     int fanout = settings.fanout();
     // No collector can merge the pools of different zones, so a further level only forwards them.
@@ -126,8 +137,13 @@ public final class Topology {
 
   /** Returns, in order of precedence, the only agents that may take {@code role} in a cohort. */
   public IntStream streamCandidates(Role role, int cohort) {
-    return IntStream.range(0, CANDIDATE_COUNT)
+    return IntStream.range(0, candidateCount)
         .map(candidate -> roles.getCandidate(role, cohort, candidate));
+  }
+
+  /** Returns whether a further {@link #WIDENING_STEP} would add hosts to the candidates. */
+  public boolean canWiden() {
+    return candidateCount < Math.min(roles.hostCount(), CANDIDATE_COUNT << MAX_WIDENING_COUNT);
   }
 
   public boolean isCandidate(Role role, int cohort, int agent) {

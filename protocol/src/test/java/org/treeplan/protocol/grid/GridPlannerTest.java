@@ -25,6 +25,7 @@ class GridPlannerTest {
 
   private final List<GridDefinition.Entry> entries = new ArrayList<>();
   private final BitSet strictAgents = new BitSet();
+  private final BitSet fallbackAgents = new BitSet();
   private int agentCount;
 
   @Test
@@ -248,6 +249,23 @@ class GridPlannerTest {
         .containsExactly(0L, -15L, 15L, 0L, 0L);
   }
 
+  @Test
+  void restrictsTheNodesWhoseEstimateHasAFallbackCurve() {
+    addNode("north", NO_NODE, 1000, 5_000_000);
+    int south = addNode("south", NO_NODE, 0, 5_000_000);
+    addNode("t1", south, 501, 2_000_000);
+    addNode("t2", south, 500, 2_000_000);
+    strictAgents.set(1000);
+    RunGrid withoutCurve = planSmallZones();
+    fallbackAgents.set(1000);
+
+    RunGrid grid = planSmallZones();
+
+    assertThat(withoutCurve.coverage().restrictedNodes().get(0)).isFalse();
+    assertThat(grid.grid().nodes().get(0).getEstimatedWatts(0)).isEqualTo(-PROFILE_WATTS);
+    assertThat(grid.coverage().restrictedNodes().get(0, 2).cardinality()).isEqualTo(2);
+  }
+
   private int countConnectedHomes(String nodeId) {
     return IntStream.range(0, entries.size())
         .filter(node -> listAncestors(node).contains(nodeId))
@@ -296,6 +314,11 @@ class GridPlannerTest {
               @Override
               public int getFloor(int number) {
                 return strictAgents.get(number) ? 32 : 5;
+              }
+
+              @Override
+              public boolean hasFallback(int number) {
+                return fallbackAgents.get(number);
               }
 
               @Override

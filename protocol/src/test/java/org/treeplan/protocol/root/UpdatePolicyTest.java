@@ -53,6 +53,19 @@ class UpdatePolicyTest {
   }
 
   @Test
+  void slowAttemptsLeaveMostOfTheTimeToTheSearch() {
+    for (int seconds : new int[] {180, 164}) {
+      assertThat(policy.isRequiredAtGate(createTask(50, seconds))).isTrue();
+      policy.recordStart(createTask(50, seconds));
+      policy.recordAttempt(createTask(50, seconds - 16), 40, 0);
+    }
+
+    assertThat(policy.isRequiredAtGate(createTask(50, 148))).isFalse();
+    assertThat(policy.isRequired(createTask(50, 117), 100, false, false)).isFalse();
+    assertThat(policy.isRequired(createTask(50, 116), 100, false, false)).isTrue();
+  }
+
+  @Test
   void theGateAwaitsEightFailedAttempts() {
     RoleTask.Decide task = createTask(50, 400);
     for (int attempt = 0; attempt < 8; attempt++) {

@@ -92,6 +92,11 @@ public final class GridOption {
     }
 
     @Override
+    public boolean hasFallback(int number) {
+      return false;
+    }
+
+    @Override
     public long[] sumProfiles(IntStream numbers) {
       return new long[0];
     }

@@ -68,6 +68,19 @@ class FieldTest {
     assertThat(figures.get("gap_percent").doubleValue()).isLessThan(2);
   }
 
+  /** Fewer than {@code min_movers} homes may be left, and each attempt awaits some for 8 s. */
+  @Test
+  void homesThatKeepFailingKeepNoOthersOut() {
+    List<PlanSet> plans =
+        IntStream.range(0, 1000).mapToObj(agent -> HomeGenerator.generateHome(1, agent)).toList();
+
+    Map<String, Number> figures = new SimulatedField(4, plans).withRepeatedFailures().execute();
+
+    assertThat(figures.get("failing").intValue()).isGreaterThan(100);
+    assertThat(figures.get("not_counted_exactly").intValue()).isLessThan(64);
+    assertThat(figures.get("gap_percent").doubleValue()).isLessThan(4);
+  }
+
   private static SimulatedField createWithDefaults(long seed) {
     List<PlanSet> plans =
         IntStream.range(0, 600).mapToObj(agent -> HomeGenerator.generateHome(1, agent)).toList();

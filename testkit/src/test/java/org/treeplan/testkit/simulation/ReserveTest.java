@@ -5,15 +5,19 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.treeplan.testkit.simulation.EventQueue.SECOND;
 import static org.treeplan.testkit.simulation.SimulatedDate.PEAK;
 
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.treeplan.core.optimize.SearchSettings;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.run.RunRequest;
+import org.treeplan.protocol.run.TreeSettings;
 import org.treeplan.testkit.privacy.PrivacyAudit;
 import org.treeplan.testkit.simulation.device.RecordField;
 
@@ -34,6 +38,37 @@ class ReserveTest {
 
     assertThat(date.countWaitingAgents()).isZero();
     assertThat(audit.verifyOpenableSums()).isNotEmpty();
+  }
+
+  /** The run starts at once, so the first statements are about the delivery day only. */
+  @Test
+  void isDrawnAmongPlansOfOneLength() {
+    List<PlanSet> homes = new ArrayList<>(WorkloadRun.generateHomes(150));
+    for (int agent = 0; agent < homes.size(); agent++) {
+      PlanSet plans = homes.get(agent);
+      int slotCount = agent % 3 == 1 ? 96 : 144;
+      homes.set(agent, plans.withWatts(index -> Arrays.copyOf(plans.getWatts(index), slotCount)));
+    }
+    var date = SimulatedDate.createEnrolled(homes, 1);
+    date.simulation.getEvents().runFor(5 * SECOND);
+    RunRequest request =
+        date.cluster
+            .createRequest(
+                TreeSettings.create(12, 512, 32, 1),
+                SearchSettings.create(SimulatedDate.PEAK),
+                0,
+                60 * SECOND,
+                false)
+            .withLookahead(48, SimulatedDate.PEAK);
+    date.cluster.openRun(request.withGateClosure(request.startAtMillis() + 25_000), 0);
+    date.simulation.getEvents().runFor(15 * SECOND);
+    date.submitPlans(IntStream.of(0), homes::get);
+
+    date.cluster.awaitFinalRuns();
+
+    assertThat(date.cluster.getLatestRun().getRounds().get(0).round().standardProfileCount())
+        .isEqualTo(1 + RESERVE_SIZE);
+    assertThat(date.getStatus().joinedCount()).isEqualTo(150);
   }
 
   @ParameterizedTest
