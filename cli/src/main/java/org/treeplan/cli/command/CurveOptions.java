@@ -133,7 +133,7 @@ final class CurveOptions {
             defaultUnit,
             aligner,
             UnaryOperator.identity(),
-            UnaryOperator.identity()));
+            curve -> curve.requirePowerLimit("")));
   }
 
   /** {@code expandName} rewrites the names of the files, the columns and the rows. */

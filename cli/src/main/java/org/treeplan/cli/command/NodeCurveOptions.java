@@ -85,7 +85,7 @@ final class NodeCurveOptions {
               Optional.empty(),
               aligner,
               name -> name.replace(NODE_PLACEHOLDER, nodeId),
-              curve -> curve.requireNode(scope));
+              curve -> curve.requireNode(scope).requirePowerLimit(nodeId));
       DailyInputs inputs = new DailyInputs();
       curves.applyTo(inputs, reader);
       if (cost != null || inputs.prices != null || inputs.targetWatts != null) {
@@ -104,7 +104,10 @@ final class NodeCurveOptions {
               inputs.upperLimitWatts,
               inputs.lowerLimitWatts,
               reader.readWatts(
-                  otherLoadFile, selection, Resampling.MEAN, curve -> curve.toLoad(gapPolicy))));
+                  otherLoadFile,
+                  selection,
+                  Resampling.MEAN,
+                  curve -> curve.requireNode(scope).toLoad(gapPolicy, nodeId))));
     }
     return nodes.isEmpty() ? Optional.empty() : Optional.of(new NodeInputsBody(nodes));
   }

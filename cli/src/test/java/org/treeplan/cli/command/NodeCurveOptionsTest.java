@@ -16,8 +16,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.node.ledgerapi.NodeInputsBody;
+import org.treeplan.node.series.SeriesUnit;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -34,6 +36,7 @@ class NodeCurveOptionsTest {
   }
 
   @TempDir Path directory;
+  private Optional<SeriesUnit> unit = Optional.empty();
 
   @ParameterizedTest
   @CsvSource(
@@ -49,6 +52,9 @@ class NodeCurveOptionsTest {
           --upper-limit | Limits of t2/from,to,limit (kW)/17:00,20:00,90            | --ignore-title
           --upper-limit | Station,from,to,limit (kW)/t2,17:00,20:00,90              | Station={node}
           --other-load  | site,from,to,load (kW)/a,00:00,12:00,30/b,12:00,24:00,20  | --all-rows
+          --other-load  | from,to,wind park (kW)/00:00,24:00,30                     | may not be a load
+          --other-load  | from,to,cumulative energy (kWh)/00:00,24:00,30            | cumulative register
+          --other-load  | from,to,kWh/00:00,08:00,900/08:00,16:00,950/16:00,24:00,990 | cumulative meter readings
           --other-load  | from,to,direction,kW/00:00,24:00,export,30                | may hold production
           """)
   void refusesAnAmbiguousFile(String option, String csv, String expectedRemedy) {
@@ -88,7 +94,8 @@ class NodeCurveOptionsTest {
       delimiter = '|',
       textBlock =
           """
-          from,to,school (kW)/00:00,24:00,30                           | --all-rows
+          from,to,school (kW)/00:00,24:00,30                           | --other-load-column=school
+          from,to,kW/00:00,24:00,30                                    | --all-rows
           Main Street/from,to,t1 (kW)/00:00,24:00,30                   | --all-rows
           feeder,site,from,to,kW/Main Street,t1,00:00,24:00,30         | --all-rows
           from,to,t1 (kW),t2 (kW)/00:00,24:00,90,30                    | --other-load-column=t2
@@ -111,6 +118,24 @@ class NodeCurveOptionsTest {
         .hasMessageContaining("names the node \"t10\"");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"Imax", "stroom", "fuse rating", "intensité max", "Grenzstrom", "A"})
+  void refusesALimitWhoseHeaderMayNotBeAPower(String header) throws IOException {
+    String csv = "from,to," + header + "/17:00,20:00,90";
+    unit = Optional.of(SeriesUnit.parse("kW"));
+
+    assertThatThrownBy(() -> readNode("--upper-limit", csv)).hasMessageContaining(header);
+    assertThat(readNode("--upper-limit", csv.replace(header, "t1 max power")).upperLimitWatts())
+        .contains(90_000);
+  }
+
+  @Test
+  void aLoadThatPassesMidnightEndsWithItsRows() throws IOException {
+    String csv = "from,to,load (kW)/2029-03-25 00:00,2029-03-26 01:00,30";
+
+    assertThat(readNode("--other-load", csv).otherLoadWatts()).hasSize(92 + 4);
+  }
+
   private NodeInputsBody.Node readNode(String option, String csv, String... otherArguments)
       throws IOException {
     Path file = Files.writeString(directory.resolve("input.csv"), csv.replace('/', '\n'));
@@ -124,7 +149,7 @@ class NodeCurveOptionsTest {
         .readNodes(
             options.curves,
             null,
-            Optional.empty(),
+            unit,
             new CurveAligner.ForDay(DAY),
             List.of("Main Street", "t1", "t2"))
         .orElseThrow()

@@ -8,14 +8,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import org.treeplan.core.calendar.DeliveryDay;
-import org.treeplan.core.plan.PlanSet;
 import org.treeplan.node.config.AgentConfig;
 import org.treeplan.node.devices.DeviceDescription;
 import org.treeplan.node.devices.DeviceEvent;
 import org.treeplan.node.http.Json;
 import org.treeplan.node.http.Requests;
-import org.treeplan.node.plans.FollowedPlan;
-import org.treeplan.protocol.runtime.RefusedException.Reason;
 
 /** Serves a home's device descriptions, their events and its forecasts. */
 record DeviceRoutes(
@@ -68,17 +65,15 @@ record DeviceRoutes(
   }
 
   private void putForecast(Context context, AgentConfig agent) {
-    PlanSet plans =
-        parser
-            .parseSubmission(
+    setForecast(
+        context,
+        agent,
+        Optional.of(
+            parser.parseForecast(
                 context,
                 Requests.readBody(context, Requests.DEFAULT_MAX_BODY_BYTES),
-                FollowedPlan.createEmpty(parseDay(context)),
-                agent.powerLimitWatts())
-            .plans();
-    Reason.INVALID.require(
-        plans.getPlanCount() == 1, "the forecast has %s curves, expected 1", plans.getPlanCount());
-    setForecast(context, agent, Optional.of(plans.getWatts(0)));
+                parseDay(context),
+                agent.powerLimitWatts())));
   }
 
   private void setForecast(Context context, AgentConfig agent, Optional<int[]> watts) {

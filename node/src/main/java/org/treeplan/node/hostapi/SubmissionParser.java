@@ -4,13 +4,17 @@ import io.javalin.http.Context;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
+import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.core.calendar.Horizon;
 import org.treeplan.node.plans.CsvOptions;
 import org.treeplan.node.plans.CsvPlans;
 import org.treeplan.node.plans.FollowedPlan;
 import org.treeplan.node.plans.JsonPlans;
 import org.treeplan.node.plans.Submission;
+import org.treeplan.node.series.HeaderWords;
+import org.treeplan.node.series.InputErrors;
 import org.treeplan.protocol.host.HostQueries;
+import org.treeplan.protocol.runtime.RefusedException.Reason;
 
 /** Reads the plans of a request, as JSON or CSV. */
 final class SubmissionParser {
@@ -26,6 +30,24 @@ final class SubmissionParser {
 
   static boolean isCsv(Context context) {
     return String.valueOf(context.contentType()).toLowerCase(Locale.ROOT).startsWith("text/csv");
+  }
+
+  /** Returns the power of one plan that none of its setpoints controls. */
+  int[] parseForecast(Context context, byte[] body, DeliveryDay day, int maxWatts) {
+    QueryParameters.requireKnownNames(
+        context, isCsv(context) ? CsvOptions.PARAMETER_NAMES : List.of());
+    Submission parsed = parseSubmission(context, body, FollowedPlan.createEmpty(day), maxWatts);
+    int curveCount = parsed.plans().getPlanCount();
+    Reason.INVALID.require(curveCount == 1, "the forecast has %s curves, expected 1", curveCount);
+    String header = parsed.getAnnotation(0).id().filter(unused -> isCsv(context)).orElse("");
+    Reason.INVALID.require(
+        HeaderWords.parse(header).findNonLoadWord().isEmpty(),
+        "the column %s may not be the net load; name it load, and write production as negative values",
+        InputErrors.quoteText(header));
+    return parsed
+        .getCurve(0, day.slotSeconds())
+        .subtractLoads()
+        .computeSlotMeans(day.slotSeconds());
   }
 
   /** Synchronized to bound memory: a parse tree is many times larger than its {@code body}. */

@@ -7,8 +7,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
-import java.util.function.Function;
-import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.treeplan.core.calendar.DeliveryDay;
@@ -30,7 +28,12 @@ final class MeterFeed {
   private static final Logger LOG = LoggerFactory.getLogger(MeterFeed.class);
 
   /** Per call of {@link #storeReadings}. Bounds the disk writes of an automation that loops. */
-  private static final int MAX_SCHEDULE_COUNT = 8;
+  private static final int MAX_SCHEDULES_PER_DATE = 8;
+
+  /** Exceeds the dates for which readings are kept. */
+  private static final int MAX_SCHEDULE_COUNT = 1024;
+
+  private record Schedule(DeliveryDay day, ReadingsUpdate update) {}
 
   private static final int MAX_MESSAGE_BYTES = 64 << 10;
 
@@ -38,7 +41,7 @@ final class MeterFeed {
   private final HomeMeters meters;
   private final boolean acceptsReadings;
   private final PowerSampler sampler;
-  private final BlockingQueue<Message> schedules = new ArrayBlockingQueue<>(MAX_SCHEDULE_COUNT);
+  private final BlockingQueue<Schedule> schedules = new ArrayBlockingQueue<>(MAX_SCHEDULE_COUNT);
   private volatile String lastError = "";
 
   MeterFeed(AgentConfig agent, HomeMeters meters, boolean acceptsReadings) {
@@ -66,9 +69,25 @@ final class MeterFeed {
       logRefusal("the message exceeds " + MAX_MESSAGE_BYTES + " bytes");
     } else if (message.topic().equals(getSampleTopic())) {
       addSample(parseSample(message.payload()));
-    } else if (!schedules.offer(message)) {
-      logRefusal(
-          "more than " + MAX_SCHEDULE_COUNT + " schedules were waiting; the rest were dropped");
+    } else {
+      addSchedule(message);
+    }
+  }
+
+  /** Parses at once, because the readings are much smaller than the message. */
+  private void addSchedule(Message message) {
+    try {
+      DeliveryDay day = meters.parseDay(message.topic().substring(getSampleTopic().length() + 1));
+      var parser = new ReadingsParser(day, agent.powerLimitWatts());
+      if (schedules.stream().filter(other -> other.day().equals(day)).count()
+              >= MAX_SCHEDULES_PER_DATE
+          || !schedules.offer(new Schedule(day, parser.parseJson(message.payload())))) {
+        logRefusal(
+            "more than %s schedules of one date or %s in all were waiting; the rest were dropped"
+                .formatted(MAX_SCHEDULES_PER_DATE, MAX_SCHEDULE_COUNT));
+      }
+    } catch (RefusedException e) {
+      logRefusal(String.valueOf(e.getMessage()));
     }
   }
 
@@ -77,23 +96,16 @@ final class MeterFeed {
     for (PowerSampler.SlotMean mean : takeMeans()) {
       DeliveryDay day = meters.getDayAt(mean.start());
       long slot = Duration.between(day.getStart(), mean.start()).toSeconds() / day.slotSeconds();
-      storeUpdate(() -> day, unused -> ReadingsUpdate.createForSlot(day, (int) slot, mean.watts()));
+      storeUpdate(day, ReadingsUpdate.createForSlot(day, (int) slot, mean.watts()));
     }
-    var batch = new ArrayList<Message>();
+    var batch = new ArrayList<Schedule>();
     schedules.drainTo(batch);
-    for (Message message : batch) {
-      String date = message.topic().substring(getSampleTopic().length() + 1);
-      storeUpdate(
-          () -> meters.parseDay(date),
-          day -> new ReadingsParser(day, agent.powerLimitWatts()).parseJson(message.payload()));
-    }
+    batch.forEach(schedule -> storeUpdate(schedule.day(), schedule.update()));
   }
 
-  private void storeUpdate(
-      Supplier<DeliveryDay> getDay, Function<DeliveryDay, ReadingsUpdate> createUpdate) {
+  private void storeUpdate(DeliveryDay day, ReadingsUpdate update) {
     try {
-      DeliveryDay day = getDay.get();
-      meters.storeReadings(agent, day, createUpdate.apply(day));
+      meters.storeReadings(agent, day, update);
     } catch (RefusedException e) {
       logRefusal(String.valueOf(e.getMessage()));
     } catch (IOException e) {

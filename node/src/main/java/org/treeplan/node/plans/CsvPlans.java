@@ -11,6 +11,7 @@ import org.treeplan.node.series.CsvRow;
 import org.treeplan.node.series.DecimalSeparator;
 import org.treeplan.node.series.InputErrors;
 import org.treeplan.node.series.InputText;
+import org.treeplan.node.series.MeterRegisters;
 import org.treeplan.node.series.Notation;
 import org.treeplan.node.series.SeriesTable;
 import org.treeplan.node.series.SeriesUnit;
@@ -92,6 +93,9 @@ public final class CsvPlans {
   private Candidate parseColumn(
       SeriesTable table, Column column, Timeline timeline, DecimalSeparator decimal) {
     SeriesUnit unit = resolveUnit(table, column, day, options);
+    if (unit.isEnergy()) {
+      MeterRegisters.refuseRegisterHeader(column);
+    }
     var values = new ArrayList<Double>();
     PlanSeries series =
         readRows(table, column, timeline, decimal, unit, maxWatts, values::add).toPlan(followed);

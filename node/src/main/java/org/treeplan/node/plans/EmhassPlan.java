@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -222,7 +223,9 @@ record EmhassPlan(
 
   private Setpoint readSetpoint(String column, FollowedPlan followed) {
     PlanSeries series = readColumn(column, followed, PlanSet.MAX_WATTS);
-    return new Setpoint(column, series.readSteps(series.wattsReader()).mapValues(Math::rint));
+    // A device finds its setpoint by EMHASS's own spelling.
+    String name = column.toLowerCase(Locale.ROOT).replaceFirst("^p", "P").replace("_pv_", "_PV_");
+    return new Setpoint(name, series.readSteps(series.wattsReader()).mapValues(Math::rint));
   }
 
   private static void checkResponse(JsonNode response) {

@@ -5,6 +5,7 @@ import org.treeplan.node.series.Column;
 import org.treeplan.node.series.Column.Quantity;
 import org.treeplan.node.series.CsvRow;
 import org.treeplan.node.series.InputErrors;
+import org.treeplan.node.series.MeterRegisters;
 import org.treeplan.node.series.SeriesTable;
 import org.treeplan.protocol.runtime.RefusedException;
 
@@ -12,9 +13,6 @@ import org.treeplan.protocol.runtime.RefusedException;
 final class PlanColumns {
   private static final String DECLARATION_STEP =
       "if each column is a plan, add a cost row or set the parameter columns=plans";
-
-  /** A load returns to its level within a day, so it falls about as often as it rises. */
-  private static final int MIN_RISES_PER_NOISY_FALL = 4;
 
   private PlanColumns() {}
 
@@ -33,7 +31,7 @@ final class PlanColumns {
   }
 
   static void refuseCumulativeEnergy(List<Double> energies) {
-    if (mayBeOneWayRegister(energies)) {
+    if (MeterRegisters.mayBeOneWayRegister(energies)) {
       throw createRegisterError(DECLARATION_STEP);
     }
   }
@@ -42,25 +40,6 @@ final class PlanColumns {
     return InputErrors.createError(
         "the values may be cumulative meter readings or the energy per step; send the differences of readings, or "
             + alternative);
-  }
-
-  /** Such a register falls to 0 during a dropout, once a day at its reset, and seldom by noise. */
-  private static boolean mayBeOneWayRegister(List<Double> energies) {
-    int riseCount = 0;
-    int fallCount = 0;
-    int resetCount = 0;
-    for (int step = 1; step < energies.size(); step++) {
-      double energy = energies.get(step);
-      double previous = energies.get(step - 1);
-      riseCount += energy > previous ? 1 : 0;
-      if (energy < previous && energy != 0) {
-        fallCount++;
-        resetCount += energy < previous / 2 ? 1 : 0;
-      }
-    }
-    return riseCount > 0
-        && resetCount <= 1
-        && fallCount <= 1 + riseCount / MIN_RISES_PER_NOISY_FALL;
   }
 
   private static boolean isPlan(Column column, List<CsvRow> rows, boolean tableHasUnits) {

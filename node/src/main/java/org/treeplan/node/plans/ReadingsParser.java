@@ -97,9 +97,6 @@ public record ReadingsParser(DeliveryDay day, long maxWatts) {
     SeriesTable table = tables.get(0);
     Column column = selectColumn(table, columnName);
     SeriesUnit unit = CsvPlans.resolveUnit(table, column, day, options);
-    if (signConvention.isEmpty()) {
-      requireNetLoad(new LoadLabels(table, column));
-    }
     int sign = signConvention.map(JsonSchedule::parseSign).orElse(1);
     PowerRows rows =
         CsvPlans.readRows(
@@ -119,11 +116,15 @@ public record ReadingsParser(DeliveryDay day, long maxWatts) {
     if (unit.isEnergy() && !hasStepValues) {
       throw createEnergyError("the parameter cumulative=false");
     }
+    if (signConvention.isEmpty()) {
+      requireNetLoad(new LoadLabels(table, column));
+    }
     return update;
   }
 
   private static void requireNetLoad(LoadLabels labels) {
-    Optional<String> label = labels.findOtherFlowLabel().or(labels::findOmittedExportHeader);
+    Optional<String> label =
+        labels.findOtherFlowLabel().or(labels::findUnknownHeader).or(labels::findOmittedFlowHeader);
     if (label.isPresent()) {
       throw InputErrors.createError(
           "the file names %s, so the column may not be the net load; send import minus export in one column, or if it is the whole net load, set the parameter sign-convention to consumption-positive or production-positive"

@@ -60,7 +60,7 @@ public final class Curve {
     column = load.column;
     unreadColumns = load.unreadColumns;
     resampling = load.resampling;
-    this.gapPolicy = Optional.of(gapPolicy).filter(unused -> table.hasIntervals());
+    this.gapPolicy = Optional.of(gapPolicy);
   }
 
   /** Parses prices, which keep the file's unit. */
@@ -88,8 +88,11 @@ public final class Curve {
         resampling);
   }
 
-  /** Returns this curve as a load. Refuses labels that name production or restrict its rows. */
-  public Curve toLoad(GapPolicy policy) {
+  /**
+   * Returns this curve as the load of a node. Refuses a register, and labels that may name
+   * production or restrict its rows.
+   */
+  public Curve toLoad(GapPolicy policy, String nodeId) {
     Optional<String> label = new LoadLabels(table, column.column()).findOtherFlowLabel();
     if (label.isPresent()) {
       throw InputErrors.createError(
@@ -99,7 +102,41 @@ public final class Curve {
     if (table.hasIntervals() && !table.notation().appliesAllRows()) {
       unreadColumns.refuseRowLabels(column);
     }
+    boolean isEnergy = column.unit().orElseThrow().isEnergy();
+    if (isEnergy) {
+      MeterRegisters.refuseRegisterHeader(column.column());
+    }
+    refuseUnlessSelected(
+        readHeaderWords(nodeId).findNonLoadWord().isPresent(), "may not be a load; name it load");
+    refuseUnlessSelected(
+        isEnergy && MeterRegisters.mayBeOneWayRegister(column.listNumbers(table.rows())),
+        "may be cumulative meter readings; use their differences");
     return new Curve(this, policy);
+  }
+
+  /**
+   * Returns this, unless it is a limit whose header has no unit and may name another quantity, such
+   * as a current. {@code nodeId} is empty for the total.
+   */
+  public Curve requirePowerLimit(String nodeId) {
+    refuseUnlessSelected(
+        resampling.isLimit()
+            && column.column().findHeaderUnit().isEmpty()
+            && readHeaderWords(nodeId).findNonPowerLimitWord().isPresent(),
+        "may not be a power; add a unit such as (kW) to its header");
+    return this;
+  }
+
+  private HeaderWords readHeaderWords(String nodeId) {
+    return HeaderWords.parse(column.column().header()).omitWordsOf(nodeId);
+  }
+
+  private void refuseUnlessSelected(boolean isAmbiguous, String causeAndRemedy) {
+    if (isAmbiguous && selection.columnName().isEmpty()) {
+      throw InputErrors.createError(
+          "the column %s %s, or confirm it with the file's --*-column option"
+              .formatted(InputErrors.quoteText(column.column().header()), causeAndRemedy));
+    }
   }
 
   /** Returns this, unless its header, title or labels assign it to a node outside {@code scope}. */
@@ -138,7 +175,8 @@ public final class Curve {
   /**
    * Returns the result of {@link #alignToDay}, unless dated rows continue past midnight. Then it
    * has one value per slot of the day's longest horizon, where prices and targets repeat by local
-   * time after their last row. So has a wall-clock curve on a day that skips an hour.
+   * time after their last row; a node's load ends with that row. So has a wall-clock curve on a day
+   * that skips an hour.
    */
   public double[] alignToHorizon(DeliveryDay day) {
     StatedDates.checkDate(table, column.column(), day.date());
@@ -166,6 +204,10 @@ public final class Curve {
             ? longest
             : Horizon.ofSeconds(day, Math.min(lookaheadSeconds, SECONDS_PER_DAY));
     double[] values = timeline.resampleValues(stated, resampling, createReader(table.rows()));
+    if (gapPolicy.isPresent()) {
+      // The ledger continues a node's load with that of the next date.
+      return values;
+    }
     int[] daySlots = longest.mapToDaySlots();
     return IntStream.range(0, daySlots.length)
         .mapToDouble(slot -> values[slot < values.length ? slot : daySlots[slot]])
@@ -313,7 +355,7 @@ public final class Curve {
    * Applies {@link #gapPolicy}, unless all of {@code day} is a gap, which indicates another date.
    */
   private Timeline fillGaps(Timeline timeline, DeliveryDay day) {
-    if (gapPolicy.isEmpty()) {
+    if (gapPolicy.isEmpty() || !table.hasIntervals()) {
       return timeline;
     }
     Instant dayEnd = new Horizon(day, 0).getEnd();

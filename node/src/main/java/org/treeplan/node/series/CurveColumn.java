@@ -104,6 +104,17 @@ record CurveColumn(
     return row.getCell(column.index()).isEmpty();
   }
 
+  /** Returns the numbers of {@code rows} as the file has them. */
+  List<Double> listNumbers(List<CsvRow> rows) {
+    return rows.stream()
+        .filter(row -> DecimalSeparator.isNumberInAnyNotation(row.getCell(column.index())))
+        .map(
+            row ->
+                InputErrors.parseAt(
+                    row.describeLine(), () -> decimal.parseNumber(row.getCell(column.index()))))
+        .toList();
+  }
+
   double readValue(CsvRow row, double stepSeconds) {
     return InputErrors.parseAt(
         row.describeLine(),

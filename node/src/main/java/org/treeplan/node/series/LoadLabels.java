@@ -27,14 +27,31 @@ public record LoadLabels(SeriesTable table, Column column) {
         .findFirst();
   }
 
-  /** Returns the header of a nonzero export column, if {@code column} holds only the import. */
-  public Optional<String> findOmittedExportHeader() {
+  /** Returns the header if one of its words is not known to name a load. */
+  public Optional<String> findUnknownHeader() {
+    return HeaderWords.parse(column.header()).findNonLoadWord().map(word -> column.header());
+  }
+
+  /** Returns the header of another nonzero flow, unless {@code column} says that it is the sum. */
+  public Optional<String> findOmittedFlowHeader() {
     return table.columns().stream()
-        .filter(unused -> FlowDirection.IMPORT.isMentionedIn(column.header()))
-        .filter(other -> other.getQuantity() != Quantity.PRICE)
-        .filter(other -> FlowDirection.EXPORT.isMentionedIn(other.header()))
+        .filter(other -> !other.equals(column) && !namesNetSum(column) && !namesNetSum(other))
+        .filter(
+            other ->
+                other.getQuantity() == Quantity.POWER
+                    || (other.getQuantity() == Quantity.UNSPECIFIED
+                        && !other.isUnnamedIndex(table.rows())
+                        && (column.getQuantity() == Quantity.UNSPECIFIED
+                            || FlowDirection.EXPORT.isMentionedIn(other.header()))))
         .filter(other -> !CurveColumn.listSigns(other, table.rows()).isEmpty())
         .map(Column::header)
         .findFirst();
+  }
+
+  private static boolean namesNetSum(Column column) {
+    HeaderWords words = HeaderWords.parse(column.header());
+    return words.namesSum()
+        && words.findNonLoadWord().isEmpty()
+        && !FlowDirection.IMPORT.isMentionedIn(column.header());
   }
 }

@@ -6,6 +6,7 @@ import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -20,6 +21,9 @@ final class PeriodResolver {
   private final ZoneId zone;
   private final DateOrder order;
   private final Set<LocalDateTime> seenLocalTimes = new HashSet<>();
+
+  /** Rows that are known to be in the second of two equal hours. */
+  private final BitSet repeatedRows = new BitSet();
 
   private PeriodResolver(LocalDate date, ZoneId zone, DateOrder order) {
     this.date = date;
@@ -40,8 +44,13 @@ final class PeriodResolver {
             .distinct()
             .toList();
     DateOrder order = DateOrder.resolve(dates, table.notation().dateOrder());
-    new TimeAmbiguities(periods, date, order).checkPeriods(zone);
+    var ambiguities = new TimeAmbiguities(periods, date, order);
+    ambiguities.checkPeriods(zone);
+    boolean allowsGaps = table.notation().allowsGaps();
     var resolver = new PeriodResolver(date, zone, order);
+    if (allowsGaps) {
+      resolver.repeatedRows.or(ambiguities.findRowsOfSecondPass(zone));
+    }
     List<Optional<ZoneOffset>> offsets =
         periods.stream().map(period -> period.getFirstTimestamp().offset()).distinct().toList();
     ZoneId recurrenceZone =
@@ -56,13 +65,12 @@ final class PeriodResolver {
               () -> resolver.resolveSteps(rowIndex, period, recurrenceZone, dayZone)));
     }
     Period first = periods.get(0);
-    boolean allowsGaps = table.notation().allowsGaps();
     if (first.start().isEmpty()) {
       return Timeline.inferSteps(steps, allowsGaps).shiftBackOneStep();
     }
     return first.end().isEmpty()
         ? Timeline.inferSteps(steps, allowsGaps)
-        : Timeline.fromSteps(steps);
+        : Timeline.fromIntervals(steps);
   }
 
   /** A row with one timestamp yields a step of length zero. */
@@ -74,7 +82,7 @@ final class PeriodResolver {
       // Some exports keep empty rows for the hour that a DST transition skips.
       return Optional.empty();
     }
-    ZoneOffset offset = timestamp.offset().orElseGet(() -> selectOffset(local));
+    ZoneOffset offset = timestamp.offset().orElseGet(() -> selectOffset(rowIndex, local));
     Instant start = local.toInstant(offset);
     Instant end =
         period.start().isPresent() && period.end().isPresent()
@@ -112,7 +120,7 @@ final class PeriodResolver {
   }
 
   /** In the hour that a DST transition repeats, the first row with a local time is the earlier. */
-  private ZoneOffset selectOffset(LocalDateTime local) {
+  private ZoneOffset selectOffset(int rowIndex, LocalDateTime local) {
     List<ZoneOffset> offsets = listOffsets(local);
     if (offsets.isEmpty()) {
       throw InputErrors.createError(
@@ -121,7 +129,8 @@ final class PeriodResolver {
     if (offsets.size() > 1 && seenLocalTimes.contains(local.plusHours(2))) {
       throw TimeAmbiguities.createRepeatedHourError(local, zone);
     }
-    return offsets.get(seenLocalTimes.add(local) ? 0 : offsets.size() - 1);
+    return offsets.get(
+        seenLocalTimes.add(local) && !repeatedRows.get(rowIndex) ? 0 : offsets.size() - 1);
   }
 
   /**

@@ -6,8 +6,11 @@ import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.ZoneId;
 import java.time.zone.ZoneOffsetTransition;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.treeplan.node.series.TimeColumns.Period;
 import org.treeplan.protocol.runtime.RefusedException;
 
@@ -76,6 +79,49 @@ final class TimeAmbiguities {
 
   /** The first of two equal local times is the earlier only if the rows around them ascend. */
   private void checkRepeatedHour(ZoneId zone) {
+    for (RowRange rows : listRepeatedHours(zone)) {
+      if (isDescending(rows) && rows.countTimes(times) < rows.end() - rows.first()) {
+        throw createRepeatedHourError(times.get(rows.first()), zone);
+      }
+    }
+  }
+
+  /**
+   * Returns the rows after the clock has gone back, in a table that may lack rows. Refuses a
+   * repeated hour in which the order of the rows does not show that.
+   */
+  BitSet findRowsOfSecondPass(ZoneId zone) {
+    BitSet repeated = new BitSet();
+    for (RowRange rows : listRepeatedHours(zone)) {
+      int[] returns =
+          IntStream.range(rows.first() + 1, rows.end())
+              .filter(row -> times.get(row).isBefore(times.get(row - 1)))
+              .toArray();
+      int rowCount = rows.end() - rows.first();
+      boolean hasBothOfEach = 2 * rows.countTimes(times) == rowCount;
+      boolean endsInFirstPass =
+          rows.first() > 0 && rows.end() == times.size() && rows.countTimes(times) == rowCount;
+      if (returns.length == 1 && !isDescending(rows)) {
+        repeated.set(returns[0], rows.end());
+      } else if (isDescending(rows) || returns.length > 1 || !(hasBothOfEach || endsInFirstPass)) {
+        throw InputErrors.createError(
+            "%s occurs twice in %s, and the rows do not show which is meant; add the missing rows, or UTC offsets"
+                .formatted(times.get(rows.first()), zone));
+      }
+    }
+    return repeated;
+  }
+
+  private boolean isDescending(RowRange rows) {
+    LocalDateTime first = times.get(rows.first());
+    return rows.first() > 0
+        ? times.get(rows.first() - 1).isAfter(first)
+        : rows.end() < times.size() && times.get(rows.end()).isBefore(first);
+  }
+
+  /** Returns each sequence of rows without offsets in an hour that a DST transition repeats. */
+  private List<RowRange> listRepeatedHours(ZoneId zone) {
+    List<RowRange> ranges = new ArrayList<>();
     int first = 0;
     while (first < times.size()) {
       ZoneOffsetTransition transition = zone.getRules().getTransition(times.get(first));
@@ -87,15 +133,16 @@ final class TimeAmbiguities {
             && transition.equals(zone.getRules().getTransition(times.get(end)))) {
           end++;
         }
-        boolean isDescending =
-            first > 0
-                ? times.get(first - 1).isAfter(times.get(first))
-                : end < times.size() && times.get(end).isBefore(times.get(first));
-        if (isDescending && times.subList(first, end).stream().distinct().count() < end - first) {
-          throw createRepeatedHourError(times.get(first), zone);
-        }
+        ranges.add(new RowRange(first, end));
       }
       first = end;
+    }
+    return ranges;
+  }
+
+  private record RowRange(int first, int end) {
+    long countTimes(List<LocalDateTime> times) {
+      return times.subList(first, end).stream().distinct().count();
     }
   }
 }

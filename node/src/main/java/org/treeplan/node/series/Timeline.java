@@ -24,6 +24,9 @@ public final class Timeline {
   /** Keeps every step within the range of {@link Instant}. */
   private static final long MAX_YEAR_COUNT = 100;
 
+  /** So many equal spacings in a row are taken for a step length. */
+  private static final int REGULAR_SPACING_COUNT = 3;
+
   /** Supplies a row's value. It is called only for rows that overlap the requested period. */
   public interface ValueReader {
     double readValue(int rowIndex, double stepSeconds);
@@ -95,7 +98,57 @@ public final class Timeline {
             "gap in the timestamps, expected a row at " + steps.get(index - 1).end);
       }
     }
+    refuseSecondStepLength(steps);
     return new Timeline(steps, false);
+  }
+
+  /** Rows that keep a longer spacing may have longer steps, and need not have gaps. */
+  private static void refuseSecondStepLength(List<Step> steps) {
+    Duration previous = Duration.ZERO;
+    int count = 0;
+    for (int index = 1; index < steps.size(); index++) {
+      Step step = steps.get(index - 1);
+      Duration spacing = Duration.between(step.start, steps.get(index).start);
+      count = spacing.equals(previous) ? count + 1 : 1;
+      previous = spacing;
+      if (count >= REGULAR_SPACING_COUNT && !spacing.equals(step.getLength())) {
+        throw InputErrors.createError(
+            "the rows are %s apart around %s, and %s elsewhere; send each step length by itself, or add a column of end times"
+                .formatted(spacing, step.start, step.getLength()));
+      }
+    }
+  }
+
+  /**
+   * Like {@link #fromSteps}, but extends ends such as 00:59 or 00:14:59 by their last minute or
+   * second, if all ends are of that kind.
+   */
+  static Timeline fromIntervals(List<Step> steps) {
+    Duration extension =
+        steps.stream().allMatch(step -> step.end.getEpochSecond() % 60 == 59)
+            ? Duration.ofSeconds(1)
+            : Duration.ofMinutes(steps.stream().allMatch(Timeline::endsInLastMinute) ? 1 : 0);
+    return fromSteps(
+        steps.stream()
+            .map(step -> new Step(step.rowIndex, step.start, step.end.plus(extension)))
+            .toList());
+  }
+
+  private static boolean endsInLastMinute(Step step) {
+    return step.start.getEpochSecond() % 300 == 0 && step.end.getEpochSecond() % 300 == 240;
+  }
+
+  /** Such a gap is no missing row, and would void a whole slot. */
+  private void refuseShortGaps() {
+    for (int index = 1; index < steps.size(); index++) {
+      Step step = steps.get(index - 1);
+      long gapSeconds = Duration.between(step.end, steps.get(index).start).toSeconds();
+      if (gapSeconds > 0 && gapSeconds <= 60 && gapSeconds < step.getLength().toSeconds()) {
+        throw InputErrors.createError(
+            "the row that ends at %s leaves a gap of %s s; end each row at the start of the next"
+                .formatted(step.end, gapSeconds));
+      }
+    }
   }
 
   /** Takes steps of any length, in any order. */
@@ -231,6 +284,7 @@ public final class Timeline {
   public double[] resampleCoveredSlots(DeliveryDay day, ValueReader reader) {
     if (hasExplicitEnds) {
       checkDisjoint();
+      refuseShortGaps();
     } else {
       checkInferredSteps(day, /* mustSpanDay= */ false);
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.net.http.HttpRequest;
+import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -195,6 +196,21 @@ class MeterRoutesTest extends HomeRoutesFixture {
         .publishMessage(topic, false, schedule.formatted(6));
 
     assertThat(listHourlyValues(TODAY, 7)).containsExactly(400, null, null, null, 900, null, null);
+  }
+
+  @Test
+  void aBurstOfMqttReadingsStoresEveryDate() throws IOException {
+    var feed = new TestMeterFeed(AGENT, api.getMeters(), true);
+    List<LocalDate> dates =
+        TODAY.date().minusDays(31).datesUntil(TODAY.date().minusDays(1)).toList();
+    String schedule = "{'start':'%sT00:00+01:00','duration':'PT1H','unit':'W','values':[900]}";
+
+    dates.forEach(date -> feed.receiveMessage("meter/" + date, false, schedule.formatted(date)));
+    feed.publishMessage("meter", false, "");
+
+    for (LocalDate date : dates) {
+      assertThat(listHourlyValues(new DeliveryDay(date, ZONE, 900), 1)).containsExactly(900);
+    }
   }
 
   /** The plan moves one hour of 4 kW from 18:00 to 02:00, and the home moves 3 kW of it. */

@@ -72,6 +72,22 @@ class ReopenedRunTest {
         .isSameAs(replica.getRunGrid(RUN_ID).nodes().get(0).slots().importWatts());
   }
 
+  @Test
+  void aLimitThatPassesMidnightDoesNotHideTheNextDates() {
+    setUpperLimit("2027-01-12", 0, LongStream.generate(() -> 300_000).limit(192).toArray());
+    setUpperLimit(
+        "2027-01-13", 0, LongStream.range(0, 96).map(slot -> 60_000 * (1 + slot)).toArray());
+    readSuccess(
+        replica.sendRequest(
+            "POST", "/v1/runs", "{'date': '2027-01-12', 'cutoff': '2027-01-11T16:00:00+01:00'}"));
+
+    assertThat(replica.getRunGrid("2027-01-12-2").nodes())
+        .filteredOn(node -> node.id().equals("t0"))
+        .singleElement()
+        .extracting(node -> node.getImportLimitWatts(96), node -> node.getImportLimitWatts(110))
+        .containsExactly(60_000L, 300_000L);
+  }
+
   private void openRun(String cutoff) {
     readSuccess(
         replica.sendRequest(
@@ -81,8 +97,11 @@ class ReopenedRunTest {
   }
 
   private void setUpperLimit(int node, long watts) {
-    long[] curve = LongStream.generate(() -> watts).limit(96).toArray();
+    setUpperLimit("2027-01-12", node, LongStream.generate(() -> watts).limit(96).toArray());
+  }
+
+  private void setUpperLimit(String date, int node, long[] curve) {
     var body = new NodeInputsBody(List.of(new NodeInputsBody.Node("t" + node, curve, null, null)));
-    readSuccess(replica.sendRequest("PATCH", "/v1/inputs/2027-01-12/nodes", Json.format(body)));
+    readSuccess(replica.sendRequest("PATCH", "/v1/inputs/" + date + "/nodes", Json.format(body)));
   }
 }

@@ -14,9 +14,14 @@ public final class TestMeterFeed {
 
   /** Single quotes in {@code payload} stand for double quotes. */
   public void publishMessage(String topic, boolean isRetained, String payload) {
+    receiveMessage(topic, isRetained, payload);
+    feed.storeReadings();
+  }
+
+  /** Like {@link #publishMessage}, but the host stores it only with the next one. */
+  public void receiveMessage(String topic, boolean isRetained, String payload) {
     byte[] bytes = payload.replace('\'', '"').getBytes(StandardCharsets.UTF_8);
     feed.receiveMessage(
         new BrokerConnection.Message("treeplan/agent-0/" + topic, bytes, isRetained));
-    feed.storeReadings();
   }
 }

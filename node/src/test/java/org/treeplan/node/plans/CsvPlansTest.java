@@ -277,7 +277,7 @@ class CsvPlansTest {
             + formatRows(WINTER, "yyyy-MM-dd HH:mmxxx", slot -> ";-2,0;1.001,25");
     Submission submission = parseSheet(WINTER, file, NO_OPTIONS);
     assertThat(submission.plans().getWatts(0)).containsOnly(1001);
-    assertThat(TestDays.formatPayload(submission, 0)).startsWith("{\"P_BATT\":[-2,");
+    assertThat(TestDays.formatPayload(submission, 0)).startsWith("{\"P_batt\":[-2,");
   }
 
   @Test

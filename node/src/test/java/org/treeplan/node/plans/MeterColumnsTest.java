@@ -32,7 +32,7 @@ class MeterColumnsTest {
         createCase("PowerL1 (W),PowerL2 (W),PowerL3 (W)", hour -> "300,301,302"),
         createCase("a_power (W),b_power (W),c_power (W)", hour -> "300,200,420"),
         createCase("import (kWh)", hour -> Math.min((hour + 18) % 24, 7)),
-        createCase("usage (kWh),register (kWh)", hour -> "0.5,1"),
+        createCase("usage (kWh),sum (kWh)", hour -> "0.5,1"),
         createCase("Duration,Consumption,Unit", hour -> "60,0.5,kWh"),
         createCase("import today (kWh)", hour -> Math.min(hour, 7)),
         createCase("import today (kWh)", hour -> hour == 0 ? 9 : Math.min(hour, 7)));
@@ -50,6 +50,14 @@ class MeterColumnsTest {
                     Optional.empty())
                 .getPlanCount())
         .isEqualTo(planCount);
+  }
+
+  @Test
+  void refusesARegisterBesideACostRow() {
+    String csv = "time,register (kWh),usage (kWh)\ncost,0,0\n00:00,1,1\n01:00,1,2";
+
+    assertThatThrownBy(() -> parsePlans(csv, Optional.empty()))
+        .hasMessageContaining("names a cumulative register");
   }
 
   static Stream<Arguments> listAlternatives() {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.LongBinaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.treeplan.core.cost.Objective;
@@ -60,7 +61,8 @@ public record NodeInputs(List<NodeInput> entries) {
 
   /**
    * Returns {@code nodes} with their curves in each slot that the run may count. After midnight, a
-   * curve that has ended continues with that of the next date, or else repeats by local time.
+   * curve that has ended continues with that of the next date, or else repeats by local time. Of
+   * two dates' limits, the stricter applies.
    */
   List<Grid.Node> applyTo(List<Grid.Node> nodes, RunRequest request) {
     RunRequest whole = request.withLookaheadIncluded(true);
@@ -91,21 +93,27 @@ public record NodeInputs(List<NodeInput> entries) {
 
   private record Resolver(SlotLimits own, SlotLimits next, int[] daySlots, int daySlotCount) {
     Grid.Node applyTo(Grid.Node node) {
-      long[] importWatts = resolveCurve(SlotLimits::importWatts, node.importLimitWatts());
-      long[] exportWatts = resolveCurve(SlotLimits::exportWatts, node.exportLimitWatts());
+      LongBinaryOperator selectOwn = (ownWatts, nextWatts) -> ownWatts;
       return node.withSlots(
-          new SlotLimits(importWatts, exportWatts, resolveCurve(SlotLimits::otherLoadWatts, 0)));
+          new SlotLimits(
+              resolveCurve(SlotLimits::importWatts, node.importLimitWatts(), Math::min),
+              resolveCurve(SlotLimits::exportWatts, node.exportLimitWatts(), Math::min),
+              resolveCurve(SlotLimits::otherLoadWatts, 0, selectOwn)));
     }
 
-    private long[] resolveCurve(Function<SlotLimits, long[]> getCurve, long defaultWatts) {
+    /** {@code merge} applies where both dates have a value. */
+    private long[] resolveCurve(
+        Function<SlotLimits, long[]> getCurve, long defaultWatts, LongBinaryOperator merge) {
       long[] ownWatts = getCurve.apply(own);
       long[] nextWatts = getCurve.apply(next);
       long[] watts = new long[ownWatts.length + nextWatts.length == 0 ? 0 : daySlots.length];
       for (int slot = 0; slot < watts.length; slot++) {
         int nextSlot = slot - daySlotCount;
+        boolean hasNext = nextSlot >= 0 && nextSlot < nextWatts.length;
         if (slot < ownWatts.length) {
-          watts[slot] = ownWatts[slot];
-        } else if (nextSlot >= 0 && nextSlot < nextWatts.length) {
+          watts[slot] =
+              hasNext ? merge.applyAsLong(ownWatts[slot], nextWatts[nextSlot]) : ownWatts[slot];
+        } else if (hasNext) {
           watts[slot] = nextWatts[nextSlot];
         } else {
           watts[slot] = daySlots[slot] < ownWatts.length ? ownWatts[daySlots[slot]] : defaultWatts;

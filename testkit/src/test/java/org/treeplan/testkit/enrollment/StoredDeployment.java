@@ -25,6 +25,7 @@ import java.util.zip.ZipFile;
 import org.assertj.core.api.SoftAssertions;
 import org.treeplan.cli.client.ApiClient;
 import org.treeplan.node.config.AgentConfig;
+import org.treeplan.protocol.ledger.LedgerFormat;
 
 /** A copy of a deployment that an earlier release wrote, at the time at which it was stopped. */
 final class StoredDeployment implements AutoCloseable {
@@ -96,7 +97,9 @@ final class StoredDeployment implements AutoCloseable {
   void restartAfterConversion() throws Exception {
     for (String replica : replicas) {
       Path data = root.resolve(replica + "/data");
-      processes.waitUntil(() -> Files.exists(data.resolve("format-7")) && hasSnapshot(replica));
+      processes.waitUntil(
+          () ->
+              Files.exists(data.resolve("format-" + LedgerFormat.VERSION)) && hasSnapshot(replica));
       assertThat(data.resolve("raft-before-upgrade")).doesNotExist();
     }
     Stream.concat(replicas.stream(), hosts.stream()).forEach(processes::killProcess);

@@ -6,7 +6,7 @@ import java.util.Optional;
 /**
  * Who has asked for a run, and under which condition it becomes the result of its date.
  *
- * @param openedBy the name of a credential, or {@link #SCHEDULE}; empty if unknown
+ * @param openedBy the name of a credential, or "schedule"; empty if unknown
  * @param isRolling whether the run is an amendment that only counts the waiting homes and restores
  *     the limits, whatever the cost
  * @param reduction the request from which some of the run's limits were computed

@@ -1,0 +1,9 @@
+# 2157: Headers need known words (T2, T6)
+
+**Found by** a model tester. A column named `Produced` or `Returned` was stored as consumption or dropped, a forecast named `pv_estimate` as load, and a limit named `Imax` as kW.
+
+**Cause.** Each check was a list of harmful words, which every round has extended and none completed.
+
+**Fix.** `HeaderWords` lists the harmless words instead. Readings with another word, or beside another nonzero flow, need `sign-convention`. Other load and a limit without a unit need their `--*-column` option, and a forecast another header. The cost is a refusal for harmless headers such as `school`.
+
+**Test.** `ReadingsFileTest`, `NodeCurveOptionsTest` and `PlannerFilesTest`.

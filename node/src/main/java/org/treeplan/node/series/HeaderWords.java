@@ -1,0 +1,78 @@
+package org.treeplan.node.series;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * The words of a header. No list of the words for production or for a current is complete, so a
+ * column is read without the user's statement only if all of its words are known to be harmless.
+ */
+public record HeaderWords(List<String> words) {
+  /** Words that say nothing about a direction or a quantity. Numbers and units are among them. */
+  private static final String FILLER =
+      "\\d+\\p{L}{0,3}|[kmg]?wh?|watts?|h|min(utes?)?|hour(ly)?|quarter|per|pro|in|of|for|from|the|p"
+          + "|values?|wert|waarde|mean|avg|average|active|wirk|real|slot|step|interval|sensor"
+          + "|power|energy|electric(ity|al)?|(wirk)?leistung|energie|strom|vermogen|elektriciteit"
+          + "|net|netto|sum|total|totaal|gesamt|saldo|grid|netz|site|home|house(hold)?|load|last|demand"
+          + "|node|feeder|transformer|trafo|substation";
+
+  private static final String IMPORT =
+      "import(ed)?|consum(ption|ed)|usage|used?|(strom|energie)?verbrauch|(netz)?bezug|verbruik|afname|levering";
+
+  private static final Pattern LOAD_WORD =
+      Pattern.compile(
+          "(?iu)%s|%s|meter(ed)?|readings?|measured|actual|forecast|prognose|base|other|residual"
+              .formatted(FILLER, IMPORT));
+
+  private static final Pattern LIMIT_WORD =
+      Pattern.compile(
+          ("(?iu)%s|%s|export|feed|feedin|production|generation|injecti(e|on)|teruglever(ing)?"
+                  + "|(netz)?einspeis(ung|e)|cap(acity|aciteit)?|max\\p{L}*|min\\p{L}*|upper|low(er|est)?"
+                  + "|floor|bottom|\\p{L}*(limi|gren[sz])\\p{L}*")
+              .formatted(FILLER, IMPORT));
+
+  private static final Pattern CURRENT_WORD = Pattern.compile("(?iu).*(stro+m|current|amp).*");
+  private static final Pattern SUM_WORD = Pattern.compile("(?i)net(to)?|sum|tota+l|gesamt|saldo");
+
+  private static final Pattern REGISTER_WORD =
+      Pattern.compile(
+          "(?iu)(ac)?[ck]um+ul\\p{L}*|register|counter|lifetime|(zähler|zaehler|meter|teller)stand");
+
+  /** Splits {@code header} at punctuation and within camel case, but not within "kWh". */
+  public static HeaderWords parse(String header) {
+    return new HeaderWords(
+        Stream.of(header.split("[^\\p{L}\\d]+|(?<=\\p{Ll}{2})(?=\\p{Lu})", -1))
+            .filter(word -> !word.isEmpty())
+            .toList());
+  }
+
+  /** Returns these words without those of {@code name}, such as a node's id. */
+  HeaderWords omitWordsOf(String name) {
+    List<String> omitted = parse(name).words;
+    return new HeaderWords(
+        words.stream().filter(word -> omitted.stream().noneMatch(word::equalsIgnoreCase)).toList());
+  }
+
+  /** Returns a word with which the column may hold something else than a load. */
+  public Optional<String> findNonLoadWord() {
+    return words.stream().filter(LOAD_WORD.asMatchPredicate().negate()).findFirst();
+  }
+
+  /** Returns a word with which a limit may be of something else than the power. */
+  Optional<String> findNonPowerLimitWord() {
+    return words.stream()
+        .filter(LIMIT_WORD.asMatchPredicate().negate().or(CURRENT_WORD.asMatchPredicate()))
+        .findFirst();
+  }
+
+  /** Returns whether the column says that it includes all flows. */
+  boolean namesSum() {
+    return words.stream().anyMatch(SUM_WORD.asMatchPredicate());
+  }
+
+  boolean namesRegister() {
+    return words.stream().anyMatch(REGISTER_WORD.asMatchPredicate());
+  }
+}
