@@ -57,8 +57,8 @@ public record DeviceNeeds(Device device, Instant now, ZoneId zone, Instructions 
       }
       long lacking = computeLackingWattMinutes(session, now);
       Instant free = needs.isEmpty() ? Instant.MIN : needs.get(needs.size() - 1).range().end();
-      if (isTouched && charge.filter(each -> each.scope() != Scope.EXTRA).isPresent()) {
-        lacking -= needs.isEmpty() ? 0 : getMaxWatts() * Duration.between(now, free).toMinutes();
+      if (isTouched && immediateWattMinutes > 0 && charge.orElseThrow().scope() != Scope.EXTRA) {
+        lacking -= getMaxWatts() * Duration.between(now, free).toMinutes();
       }
       Optional<Instant> runStart = needs.isEmpty() ? findRunStart(session, now) : Optional.empty();
       var range = new TimeRange(TimeRange.findLater(session.start(), free), session.end());
@@ -120,7 +120,10 @@ public record DeviceNeeds(Device device, Instant now, ZoneId zone, Instructions 
       return state;
     }
     ImmediateCharge shown = charge.get();
-    if (shown.scope() == Scope.REST) {
+    Session touched = device.progress().session();
+    boolean isInSession =
+        shown.scope() != Scope.EXTRA && touched != null && touched.end().isAfter(now);
+    if (isInSession && shown.scope() == Scope.REST) {
       return state.map(session -> session.withEvent(DeviceEvent.Type.CHARGE_NOW));
     }
     List<Dispatch> runs =
@@ -137,7 +140,7 @@ public record DeviceNeeds(Device device, Instant now, ZoneId zone, Instructions 
             Math.max(
                 Session.toKwh(Math.max(0, lacking)),
                 state
-                    .filter(unused -> shown.scope() == Scope.PART)
+                    .filter(unused -> isInSession)
                     .map(DeviceState.SessionState::shortfallKwh)
                     .orElse(0.0)),
             Session.toKwh(

@@ -81,7 +81,11 @@ public record DeviceProgress(
    * @see RegularSessions#listSessions
    */
   List<Session> listPendingSessions(RegularSessions regular, Instant time, int dayCount) {
-    Instant free = session != null && session.expectsEnergy() ? session.end() : Instant.MIN;
+    Instant sessionEnd = session != null && session.expectsEnergy() ? session.end() : Instant.MIN;
+    Instant free =
+        immediate == null || immediate.scope == ImmediateCharge.Scope.EXTRA
+            ? sessionEnd
+            : TimeRange.findLater(sessionEnd, immediate.end);
     return regular.listSessions(time, dayCount).stream()
         .filter(window -> !window.start().isBefore(regularFrom) && window.end().isAfter(free))
         .map(

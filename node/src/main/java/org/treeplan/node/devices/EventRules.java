@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.treeplan.node.devices.DeviceEvent.Type;
 import org.treeplan.node.devices.DeviceProgress.ImmediateCharge;
 import org.treeplan.node.devices.DeviceProgress.ImmediateCharge.Scope;
 import org.treeplan.protocol.runtime.RefusedException;
@@ -79,8 +78,8 @@ final class EventRules {
     if (!(regular.description() instanceof Car)
         && !(isAppliance()
             && event.energyKwh() == null
-            && event.type() != Type.PLUGGED_IN
-            && event.type() != Type.UNPLUGGED)) {
+            && event.type() != DeviceEvent.Type.PLUGGED_IN
+            && event.type() != DeviceEvent.Type.UNPLUGGED)) {
       throw new IllegalArgumentException(
           "%s takes no such event; an ev takes all, and a shiftable device finished, skip and charge_now without energy_kwh"
               .formatted(name));
@@ -106,11 +105,11 @@ final class EventRules {
     }
     if (report == ChargerReport.MISSED_DEPARTURE || !hasJustLeft()) {
       immediate = findImmediate().filter(charge -> !charge.isPaused()).orElse(null);
-      session = hasState(session, Type.UNPLUGGED) ? null : session;
+      session = hasState(session, DeviceEvent.Type.UNPLUGGED) ? null : session;
     }
     if (report == ChargerReport.ARRIVAL) {
       if (findEventSession().or(() -> regular.findSession(now, 1)).isPresent()) {
-        plugIn(DeviceEvent.of(Type.PLUGGED_IN));
+        plugIn(DeviceEvent.of(DeviceEvent.Type.PLUGGED_IN));
       } else {
         returnCar();
         isPlugged = true;
@@ -201,24 +200,25 @@ final class EventRules {
   private void plugIn(DeviceEvent event) {
     boolean isBare = event.energyKwh() == null && event.departure() == null;
     boolean isResumed =
-        findEventSession().filter(each -> hasState(each, Type.UNPLUGGED)).isPresent();
+        findEventSession().filter(each -> hasState(each, DeviceEvent.Type.UNPLUGGED)).isPresent();
     boolean isKnownPresent = isPlugged || isResumed;
     returnCar();
     isPlugged = true;
     Optional<Session> current = findEventSession();
-    Optional<Session> open = current.filter(each -> hasState(each, Type.PLUGGED_IN));
+    Optional<Session> open = current.filter(each -> hasState(each, DeviceEvent.Type.PLUGGED_IN));
     if (isBare && !isKnownPresent) {
       // The car has only arrived now, so it has got nothing of a charge that was requested.
       findRunningCharge().ifPresent(charge -> startImmediate(charge.wattMinutes(), charge.scope()));
     }
     if (isBare
-        && (hasState(current.orElse(null), Type.SKIP) || (isKnownPresent && open.isPresent()))) {
+        && (hasState(current.orElse(null), DeviceEvent.Type.SKIP)
+            || (isKnownPresent && open.isPresent()))) {
       return;
     }
     Session plugged =
         open.map(each -> isKnownPresent ? each : each.withRestartedCount(now))
             .orElseGet(() -> createArrival(event, current))
-            .withEvent(Type.PLUGGED_IN, now);
+            .withEvent(DeviceEvent.Type.PLUGGED_IN, now);
     if (event.energyKwh() != null) {
       plugged = plugged.withEnergy(now, Session.toWattMinutes(event.energyKwh()), false);
     }
@@ -290,18 +290,20 @@ final class EventRules {
           Session counted = wasAway && each.event() == null ? each.withRestartedCount(now) : each;
           setSession(
               isAppliance()
-                  ? counted.withTimes(now, each.end()).withEvent(Type.CHARGE_NOW, now)
-                  : counted.withEvent(Type.PLUGGED_IN, now));
+                  ? counted.withTimes(now, each.end()).withEvent(DeviceEvent.Type.CHARGE_NOW, now)
+                  : counted.withEvent(DeviceEvent.Type.PLUGGED_IN, now));
         });
     long running =
         findRunningCharge()
-            .filter(charge -> charge.scope() != Scope.REST)
+            .filter(charge -> charge.scope() != Scope.REST || target.isEmpty())
             .map(charge -> charge.computeRemainingWattMinutes(now, getMaxWatts()))
             .orElse(0L);
     long lacking = target.isPresent() ? lackingWattMinutes : 0;
     if (energyKwh != null) {
+      // What an earlier charge has asked for beyond the session stays due.
       startImmediate(
-          Session.toWattMinutes(energyKwh), target.isPresent() ? Scope.PART : Scope.EXTRA);
+          Math.max(Session.toWattMinutes(energyKwh), running > lacking ? running : 0),
+          target.isPresent() ? Scope.PART : Scope.EXTRA);
     } else if (lacking > running) {
       startImmediate(lacking, Scope.REST);
     } else if (running == 0) {
@@ -341,16 +343,16 @@ final class EventRules {
           left.followsDescribedEnergy()
               && left.followsDescribedEnd()
               && left.windowStart().isAfter(now);
-      if (hasState(left, Type.SKIP)) {
+      if (hasState(left, DeviceEvent.Type.SKIP)) {
         Session window =
             left.followsDescribedEnd() ? left : regular.findSession(left.start(), 1).orElse(left);
         session = left.withTimes(left.start(), TimeRange.findEarlier(left.end(), window.end()));
         keptUntil = TimeRange.findLater(now, window.windowStart());
-      } else if (hasState(left, Type.FINISHED) || isForLaterWindow) {
+      } else if (hasState(left, DeviceEvent.Type.FINISHED) || isForLaterWindow) {
         session = null;
       } else {
         Session counted = awaySince == null ? left : left.withRestartedCount(now);
-        setSession(counted.withEvent(Type.UNPLUGGED, now));
+        setSession(counted.withEvent(DeviceEvent.Type.UNPLUGGED, now));
       }
     }
     regularFrom = TimeRange.findEarlier(regularFrom, keptUntil.plusSeconds(1));
@@ -361,10 +363,10 @@ final class EventRules {
   /** Resumes the interrupted session, and the immediate charge of a car that has just left. */
   private void returnCar() {
     Optional<Session> interrupted =
-        findEventSession().filter(each -> hasState(each, Type.UNPLUGGED));
+        findEventSession().filter(each -> hasState(each, DeviceEvent.Type.UNPLUGGED));
     if (awaySince != null && interrupted.isPresent()) {
       addUncounted(new TimeRange(awaySince, now));
-      setSession(interrupted.get().withEvent(Type.PLUGGED_IN, now));
+      setSession(interrupted.get().withEvent(DeviceEvent.Type.PLUGGED_IN, now));
     }
     ImmediateCharge charge = immediate;
     if (charge != null && charge.isPaused()) {
@@ -377,23 +379,31 @@ final class EventRules {
   }
 
   /** A late report cannot be told from an early one, so only {@code skip} cancels the next run. */
-  private void cancelSession(Type type) {
+  private void cancelSession(DeviceEvent.Type type) {
+    // The windows that apply again since the car left are not part of the session that it ends.
+    if (findEventSession().filter(this::yieldsToWindow).isPresent()) {
+      session = null;
+      if (type == DeviceEvent.Type.FINISHED) {
+        stopImmediate();
+        return;
+      }
+    }
     Optional<Session> target =
         findNextSession()
             .filter(
                 each ->
                     isExtraRunning()
-                        ? type == Type.SKIP && isCurrent(each)
-                        : type == Type.SKIP || isCurrent(each));
+                        ? type == DeviceEvent.Type.SKIP && isCurrent(each)
+                        : type == DeviceEvent.Type.SKIP || isCurrent(each));
     Reason.CONFLICT.require(
         target.isPresent() || isExtraRunning(),
-        type == Type.SKIP
+        type == DeviceEvent.Type.SKIP
             ? "%s has no session by the end of tomorrow"
             : "%s has no current session; send the event skip to cancel the next one",
         name);
     stopImmediate();
     target
-        .filter(each -> !hasState(each, Type.SKIP))
+        .filter(each -> !hasState(each, DeviceEvent.Type.SKIP))
         .ifPresent(each -> setSession(each.withTimes(now, each.end()).withEvent(type, now)));
   }
 
@@ -411,7 +421,8 @@ final class EventRules {
     stopImmediate();
     ImmediateCharge charge = ImmediateCharge.create(now, wattMinutes, getMaxWatts(), scope);
     immediate = charge;
-    if (session != null && scope != Scope.EXTRA) {
+    // A car keeps its departure, by which the shortfall is measured.
+    if (session != null && scope != Scope.EXTRA && isAppliance()) {
       session = session.withEarliestEnd(charge.end());
     }
   }
@@ -441,12 +452,13 @@ final class EventRules {
   private Optional<Session> findEventSession() {
     return Optional.ofNullable(session)
         .filter(each -> each.end().isAfter(now))
-        .filter(
-            each ->
-                !hasState(each, Type.UNPLUGGED)
-                    || hasJustLeft()
-                    || getProgress().listPendingSessions(regular, now, MAX_SESSION_DAYS).stream()
-                        .noneMatch(window -> window.start().isBefore(each.end())));
+        .filter(each -> hasJustLeft() || !yieldsToWindow(each));
+  }
+
+  private boolean yieldsToWindow(Session other) {
+    return hasState(other, DeviceEvent.Type.UNPLUGGED)
+        && getProgress().listPendingSessions(regular, now, MAX_SESSION_DAYS).stream()
+            .anyMatch(window -> window.start().isBefore(other.end()));
   }
 
   /** Returns the current session, or else the next by the end of tomorrow. */
@@ -479,8 +491,11 @@ final class EventRules {
     return findImmediate().filter(charge -> charge.isRunning(now));
   }
 
+  /** A charge that has outlasted its session is like an extra one. */
   private boolean isExtraRunning() {
-    return findRunningCharge().filter(charge -> charge.scope() == Scope.EXTRA).isPresent();
+    return findRunningCharge()
+        .filter(charge -> charge.scope() == Scope.EXTRA || findEventSession().isEmpty())
+        .isPresent();
   }
 
   private boolean isAppliance() {
@@ -491,7 +506,7 @@ final class EventRules {
     return regular.description().computeMaxWatts();
   }
 
-  private static boolean hasState(@Nullable Session session, Type state) {
+  private static boolean hasState(@Nullable Session session, DeviceEvent.Type state) {
     return session != null && session.event() == state;
   }
 }

@@ -12,7 +12,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-import org.treeplan.node.devices.DeviceEvent.Type;
 import org.treeplan.node.devices.DeviceProgress.ImmediateCharge;
 import org.treeplan.node.devices.DeviceProgress.ImmediateCharge.Scope;
 
@@ -46,7 +45,7 @@ record Format6Devices(
       Instant start,
       Instant end,
       long wattMinutes,
-      @Nullable Type event,
+      DeviceEvent.@Nullable Type event,
       boolean followsDescribedEnergy,
       boolean followsDescribedEnd) {}
 
@@ -104,16 +103,16 @@ record Format6Devices(
             .filter(credit -> !credit.start.isBefore(regularFrom))
             .filter(unused -> regularFrom.isBefore(device.describedAt))
             .flatMap(credit -> convertCredit(credit, regular));
-    Type event = last.map(EventSession::event).orElse(null);
+    DeviceEvent.Type event = last.map(EventSession::event).orElse(null);
     return new DeviceProgress(
         device.describedAt,
-        device.isPlugged == null ? event == Type.PLUGGED_IN : device.isPlugged,
-        event == Type.UNPLUGGED ? last.orElseThrow().start : null,
+        device.isPlugged == null ? event == DeviceEvent.Type.PLUGGED_IN : device.isPlugged,
+        event == DeviceEvent.Type.UNPLUGGED ? last.orElseThrow().start : null,
         credited.or(() -> last.map(each -> convertSession(each, regular))).orElse(null),
         credited.map(session -> session.start().plusSeconds(1)).orElse(regularFrom),
         sessions.stream()
             .skip(Math.max(0, sessions.size() - 2))
-            .filter(each -> each.event == Type.CHARGE_NOW && credited.isEmpty())
+            .filter(each -> each.event == DeviceEvent.Type.CHARGE_NOW && credited.isEmpty())
             .reduce((earlier, later) -> later)
             .map(
                 each ->
@@ -137,14 +136,15 @@ record Format6Devices(
   }
 
   private static Session convertSession(EventSession stored, RegularSessions regular) {
-    boolean isPluggedCar = stored.event == Type.CHARGE_NOW && regular.description() instanceof Car;
+    boolean isPluggedCar =
+        stored.event == DeviceEvent.Type.CHARGE_NOW && regular.description() instanceof Car;
     return new Session(
         stored.start,
         stored.start,
         stored.start,
         stored.end,
         stored.wattMinutes,
-        isPluggedCar ? Type.PLUGGED_IN : stored.event,
+        isPluggedCar ? DeviceEvent.Type.PLUGGED_IN : stored.event,
         regular.findSession(stored.start, 1).map(Session::start).orElse(stored.start),
         stored.followsDescribedEnergy,
         stored.followsDescribedEnd);

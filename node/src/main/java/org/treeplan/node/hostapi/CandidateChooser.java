@@ -56,7 +56,7 @@ record CandidateChooser(
     Optional<Integer> kept = findKeptIndex(eligible);
     if (isUnchanged && followedIndex >= 0 && followedIndex != free.plan().planIndex()) {
       narrowed = applyRule(followedIndex);
-    } else if (kept.isPresent() && free.countedAs() != Selection.Kind.PLAN) {
+    } else if (kept.isPresent() && (free.countedAs() != Selection.Kind.PLAN || followsRound())) {
       narrowed = applyRule(kept.get());
     } else if (nextRound.isPresent() && served.isPresent() && eligible.length > 1) {
       // The next date takes over the night of a generated revision as it is.
@@ -84,6 +84,12 @@ record CandidateChooser(
         version.isGenerated()
             ? OptionalInt.of(version.getSubmitted().findKeptIndex().orElse(plans.getDefaultIndex()))
             : OptionalInt.empty());
+  }
+
+  /** Returns whether the version was generated under the round in force, and so continues it. */
+  private boolean followsRound() {
+    long acceptedMillis = eligibility.version().getTerms().continuation().acceptedMillis();
+    return round.filter(known -> known.confirmation().timeMillis() <= acceptedMillis).isPresent();
   }
 
   /** Empty also if no round has shaped the instruction, since the default plan then applies. */

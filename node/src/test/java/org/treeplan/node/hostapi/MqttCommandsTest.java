@@ -54,6 +54,17 @@ class MqttCommandsTest extends HomeRoutesFixture {
   }
 
   @Test
+  void theSameEnergyAfterADriveIsANewEvent() throws IOException {
+    sendCommands(PLUGGED_IN);
+    setHour(23);
+    sendCommands("{'type':'unplugged'}");
+    setHour(25);
+    sendCommands("{'type':'plugged_in'}");
+
+    assertThat(sendCommands(PLUGGED_IN)).isEqualTo("accepted");
+  }
+
+  @Test
   void anotherValueOrAnEndedChargeMakesANewEvent() throws IOException {
     sendCommands(PLUGGED_IN);
     assertThat(sendCommands(PLUGGED_IN.replace("06:30", "05:30"))).isEqualTo("accepted");

@@ -115,7 +115,7 @@ public final class FollowRule {
         .map(
             plan ->
                 candidates.preferredIndex().isPresent()
-                    ? chooseKeptIndex(plan, indexes)
+                    ? chooseKeptIndex(plan, usable, indexes)
                     : chooseRevisedIndex(plan, usable, seed))
         .or(() -> usable.map(known -> recommendIndex(indexes, known, seed)))
         .orElse(startIndex);
@@ -209,18 +209,37 @@ public final class FollowRule {
             <= EnergyTolerance.computeWattHours(startWatts, slots.getDaySlotCount(), slotSeconds);
   }
 
-  /** Returns the preferred candidate, unless another has clearly less misplaced energy. */
-  private int chooseKeptIndex(CountedPlan counted, int[] indexes) {
+  /**
+   * Returns the preferred candidate, unless another adds less load under caps, or as much and has
+   * clearly less misplaced energy.
+   */
+  private int chooseKeptIndex(CountedPlan counted, Optional<RoundTotal> total, int[] indexes) {
     int slotSeconds = slots.getRequest().slotSeconds();
     double toleranceWattHours =
         EnergyTolerance.computeWattHours(counted.watts(), slots.getDaySlotCount(), slotSeconds);
     int preferredIndex = candidates.preferredIndex().orElseThrow();
+    long minCappedWatts =
+        Arrays.stream(indexes)
+            .mapToLong(index -> sumCappedExcess(index, counted, total))
+            .min()
+            .orElseThrow();
     return findMinimum(
-        Arrays.stream(indexes),
+        Arrays.stream(indexes)
+            .filter(index -> sumCappedExcess(index, counted, total) == minCappedWatts),
         index ->
             EnergyTolerance.toWattHours(
                     (double) sumMisplacedWatts(plans.getWatts(index), counted.watts()), slotSeconds)
                 - (index == preferredIndex ? toleranceWattHours : 0));
+  }
+
+  private long sumCappedExcess(int index, CountedPlan counted, Optional<RoundTotal> total) {
+    int[] watts = plans.getWatts(index);
+    long sum = 0;
+    for (int slot = 0; total.isPresent() && slot < ownSlotCount; slot++) {
+      long rise = (long) watts[slot] - counted.watts()[slot];
+      sum += rise > 0 && isCapped(slots.getRequest(), total.get(), slot, rise) ? rise : 0;
+    }
+    return sum;
   }
 
   /** Returns the load above {@code countedWatts} that would fit below them in other slots. */
