@@ -40,7 +40,7 @@ final class TestDevice {
 
   /** {@code event} is a type, then optionally the kWh or a dash, and the hour of the departure. */
   TestDevice addEvent(double hour, String event) {
-    String[] words = event.split(" ");
+    String[] words = event.split(" ", -1);
     if (Character.isUpperCase(event.charAt(0))) {
       return addChange(hour, "car", new DeviceChange.Report(ChargerReport.valueOf(event)));
     }

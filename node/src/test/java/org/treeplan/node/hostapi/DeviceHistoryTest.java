@@ -282,12 +282,17 @@ class DeviceHistoryTest extends HomeRoutesFixture {
     switch (eventKind) {
       case 0, 6 -> {
         Optional<Need> left = isAway ? interrupted : current.filter(need -> need.wattMinutes > 0);
-        if (!isAway && left.isPresent()) {
+        // A car that has been away since an earlier window has taken nothing of this one.
+        boolean leavesLaterWindow = isStillAway && lacking > 0;
+        if (leavesLaterWindow) {
+          left = Optional.of(new Need(start, end, lacking));
+        }
+        if ((!isAway || leavesLaterWindow) && left.isPresent()) {
           int lastStart = Math.min(end, replacedEnd);
           resumableEnd =
               streamRegularNeeds()
                   .filter(regular -> regular.start > start && regular.start < lastStart)
-                  .mapToInt(regular -> Math.min(regular.start, start + 30))
+                  .mapToInt(regular -> start + 30)
                   .min()
                   .orElse(Integer.MAX_VALUE);
         }
