@@ -124,7 +124,7 @@ class DeviceLogTest {
   }
 
   private static String formatSession(String text) {
-    String[] words = text.split(" ");
+    String[] words = text.split(" ", -1);
     return "{'start':'%s','end':'%s','watt_minutes':%s,'event':'%s','follows_described_energy':false,'follows_described_end':false}"
         .formatted(
             toInstant(Double.parseDouble(words[1])),
@@ -149,7 +149,7 @@ class DeviceLogTest {
     } else if (kind < 12) {
       return new DeviceChange.Undelivered(new TimeRange(toInstant(hour - 1), toInstant(hour)));
     } else if (kind < 20) {
-      return new DeviceChange.Report(ChargerReport.values()[random.nextInt(3)]);
+      return new DeviceChange.Report(List.of(ChargerReport.values()).get(random.nextInt(3)));
     }
     DeviceEvent event =
         kind < 25
@@ -157,7 +157,7 @@ class DeviceLogTest {
                 DeviceEvent.Type.PLUGGED_IN,
                 9.0,
                 toInstant(hour + 30).atZone(ZONE).toOffsetDateTime())
-            : DeviceEvent.of(DeviceEvent.Type.values()[random.nextInt(5)]);
+            : DeviceEvent.of(List.of(DeviceEvent.Type.values()).get(random.nextInt(5)));
     return new DeviceChange.Event(event, 60_000L * random.nextInt(3));
   }
 }
