@@ -108,7 +108,13 @@ public record EnergyTask(
       Arrays.fill(schedule, start, start + length, maxWatts);
       return;
     }
-    int runWatts = maxWatts;
+    // Cars that arrive after their planned runs would otherwise all start at their highest power.
+    boolean hasRun = sumWatts(planned, first, planned.length) > 0;
+    int freeCount = minutes.length - cappedMinutes.get(first, endMinute).cardinality();
+    int runWatts =
+        hasRun
+            ? maxWatts
+            : Math.max(minWatts, Math.min(maxWatts, divideUp(needed, Math.max(1, freeCount))));
     long lacking = needed;
     for (int minute = first; minute < endMinute && lacking > 0; minute++) {
       if (planned[minute] > 0) {

@@ -676,7 +676,7 @@ components:
       required: [type]
       properties:
         type: {$ref: "#/components/schemas/DeviceEventType"}
-        energy_kwh: {type: number, description: "What the car still needs, for plugged_in and charge_now. By default that of its session. Required for charge_now before a session, unless the car is plugged in."}
+        energy_kwh: {type: number, description: "What the car still needs, for plugged_in and charge_now. By default that of its session."}
         departure: {type: string, format: date-time, description: "For plugged_in, within 7 days. By default the end of the session."}
     Devices:
       type: object
@@ -709,7 +709,7 @@ components:
             remaining_kwh: {type: number, description: What the instruction has yet to deliver.}
             shortfall_kwh: {type: number, description: The part of that which is not planned.}
             unverified_kwh: {type: number, description: "What counts as delivered, but was planned while the host was last down."}
-            event: {type: string, nullable: true, description: The type of the event that has created the session.}
+            event: {type: string, nullable: true, description: The type of the latest event that has changed the session.}
     Schedule:
       type: object
       properties:
@@ -744,7 +744,7 @@ components:
           properties:
             changed_at: {type: string, format: date-time}
             previous_values: {type: array, items: {type: integer}}
-        default_values: {type: array, nullable: true, description: The default plan with the previous day's carry-over., items: {type: integer}}
+        default_values: {type: array, nullable: true, description: "The default plan with the previous day's carry-over. For described devices, what they would have drawn without a run, across revisions.", items: {type: integer}}
         moved_earlier: {type: boolean, description: "Whether the plan is a revision's default one, and repeats a moved load that had elapsed."}
         slots: {$ref: "#/components/schemas/Slots"}
         cutoff: {type: string, format: date-time, nullable: true}

@@ -204,6 +204,18 @@ class DeviceRevisionsTest extends DevicesFixture {
   }
 
   @Test
+  void anEditAfterTheWindowRepeatsNoRun() throws IOException {
+    setHour(12);
+    putDevice("boiler", BOILER.replace("10:00", "13:00").replace("22:00", "17:00"));
+    setHour(17.5);
+
+    putDevice("boiler", BOILER.replace("10:00", "16:00"));
+
+    assertThat(listDispatches(0, 0, 48))
+        .containsExactly(createDispatch(13, 15, 2000), createDispatch(40, 42, 2000));
+  }
+
+  @Test
   void aChargersReportOnAnOldDiskKeepsTheStatedEnergy() throws IOException {
     selectNight();
     Path oldDisk = copyDisk();
