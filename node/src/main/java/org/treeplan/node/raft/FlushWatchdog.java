@@ -16,7 +16,10 @@ final class FlushWatchdog {
   /** Commits that have waited this long in total have cost more than an election. */
   private static final long MAX_DELAY_MILLIS = 2000;
 
-  /** A sync may take this much longer than the followers' without counting. */
+  /**
+   * A sync may end this much later than the followers' without counting, plus the duration of
+   * theirs: equally slow disks start their syncs at different times.
+   */
   private static final long TOLERATED_LAG_MILLIS = 200;
 
   /** The total delay falls by this much per check without lag: the limit is forgotten in 40 s. */
@@ -26,6 +29,9 @@ final class FlushWatchdog {
   private long awaitedIndex = RaftLog.INVALID_LOG_INDEX;
   private long lagMillis;
   private long delayMillis;
+  private long probedIndex = RaftLog.INVALID_LOG_INDEX;
+  private long probeMillis;
+  private long followerSyncMillis;
 
   FlushWatchdog(RaftServer.Division division) {
     this.division = division;
@@ -34,15 +40,29 @@ final class FlushWatchdog {
   /** Returns true from when this replica must stop leading until its disk has caught up. */
   boolean checkDiskIsSlow() {
     RaftLog log = division.getRaftLog();
+    measureFollowers(log.getNextIndex() - 1);
     if (log.getFlushIndex() >= Math.min(awaitedIndex, log.getNextIndex() - 1)) {
       awaitedIndex = findFollowerQuorumIndex();
       lagMillis = 0;
       delayMillis = Math.max(0, Math.min(delayMillis, MAX_DELAY_MILLIS) - DECAY_MILLIS);
     } else {
       lagMillis += CHECK_INTERVAL_MILLIS;
-      delayMillis += lagMillis >= TOLERATED_LAG_MILLIS ? CHECK_INTERVAL_MILLIS : 0;
+      delayMillis +=
+          lagMillis >= TOLERATED_LAG_MILLIS + followerSyncMillis ? CHECK_INTERVAL_MILLIS : 0;
     }
     return delayMillis >= MAX_DELAY_MILLIS;
+  }
+
+  /** Times how long a majority without this leader takes to sync an entry. */
+  private void measureFollowers(long lastIndex) {
+    long syncedIndex = findFollowerQuorumIndex();
+    if (syncedIndex < probedIndex && division.getInfo().isLeader()) {
+      probeMillis += CHECK_INTERVAL_MILLIS;
+    } else if (lastIndex != probedIndex) {
+      followerSyncMillis = probeMillis;
+      probeMillis = 0;
+      probedIndex = lastIndex;
+    }
   }
 
   /** Returns the highest index that a majority without this leader has synced, or -1. */

@@ -81,7 +81,7 @@ final class LocalReplica implements Closeable {
   private final long bootNonce = new SecureRandom().nextLong();
   private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
   private volatile LogSummary storedLog;
-  private volatile boolean isSuperseded;
+  private volatile Optional<LogSummary> supersedingLog = Optional.empty();
   private volatile String recoveryDetail = "starting";
   private volatile RaftServer.@Nullable Division division;
 
@@ -184,7 +184,7 @@ final class LocalReplica implements Closeable {
             .mapToObj(number -> client.getPeer(number).toRaftPeer())
             .toList();
     storedLog = log;
-    isSuperseded = false;
+    supersedingLog = Optional.empty();
     BootstrapMarker.delete(config);
     RaftServerConfigKeys.setStorageDir(
         server.getProperties(), List.of(storage.getGroupParent().toFile()));
@@ -212,7 +212,7 @@ final class LocalReplica implements Closeable {
     // The last change is known only once the last configuration entry is applied.
     if ((!isRunning || getVoters().index() <= stateMachine.getAppliedIndex())
         && SoleVoterRule.isSuperseded(config.replicaIndex(), summarizeLog(), other)) {
-      isSuperseded = true;
+      supersedingLog = Optional.of(other);
       if (isRunning) {
         failure.complete(
             new SupersededLogException("another replica has the ledger's later voters"));
@@ -222,11 +222,20 @@ final class LocalReplica implements Closeable {
 
   /** Archives a superseded log, and returns whether there was one. Ratis must not be running. */
   boolean archiveIfSuperseded() throws IOException {
-    if (!isSuperseded || storedLog.condition() != LogCondition.INTACT) {
+    Optional<LogSummary> later = supersedingLog;
+    if (later.isEmpty() || storedLog.condition() != LogCondition.INTACT) {
       return false;
     }
     BootstrapMarker.delete(config);
-    storedLog = LogSummary.createUnusable(LogCondition.MISSING, 0);
+    storedLog =
+        new LogSummary(
+            LogCondition.MISSING,
+            0,
+            LogPosition.EMPTY,
+            ReplicaProtocol.History.ORIGINAL,
+            later.get().voters(),
+            Optional.empty(),
+            List.of());
     LOG.warn(
         "The log names replica {} as the only voter, but the ledger has gained others since. It was moved to {}, and the replica recovers from the others",
         config.replicaIndex(),
@@ -398,7 +407,7 @@ final class LocalReplica implements Closeable {
                   ? "it is no voter; unless it was removed, a leader adds it once both are running and connected"
                   : "no quorum has elected a leader; check that a majority of the replicas is running and connected";
           case FAILED ->
-              isSuperseded
+              supersedingLog.isPresent()
                   ? "its log is outdated; it restarts, and recovers from the other replicas"
                   : "stopped after "
                       + JavaUtils.unwrapCompletionException(failure.join())

@@ -306,8 +306,16 @@ public final class RatisLog implements ReplicatedLog, Closeable {
 
   /** Recovers, starts Raft, and maintains the log until the replica fails or is closed. */
   private void superviseReplica(Duration silenceTimeout) {
-    ScheduledExecutorService watchdogExecutor = createExecutor("raft-watchdog", 3);
+    ScheduledExecutorService watchdogExecutor = createExecutor("raft-watchdog", 4);
     try {
+      var votersFile = new VotersFile(config.credentialsDirectory());
+      votersFile
+          .readSummary(replica.summarizeLog())
+          .ifPresent(
+              later -> {
+                later.voters().stream().flatMap(Voters::streamPeers).forEach(client::addPeer);
+                replica.checkSuperseded(later);
+              });
       RaftControl control =
           replica.startRaft(new Recovery(config, replica, storage, client).recoverLog());
       int number = config.replicaIndex();
@@ -326,10 +334,16 @@ public final class RatisLog implements ReplicatedLog, Closeable {
           new ConnectionWatchdog(control.division())::resetStaleConnections,
           ConnectionWatchdog.TIMEOUT_MILLIS,
           ConnectionWatchdog.TIMEOUT_MILLIS);
+      scheduleTask(
+          watchdogExecutor,
+          new ElectionBackoff(control.division())::updateTimeout,
+          0,
+          ElectionBackoff.CHECK_INTERVAL_MILLIS);
       var policy = new SnapshotPolicy();
       StateMachineAdapter stateMachine = replica.getStateMachine();
       while (!replica.getFailure().isDone()) {
         replica.requireAlive();
+        votersFile.writeIfChanged(replica.summarizeLog());
         if (policy.isSnapshotDue(
                 stateMachine.getBytesSinceSnapshot(),
                 Math.max(

@@ -112,7 +112,7 @@ record RecoveryScope(
     SortedSet<Integer> voters = new TreeSet<>();
     listHighestLogs(local, reports)
         .forEach(log -> voters.addAll(log.voters().orElse(initial).listNumbers()));
-    return voters.isEmpty() ? initial.listNumbers() : voters;
+    return voters.isEmpty() ? local.voters().orElse(initial).listNumbers() : voters;
   }
 
   /** Returns the highest intact log of each history. */

@@ -117,7 +117,7 @@ public final class ReplicaProtocol {
 
   /**
    * What a replica has stored. {@code last} is empty unless the log is intact, and {@code voters}
-   * unless it has a configuration entry.
+   * unless it has a configuration entry or was superseded.
    *
    * @param lastChange while Raft runs, the last one that the replica has applied or started with
    * @param listedReplicas the numbers in the ledger's state; empty except at a ready leader

@@ -25,9 +25,9 @@ import org.apache.ratis.thirdparty.io.grpc.ServerInterceptor;
 record SnapshotOfferInterceptor(
     LongSupplier committedIndex, LongSupplier syncedIndex, LongSupplier appliedIndex)
     implements ServerInterceptor {
-  /** Returns whether the leader has purged an entry after {@code committedIndex}. */
+  /** Returns whether the leader has purged {@code committedIndex}, which its next append names. */
   static boolean needsSnapshot(long leaderFirstIndex, long committedIndex) {
-    return leaderFirstIndex > committedIndex + 1;
+    return leaderFirstIndex > Math.max(0, committedIndex);
   }
 
   @Override

@@ -196,6 +196,26 @@ class DemotionTest {
     cluster.assertConfirmedCommands();
   }
 
+  /** The next term starts a segment, so the leader's log starts right after the replica's. */
+  @ClusterTest
+  void formerLeaderIsPromotedAfterAPurgeOfExactlyItsEntries() throws Exception {
+    startCluster(3, SHORT_SILENCE_TIMEOUT);
+    int former = cluster.awaitLeader();
+    int other = (former + 1) % 3;
+    Thread.sleep(500); // Commits Ratis's own last entry.
+    cluster.isolateReplicas(former);
+    waitUntil(() -> !cluster.getLog(former).isLeader());
+    cluster.awaitVoters(other, (former + 2) % 3);
+    cluster.commitCommands(other, 300, 10);
+    cluster.createSnapshot(other);
+    int leader = cluster.awaitLeader();
+    waitUntil(() -> cluster.listFiles(leader, "log_0-").isEmpty());
+    cluster.isolateReplicas();
+
+    cluster.awaitVoters(0, 1, 2);
+    cluster.assertConfirmedCommands();
+  }
+
   /** Ratis waits for a replica that lacks 1,000 entries for as long as it answers heartbeats. */
   @ClusterTest
   @Tag("slow")

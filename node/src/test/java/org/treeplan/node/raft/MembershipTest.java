@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.treeplan.node.raft.TestCluster.waitUntil;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -14,6 +15,7 @@ import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.protocol.registry.ReplicaRecord;
 
 @Timeout(120)
@@ -107,6 +109,7 @@ class MembershipTest {
     cluster.commitCommands(0);
     cluster.stopReplica(0);
     cluster.rollBackDisk(0);
+    cluster.resetConfiguration(0);
     cluster.startReplica(0);
     cluster.assertConfirmedCommands();
   }
@@ -114,12 +117,8 @@ class MembershipTest {
   /** The copy's term passes that of the ledger, and a snapshot replaces its first entries. */
   @ClusterTest
   void formerOnlyReplicaYieldsAfterItHasServedItsOldDisk() throws Exception {
-    startSingleReplica();
-    cluster.stopReplica(0);
-    cluster.copyDisk(0);
-    cluster.startReplica(0);
-    growAndStop();
-    cluster.rollBackDisk(0);
+    growAndRollBackFirstDisk();
+    cluster.resetConfiguration(0);
     for (int boot = 0; boot < 3; boot++) {
       cluster.stopReplicas();
       cluster.startReplica(0);
@@ -128,6 +127,28 @@ class MembershipTest {
     cluster.createSnapshot(0);
 
     assertFirstReplicaYields();
+  }
+
+  @ClusterTest
+  void formerOnlyReplicaDoesNotServeItsOldDiskAlone() throws Exception {
+    growAndRollBackFirstDisk();
+    cluster.startReplica(0);
+
+    cluster.assertRecoveryBlocks(0, "start or reconnect replica");
+    assertFirstReplicaYields();
+  }
+
+  @ClusterTest
+  @ExpectedToFail(
+      value = "nothing tells a copy of both directories that the ledger has grown",
+      withExceptions = AssertionError.class)
+  void formerOnlyReplicaDoesNotServeACopyOfBothDirectoriesAlone() throws Exception {
+    growAndRollBackFirstDisk();
+    cluster.resetConfiguration(0);
+    cluster.startReplica(0);
+    Thread.sleep(4000);
+
+    assertThat(cluster.getLog(0).getHealth().role()).isEqualTo(ReplicaHealth.Role.RECOVERING);
   }
 
   @ClusterTest
@@ -281,10 +302,28 @@ class MembershipTest {
     cluster.commitCommands(0);
   }
 
+  private void growAndRollBackFirstDisk() throws Exception {
+    startSingleReplica();
+    cluster.stopReplica(0);
+    cluster.copyDisk(0);
+    cluster.startReplica(0);
+    growAndStop();
+    cluster.rollBackDisk(0);
+  }
+
   private void growAndStop() throws Exception {
     startReplicas(cluster.addReplica(), cluster.addReplica());
     cluster.awaitVoters(0, 1, 2);
     cluster.commitCommands(0);
+    Path file = cluster.getConfig(0).credentialsDirectory().resolve(VotersFile.FILE_NAME);
+    String address = cluster.getConfig(2).getLocalPeer().address();
+    String otherAddress = cluster.getConfig(1).getLocalPeer().address();
+    waitUntil(
+        () -> {
+          String content =
+              Files.exists(file) ? Files.readString(file, StandardCharsets.ISO_8859_1) : "";
+          return content.contains(address) && content.contains(otherAddress);
+        });
     cluster.stopReplicas();
   }
 

@@ -189,6 +189,9 @@ class ReplicaHistoryTest {
   private void damageDisk(int number) throws IOException {
     RaftConfig config = cluster.getConfig(number);
     cluster.deleteDisk(number);
+    if (fileCount % 2 == 0) {
+      cluster.resetConfiguration(number);
+    }
     int kind = random.nextInt(6);
     if (kind < 3) {
       List<Path> copies = diskCopies.get(number);

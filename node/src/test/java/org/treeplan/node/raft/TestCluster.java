@@ -43,7 +43,7 @@ final class TestCluster implements Closeable {
   private volatile Set<Integer> cutLink = Set.of();
   private final Path directory;
   private volatile Duration silenceTimeout = VoterManager.SILENCE_TIMEOUT;
-  private volatile int slowDisk = -1;
+  private volatile Set<Integer> slowDisks = Set.of();
   private volatile int slowReplica = -1;
   private volatile Set<Integer> stalled = Set.of();
 
@@ -213,13 +213,13 @@ final class TestCluster implements Closeable {
     stalled = Set.of(indexes);
   }
 
-  /** Adds one second to each log sync of {@code index}. */
-  void slowDownDisk(int index) {
-    slowDisk = index;
+  /** Adds one second to each log sync of {@code indexes}, and of no other replica. */
+  void slowDownDisk(Integer... indexes) {
+    slowDisks = Set.of(indexes);
   }
 
   private void awaitDisk(int index) {
-    if (index == slowDisk) {
+    if (slowDisks.contains(index)) {
       LockSupport.parkNanos(1_000_000_000);
     }
     while (stalled.contains(index)) {
@@ -299,6 +299,11 @@ final class TestCluster implements Closeable {
   void rollBackDisk(int index) throws IOException {
     deleteDisk(index);
     Files.move(directory.resolve("copy-" + index), getConfig(index).dataDirectory());
+  }
+
+  /** Deletes what a stopped replica has stored in its configuration directory. */
+  void resetConfiguration(int index) throws IOException {
+    Files.deleteIfExists(getConfig(index).credentialsDirectory().resolve(VotersFile.FILE_NAME));
   }
 
   void deleteDisk(int index) throws IOException {
@@ -383,7 +388,7 @@ final class TestCluster implements Closeable {
   @Override
   public void close() throws IOException {
     stallDisks();
-    slowDownDisk(-1);
+    slowDownDisk();
     for (TcpProxy proxy : proxies) {
       proxy.close();
     }
