@@ -14,6 +14,8 @@ import java.util.stream.Stream;
 /** Hands out a state in parts, and releases each, so that the heap need not hold it twice. */
 public final class LedgerExport {
   /**
+   * One run.
+   *
    * @param snapshot an encoded {@link RunRecord.Snapshot}
    * @param backups in blocks; the stream deletes the table at its end
    */

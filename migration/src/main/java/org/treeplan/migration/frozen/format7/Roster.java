@@ -5,8 +5,7 @@ import java.util.stream.IntStream;
 
 /**
  * The frozen set of agents in a run, as ranges of agent numbers in ascending order. An agent's
- * roster index is its rank in that order. A host gets a copy that is {@link #compactFrom
- * compacted}.
+ * roster index is its rank in that order. A host gets a copy that is compaction.
  */
 public record Roster(List<Range> ranges, int agentCount) {
   /** Counts the agents once, because each removed home adds a range. */

@@ -4,7 +4,7 @@ package org.treeplan.migration.frozen.format7;
  * Names the plan at which a total counts an agent. Only that agent can read it, in every run of the
  * date.
  *
- * @param nonce see {@link #computeNonce}; 0 at the standard profile
+ * @param nonce see {@code computeNonce}; 0 at the standard profile
  * @param ciphertext a keyed digest of the counted plan, XOR a pad that depends on the agent's key
  *     for the date and on {@code nonce}
  * @param tag the blinded checksum plus a hash of the other components; 0 at the standard profile
