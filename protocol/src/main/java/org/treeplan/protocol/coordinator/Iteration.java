@@ -219,7 +219,7 @@ final class Iteration {
         .map(
             collector ->
                 new Pool(
-                    cohorts, node, collector, /* opensDelta= */ false, List.of(), List.of(), 0));
+                    cohorts, node, collector, /* opensDelta= */ false, List.of(), List.of(), 0, 0));
   }
 
   private void addPools(int height, List<Pool> pools) {

@@ -44,7 +44,9 @@ final class LookaheadGate {
   void recordPools(List<Pool> pools, LookaheadMode mode) {
     nextMode = LookaheadMode.FREE;
     if (mode != LookaheadMode.FREE) {
-      if (mode == fallbackMode && pools.stream().noneMatch(Pool::opensDelta)) {
+      if (mode == LookaheadMode.NIGHT_FIXED && pools.stream().noneMatch(Pool::opensDelta)) {
+        nextMode = fallbackMode;
+      } else if (mode == fallbackMode && pools.stream().noneMatch(Pool::opensDelta)) {
         fallbackMode = mode == LookaheadMode.FIXED ? LookaheadMode.DAY_FIXED : LookaheadMode.FIXED;
       }
       return;
@@ -62,7 +64,9 @@ final class LookaheadGate {
       if (pool.lookaheadMoverCount() < minMovers) {
         nextMode = LookaheadMode.FIXED;
       } else {
-        nextMode = nextMode == LookaheadMode.FREE ? fallbackMode : nextMode;
+        boolean lacksNights = pool.nightMoverCount() > 0 && pool.nightMoverCount() < minMovers;
+        LookaheadMode fallback = lacksNights ? LookaheadMode.NIGHT_FIXED : fallbackMode;
+        nextMode = nextMode == LookaheadMode.FREE ? fallback : nextMode;
         minPoolMoverCount = Math.max(minPoolMoverCount, 2 * countMovers(pool));
       }
     }

@@ -14,6 +14,7 @@ import org.treeplan.protocol.message.Sealed;
  * @param masks the pads of forwarded lists, and one per side once they are released
  * @param remainders per side, the released masks less its pad
  * @param lookaheadMoverCount as its holders have counted it at the release
+ * @param nightMoverCount those of them that change their night
  */
 record Pool(
     List<CheckedSum> cohorts,
@@ -22,7 +23,7 @@ record Pool(
     boolean opensDelta,
     List<Sealed> masks,
     List<long[]> remainders,
-    int lookaheadMoverCount) {
+    int lookaheadMoverCount, int nightMoverCount) {
   IntStream streamAgents() {
     return cohorts.stream().flatMapToInt(checked -> Arrays.stream(checked.sum().agents()));
   }

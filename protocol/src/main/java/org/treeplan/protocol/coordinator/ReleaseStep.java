@@ -44,7 +44,7 @@ final class ReleaseStep {
   private record Forwarding(Branch source, Branch target) {}
 
   /** What a holder concludes from the hidden counts of a pool. */
-  private record Verdict(boolean opensDelta, int lookaheadMoverCount) {}
+  private record Verdict(boolean opensDelta, int lookaheadMoverCount, int nightMoverCount) {}
 
   private final IterationContext context;
 
@@ -129,7 +129,7 @@ final class ReleaseStep {
     Pool planned = branch.planned();
     branchesByPool.put(planned.getNumber(), branch);
     return new Pool(
-        branch.cohorts(), planned.node(), planned.collector(), false, branch.pads(), List.of(), 0);
+        branch.cohorts(), planned.node(), planned.collector(), false, branch.pads(), List.of(), 0, 0);
   }
 
   void releaseMasks(List<Pool> pools, Consumer<List<Pool>> onFinished) {
@@ -200,7 +200,7 @@ final class ReleaseStep {
         verdict.opensDelta(),
         pool.masks(),
         outputs.stream().map(output -> output.remainder().orElseThrow().words()).toList(),
-        verdict.lookaheadMoverCount());
+        verdict.lookaheadMoverCount(), verdict.nightMoverCount());
   }
 
   /**
@@ -209,7 +209,7 @@ final class ReleaseStep {
   private Optional<Verdict> findVerdict(Pool pool, List<RoleResult.SealedOutput> outputs) {
     List<Verdict> verdicts =
         outputs.stream()
-            .map(output -> new Verdict(output.opensDelta(), output.lookaheadMoverCount()))
+            .map(output -> new Verdict(output.opensDelta(), output.lookaheadMoverCount(), output.nightMoverCount()))
             .toList();
     if (verdicts.stream().distinct().count() == 1) {
       return Optional.of(verdicts.get(0));
@@ -259,7 +259,7 @@ final class ReleaseStep {
             release,
             ReplyLayout.getCountWord(checked.sum().words()),
             checked.countMasks(),
-            checked.sum().hiddenCounts()[side],
+            ReplyLayout.selectHiddenCounts(checked.sum().hiddenCounts(), side),
             branch.parts().stream().map(sides -> sides.get(side)).toList(),
             recipientCohort,
             recipient,

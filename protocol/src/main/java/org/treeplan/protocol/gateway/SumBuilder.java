@@ -25,7 +25,7 @@ final class SumBuilder {
     tokens = TokenTable.create(agents.length);
     residuals = new long[agents.length * poll.holders().size()];
     words = new long[ReplyLayout.getWidth(slotCount)];
-    hiddenCounts = new long[poll.holders().size()];
+    hiddenCounts = new long[poll.holders().size() * ReplyLayout.HIDDEN_WIDTH];
   }
 
   CohortPoll getPoll() {
@@ -34,16 +34,16 @@ final class SumBuilder {
 
   /** Returns whether the words of {@code reply}, less its masks, match the change of its token. */
   boolean isIntact(Token baseToken, MaskedReply reply) {
-    int sideCount = hiddenCounts.length;
+    int sideCount = poll.holders().size();
     if (reply.words().length != words.length
         || reply.maskResiduals().length != sideCount
-        || reply.hiddenCounts().length != sideCount) {
+        || reply.hiddenCounts().length != hiddenCounts.length) {
       return false;
     }
     long residual = ReplyLayout.computeResidual(reply.words());
     for (int side = 0; side < sideCount; side++) {
       residual +=
-          ReplyLayout.computeCountResidual(reply.hiddenCounts()[side], side, sideCount)
+          ReplyLayout.computeCountResidual(ReplyLayout.selectHiddenCounts(reply.hiddenCounts(), side), side, sideCount)
               - reply.maskResiduals()[side];
     }
     return residual == reply.token().getBlindedChecksum() - baseToken.getBlindedChecksum();

@@ -26,7 +26,7 @@ import org.treeplan.protocol.token.Token;
  */
 public final class Member {
   private static final long[] NO_STATISTICS = {};
-  private static final int MOVE_PARTS = Change.getBit(Part.LOAD) | Change.getBit(Part.LOOKAHEAD);
+  private static final int MOVE_PARTS = Change.ALL_PARTS & ~Change.getBit(Part.ENERGY);
   private static final int JOIN_PARTS = Change.getBit(Part.LOAD) | Change.getBit(Part.ENERGY);
 
   private final AgentContext context;

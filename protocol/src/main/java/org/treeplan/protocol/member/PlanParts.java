@@ -44,6 +44,11 @@ record PlanParts(RunSlots slots, int lookaheadEndSlot, boolean repeatsMorning) {
       boolean isSame = getLookaheadWatts(counted, slot) == getLookaheadWatts(next, slot);
       parts |= isSame ? 0 : Change.getBit(Part.LOOKAHEAD);
     }
+    boolean changesNight =
+        (parts & Change.getBit(Part.LOOKAHEAD)) != 0
+            && !Arrays.equals(
+                counted, daySlotCount, lookaheadEndSlot, next, daySlotCount, lookaheadEndSlot);
+    parts |= changesNight ? Change.getBit(Part.NIGHT) : 0;
     return parts | (energyChange == 0 ? 0 : Change.getBit(Part.ENERGY));
   }
 
@@ -60,6 +65,9 @@ record PlanParts(RunSlots slots, int lookaheadEndSlot, boolean repeatsMorning) {
     }
     if (computeResidual(seen, next, this::selectLookahead) >= MIN_RESIDUAL_WATTS) {
       parts |= Change.getBit(Part.LOOKAHEAD);
+    }
+    if (computeResidual(seen, next, this::selectNight) >= MIN_RESIDUAL_WATTS) {
+      parts |= Change.getBit(Part.NIGHT);
     }
     long[] seenEnergies = seen.stream().mapToLong(this::sumEnergy).toArray();
     if (seen.isEmpty()
@@ -88,6 +96,7 @@ record PlanParts(RunSlots slots, int lookaheadEndSlot, boolean repeatsMorning) {
             case LOAD -> this::selectLoad;
             case ENERGY -> createEnergySelector(steps);
             case LOOKAHEAD -> this::selectLookahead;
+ case NIGHT -> this::selectNight;
           };
       ChangeBudget budget = new ChangeBudget(minMovers);
       boolean fits = true;
@@ -128,6 +137,12 @@ record PlanParts(RunSlots slots, int lookaheadEndSlot, boolean repeatsMorning) {
   private double[] selectLookahead(int[] watts) {
     return IntStream.range(slots.getDaySlotCount(), lookaheadEndSlot)
         .mapToDouble(slot -> (double) getLookaheadWatts(watts, slot))
+        .toArray();
+  }
+
+  private double[] selectNight(int[] watts) {
+    return IntStream.range(slots.getDaySlotCount(), lookaheadEndSlot)
+        .mapToDouble(slot -> watts[slot])
         .toArray();
   }
 

@@ -93,21 +93,25 @@ final class ReplyMasker {
     long nonce = token.getIteration(context.getSpec().key());
     int sideCount = holderKeyIds.length;
     long[] residuals = new long[sideCount];
-    long[] hiddenCounts = new long[sideCount];
+    long[] counts = ReplyLayout.encodeHiddenCounts(change, getMinMovers(), isUpdate);
+ long[] hiddenCounts = new long[sideCount * counts.length];
     long previousResidual = ReplyLayout.computeResidual(words);
     for (int side = 0; side < sideCount; side++) {
       keys.addMask(words, side, nonce);
-      long countMask = ReplyLayout.takeSpareWord(words);
+      long[] countMask = ReplyLayout.takeSpareWords(words);
       long residual = ReplyLayout.computeResidual(words);
-      hiddenCounts[side] =
-          countMask + ReplyLayout.encodeHiddenCounts(change, getMinMovers(), isUpdate);
+      for (int index = 0; index < counts.length; index++) {
+        hiddenCounts[side * counts.length + index] = countMask[index] + counts[index];
+      }
       residuals[side] =
           residual
               - previousResidual
               + ReplyLayout.computeCountResidual(countMask, side, sideCount);
       previousResidual = residual;
     }
-    words[words.length - 1] = context.getRandom().nextLong();
+    for (int index = words.length - counts.length; index < words.length; index++) {
+      words[index] = context.getRandom().nextLong();
+    }
     return new MaskedReply(boundBasis, words, token, residuals, hiddenCounts);
   }
 

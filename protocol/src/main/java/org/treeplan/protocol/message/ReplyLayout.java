@@ -21,18 +21,21 @@ import org.treeplan.protocol.token.Token;
  * delta:      | an Aggregate | blinding change |      its checksum follows from the tokens
  * statistics: | statistics | counts | check word |    its checksum is zero
  * count:      | counts * COUNT_FACTOR |               it decodes to possible counts
- * spare:      | ignored |                             its masks hide the hidden counts
+ * spare:      | ignored | ignored |                   their masks hide the hidden counts
  * </pre>
  *
  * <p>A word holds three counts of a {@link SumSize}, in 21 bits each. The operator opens those of
- * movers, anonymous members and move replies per cohort. The hidden word gives a holder the {@link
- * PartCounts}: it has the lookahead's two counts, and the energy movers of an update or the members
+ * movers, anonymous members and move replies per cohort. The hidden words give a holder the {@link
+ * PartCounts}: the second has the two counts of the night. The first has those of the lookahead, and the energy movers of an update or the members
  * that move only in the lookahead. Each of the latter adds 1 to both open counts, so the load's
  * counts follow by subtraction. Anonymity is summed in fractions of a member, and rounded down when
  * it is opened.
  */
 public final class ReplyLayout {
   public static final int STATISTICS_WIDTH = PlanChooser.STATISTIC_COUNT + 2;
+
+  /** The hidden words per holder, and the spare words of a reply. */
+  public static final int HIDDEN_WIDTH = 2;
 
   private static final int COUNT_BITS = 21;
 
@@ -47,7 +50,7 @@ public final class ReplyLayout {
   private ReplyLayout() {}
 
   public static int getWidth(int slotCount) {
-    return getDeltaWidth(slotCount) + STATISTICS_WIDTH + 2;
+    return getDeltaWidth(slotCount) + STATISTICS_WIDTH + 1 + HIDDEN_WIDTH;
   }
 
   public static int getDeltaWidth(int slotCount) {
@@ -69,7 +72,7 @@ public final class ReplyLayout {
   private static void completeCounts(
       long[] words, long blindingChange, Change change, int minMovers, boolean isMove) {
     int start = getStatisticsStart(words);
-    int countIndex = words.length - 2;
+    int countIndex = getCountIndex(words);
     Change hiding = change.isExposed() ? Change.NONE : change;
     boolean isNightMove = isMove && changesOnlyLookahead(hiding);
     words[start - 1] = blindingChange;
@@ -84,21 +87,32 @@ public final class ReplyLayout {
 
   /** Returns whether the unmasked {@code words} are those of {@link #completeUpdate}. */
   public static boolean isUpdate(long[] words) {
-    return getCount(words[words.length - 4], 2) == 0;
+    return getCount(words[getCountIndex(words) - 2], 2) == 0;
   }
 
   /** Returns the counts of one member that only its holders open. */
-  public static long encodeHiddenCounts(Change change, int minMovers, boolean isUpdate) {
+  public static long[] encodeHiddenCounts(Change change, int minMovers, boolean isUpdate) {
     return change.isExposed()
-        ? 0
-        : packCounts(
-            isUpdate ? change.changes(Part.ENERGY) : changesOnlyLookahead(change),
-            weighAnonymity(change, Part.LOOKAHEAD, minMovers),
-            change.changes(Part.LOOKAHEAD) ? 1 : 0);
+        ? new long[HIDDEN_WIDTH]
+        : new long[] {
+          packCounts(
+              isUpdate ? change.changes(Part.ENERGY) : changesOnlyLookahead(change),
+              weighAnonymity(change, Part.LOOKAHEAD, minMovers),
+              change.changes(Part.LOOKAHEAD) ? 1 : 0),
+          packCounts(
+              false,
+              weighAnonymity(change, Part.NIGHT, minMovers),
+              change.changes(Part.NIGHT) ? 1 : 0)
+        };
+  }
+
+  /** Returns the hidden words of {@code side} among those of all holders. */
+  public static long[] selectHiddenCounts(long[] counts, int side) {
+    return Arrays.copyOfRange(counts, side * HIDDEN_WIDTH, (side + 1) * HIDDEN_WIDTH);
   }
 
   private static boolean changesOnlyLookahead(Change change) {
-    return change.changedParts() == Change.getBit(Part.LOOKAHEAD);
+    return (change.changedParts() & ~Change.getBit(Part.NIGHT)) == Change.getBit(Part.LOOKAHEAD);
   }
 
   /**
@@ -121,25 +135,26 @@ public final class ReplyLayout {
    */
   public static long computeResidual(long[] words) {
     int start = getStatisticsStart(words);
-    int countIndex = words.length - 2;
+    int countIndex = getCountIndex(words);
     return computeChecksum(words, 0, start)
         + computeChecksum(words, start, countIndex)
         + words[countIndex]
         - COUNT_FACTOR * words[countIndex - 2];
   }
 
-  /** Returns the spare word and sets it to 0. */
-  public static long takeSpareWord(long[] words) {
-    long word = words[words.length - 1];
-    words[words.length - 1] = 0;
-    return word;
+  /** Returns the spare words and sets them to 0. */
+  public static long[] takeSpareWords(long[] words) {
+    long[] spare = Arrays.copyOfRange(words, words.length - HIDDEN_WIDTH, words.length);
+    Arrays.fill(words, words.length - HIDDEN_WIDTH, words.length, 0);
+    return spare;
   }
 
   /**
    * Returns what the hidden counts of {@code side} add to a residual. Equal counts of all {@code
    * sideCount} sides add up to 0.
    */
-  public static long computeCountResidual(long count, int side, int sideCount) {
+  public static long computeCountResidual(long[] counts, int side, int sideCount) {
+ long count = counts[0] + COUNT_FACTOR * counts[1];
     return side == 0 ? (1 - sideCount) * count : count;
   }
 
@@ -169,7 +184,7 @@ public final class ReplyLayout {
   }
 
   public static long[] getStatisticsSection(long[] words) {
-    return Arrays.copyOfRange(words, getStatisticsStart(words), words.length - 2);
+    return Arrays.copyOfRange(words, getStatisticsStart(words), getCountIndex(words));
   }
 
   public static long[] getStatistics(long[] statisticsSection) {
@@ -181,7 +196,7 @@ public final class ReplyLayout {
   }
 
   public static long getCountWord(long[] words) {
-    return words[words.length - 2];
+    return words[getCountIndex(words)];
   }
 
   /** Returns the counts of {@code replyCount} replies, or empty if a word is damaged. */
@@ -194,20 +209,20 @@ public final class ReplyLayout {
   }
 
   /**
-   * Returns {@code open} with the parts in the hidden {@code word}, or empty if that is damaged.
+   * Returns {@code open} with the parts in the hidden {@code words}, or empty if one is damaged.
    */
-  public static Optional<SumSize> addHiddenCounts(SumSize open, long word, int replyCount) {
+  public static Optional<SumSize> addHiddenCounts(SumSize open, long[] words, int replyCount) {
+ long word = words[0];
     int energyCount = open.isUpdate() ? getCount(word, 0) : 0;
     int nightCount = open.isUpdate() ? 0 : getCount(word, 0);
-    return hasCountsUpTo(word, replyCount)
+    return hasCountsUpTo(word, replyCount) && hasCountsUpTo(words[1], replyCount)
         ? Optional.of(
             open.withParts(
                 new PartCounts(
                     open.moverCount() - nightCount,
                     open.anonymousCount() - nightCount,
                     energyCount,
-                    getCount(word, 2),
-                    getAnonymousCount(word))))
+                    getCount(word, 2), getAnonymousCount(word), getCount(words[1], 2), getAnonymousCount(words[1]))))
         : Optional.empty();
   }
 
@@ -230,6 +245,10 @@ public final class ReplyLayout {
   }
 
   private static int getStatisticsStart(long[] words) {
-    return words.length - 2 - STATISTICS_WIDTH;
+    return getCountIndex(words) - STATISTICS_WIDTH;
+  }
+
+  private static int getCountIndex(long[] words) {
+    return words.length - 1 - HIDDEN_WIDTH;
   }
 }

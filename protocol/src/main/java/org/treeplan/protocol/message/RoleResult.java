@@ -33,6 +33,7 @@ public sealed interface RoleResult {
    * @param lookaheadMoverCount of the whole pool, in answer to {@link RoleTask.Release#DELTA}
    * @param remainder the masks that are released to a collector, less the pad in {@code ciphertext}
    * @param hasPad tells an absent {@code padCiphertext} from one that a faulty device has emptied
+   * @param nightMoverCount those of the lookahead movers that change their night
    */
   record SealedOutput(
       byte[] ciphertext,
@@ -40,10 +41,10 @@ public sealed interface RoleResult {
       boolean opensDelta,
       int lookaheadMoverCount,
       Optional<SealedContent.MaskSum> remainder,
-      boolean hasPad)
+      boolean hasPad, int nightMoverCount)
       implements RoleResult {
     public SealedOutput(byte[] ciphertext) {
-      this(ciphertext, new byte[0], false, 0, Optional.empty(), false);
+      this(ciphertext, new byte[0], false, 0, Optional.empty(), false, 0);
     }
   }
 

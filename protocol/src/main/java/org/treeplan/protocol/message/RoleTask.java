@@ -67,7 +67,7 @@ public sealed interface RoleTask {
    *
    * @param maskedCount the relays' sum of the count words
    * @param countMasks each holder's sum of its masks of that word
-   * @param maskedHiddenCounts this holder's word of {@link CohortSum#hiddenCounts}
+   * @param maskedHiddenCounts this holder's words of {@link CohortSum#hiddenCounts}
    * @param collector opens the pool; it is the {@code recipient} unless the masks are forwarded
    */
   record ReleaseMasks(
@@ -75,7 +75,7 @@ public sealed interface RoleTask {
       Release release,
       long maskedCount,
       long[] countMasks,
-      long maskedHiddenCounts,
+      long[] maskedHiddenCounts,
       List<Sealed> parts,
       int recipientCohort,
       Party recipient,

@@ -9,5 +9,11 @@ public enum Part {
   ENERGY,
 
   /** The power after midnight, less what the public extension of a short plan gives. */
-  LOOKAHEAD
+  LOOKAHEAD,
+
+  /**
+   * The power after midnight itself. A longer plan that only changes its morning changes {@link
+   * #LOOKAHEAD}, but hides nobody's night. Only a change of that part can be one of this part.
+   */
+  NIGHT
 }

@@ -11,6 +11,7 @@ public record PartCounts(
     int loadAnonymousCount,
     int energyMoverCount,
     int lookaheadMoverCount,
-    int lookaheadAnonymousCount) {
-  public static final PartCounts ZERO = new PartCounts(0, 0, 0, 0, 0);
+    int lookaheadAnonymousCount,
+ int nightMoverCount, int nightAnonymousCount) {
+  public static final PartCounts ZERO = new PartCounts(0, 0, 0, 0, 0, 0, 0);
 }

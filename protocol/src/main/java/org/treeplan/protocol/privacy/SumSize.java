@@ -44,7 +44,7 @@ public record SumSize(
         words[2],
         words[3],
         words[4],
-        new PartCounts(words[5], words[6], words[7], words[8], words[9]));
+        new PartCounts(words[5], words[6], words[7], words[8], words[9], words[10], words[11]));
   }
 
   public int[] toWords() {
@@ -58,7 +58,7 @@ public record SumSize(
       parts.loadAnonymousCount(),
       parts.energyMoverCount(),
       parts.lookaheadMoverCount(),
-      parts.lookaheadAnonymousCount()
+      parts.lookaheadAnonymousCount(), parts.nightMoverCount(), parts.nightAnonymousCount()
     };
   }
 

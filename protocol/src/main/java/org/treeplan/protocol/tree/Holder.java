@@ -35,7 +35,7 @@ import org.treeplan.protocol.topology.Topology;
  */
 public final class Holder {
   private record CheckedList(
-      RoleTask.CheckList list, long[] masks, long hiddenMask, RoleResult.ListChecked result) {}
+      RoleTask.CheckList list, long[] masks, long[] hiddenMask, RoleResult.ListChecked result) {}
 
   private final AgentContext context;
   private final OpeningPolicy policy;
@@ -155,14 +155,16 @@ public final class Holder {
     int lateCount =
         (int) Arrays.stream(hidingRows).filter(row -> list.getNonceAge(row) > 0).count();
     int replyCount = list.memberIndexes().length;
-    if (Arrays.stream(task.countMasks()).noneMatch(mask -> mask == own.result().countMask())) {
+    if (Arrays.stream(task.countMasks()).noneMatch(mask -> mask == own.result().countMask()) || task.maskedHiddenCounts().length != ReplyLayout.HIDDEN_WIDTH) {
       return Optional.empty();
     }
+    long[] hiddenCounts = new long[ReplyLayout.HIDDEN_WIDTH];
+    Arrays.setAll(hiddenCounts, word -> task.maskedHiddenCounts()[word] - own.hiddenMask()[word]);
     return ReplyLayout.openCounts(task.maskedCount(), task.countMasks(), replyCount)
         .flatMap(
             counts ->
                 ReplyLayout.addHiddenCounts(
-                    counts, task.maskedHiddenCounts() - own.hiddenMask(), replyCount))
+                    counts, hiddenCounts, replyCount))
         .map(SumSize.ofMembers(hidingRows.length, lateCount)::add);
   }
 
@@ -196,7 +198,7 @@ public final class Holder {
         false,
         0,
         Optional.empty(),
-        padCiphertext.length > 0);
+        padCiphertext.length > 0, 0);
   }
 
   /** The coordinator subtracts the remainder, so a collector receives one vector per pool. */
@@ -215,8 +217,7 @@ public final class Holder {
         new byte[0],
         opensDelta,
         asksForDelta ? size.parts().lookaheadMoverCount() : 0,
-        Optional.of(new SealedContent.MaskSum(masks.words(), residual).subtractPad(pad)),
-        false);
+        Optional.of(new SealedContent.MaskSum(masks.words(), residual).subtractPad(pad)), false, asksForDelta ? size.parts().nightMoverCount() : 0);
   }
 
   /** The answer to a request for the delta has a hidden count, which a small list would expose. */
@@ -232,7 +233,7 @@ public final class Holder {
     return topology.getZoneCohorts().getZone(cohort);
   }
 
-  private long computeCountResidual(long hiddenMask, RoleTask.CheckList list) {
+  private long computeCountResidual(long[] hiddenMask, RoleTask.CheckList list) {
     return ReplyLayout.computeCountResidual(
         hiddenMask, list.side(), context.getRosterPolicy().getHolderCount());
   }
@@ -288,11 +289,11 @@ public final class Holder {
     }
     long[] masks = new long[ReplyLayout.getWidth(context.getRequest().getSlotCount())];
     long[] residuals = new long[list.memberIndexes().length];
-    long hiddenMask = 0;
+    long[] hiddenMask = new long[ReplyLayout.HIDDEN_WIDTH];
     long residualSum = 0;
     for (int row = 0; row < residuals.length; row++) {
       maskKeys.addMask(masks, list.memberIndexes()[row], getNonce(list, row));
-      hiddenMask += ReplyLayout.takeSpareWord(masks);
+      Aggregate.add(hiddenMask, ReplyLayout.takeSpareWords(masks));
       residuals[row] =
           ReplyLayout.computeResidual(masks) + computeCountResidual(hiddenMask, list) - residualSum;
       residualSum += residuals[row];

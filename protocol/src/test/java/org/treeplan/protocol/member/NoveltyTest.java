@@ -140,7 +140,7 @@ class NoveltyTest {
     home = new TestHome(createLookaheadRequest(false), createPlans(HORIZON, BASE_WATTS, 26, 20));
     home.commitUpdate();
 
-    assertNeedsCoin(20, LOAD | LOOKAHEAD, LOAD);
+    assertNeedsCoin(20, LOAD | LOOKAHEAD | Change.getBit(Part.NIGHT), LOAD);
   }
 
   @ParameterizedTest

@@ -60,7 +60,7 @@ public final class TestHome implements PlanSource {
   private static final byte[] SEED_SHARE = new byte[Keys.KEY_BYTES];
 
   /** {@code words} are unmasked, and empty without a reply. */
-  record Answer(Message.MemberAnswer message, long[] words, long hiddenCounts) {
+  record Answer(Message.MemberAnswer message, long[] words, long[] hiddenCounts) {
     MemberStatus getStatus() {
       return message.status();
     }
@@ -82,9 +82,7 @@ public final class TestHome implements PlanSource {
       long[] expected = new long[words.length];
       ReplyLayout.complete(expected, 0, new long[0], change, TreeSettings.DEFAULT_MIN_MOVERS);
       return ReplyLayout.getCountWord(words) == ReplyLayout.getCountWord(expected)
-          && hiddenCounts
-              == ReplyLayout.encodeHiddenCounts(
-                  change, TreeSettings.DEFAULT_MIN_MOVERS, /* isUpdate= */ false);
+          && Arrays.equals(hiddenCounts, ReplyLayout.encodeHiddenCounts(change, TreeSettings.DEFAULT_MIN_MOVERS, /* isUpdate= */ false));
     }
   }
 
@@ -286,12 +284,12 @@ public final class TestHome implements PlanSource {
     return message
         .reply()
         .map(reply -> unmaskReply(poll, message, reply))
-        .orElseGet(() -> new Answer(message, new long[0], 0));
+        .orElseGet(() -> new Answer(message, new long[0], new long[0]));
   }
 
   private Answer unmaskReply(MemberPoll poll, Message.MemberAnswer message, MaskedReply reply) {
     long[] words = reply.words().clone();
-    long hiddenCounts = 0;
+    long[] hiddenCounts = new long[ReplyLayout.HIDDEN_WIDTH];
     for (int side = 0; side < poll.holders().size(); side++) {
       Party holder = poll.holders().get(side);
       var keys = new MaskKeys(run, 1);
@@ -304,7 +302,9 @@ public final class TestHome implements PlanSource {
                   holder.publicKey(), 0, poll.cohort(), memberIndex, AGENT, holder.agent()));
       long[] mask = new long[words.length];
       keys.addMask(mask, 0, poll.poll().iteration());
-      hiddenCounts = reply.hiddenCounts()[side] - ReplyLayout.takeSpareWord(mask);
+      long[] masked = ReplyLayout.selectHiddenCounts(reply.hiddenCounts(), side);
+      long[] countMasks = ReplyLayout.takeSpareWords(mask);
+      Arrays.setAll(hiddenCounts, index -> masked[index] - countMasks[index]);
       Arrays.setAll(words, index -> words[index] - mask[index]);
     }
     return new Answer(message, words, hiddenCounts);

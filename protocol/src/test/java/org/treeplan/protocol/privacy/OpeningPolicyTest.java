@@ -64,7 +64,7 @@ class OpeningPolicyTest {
     assertThat(
             policy.canOpenDelta(
                 new SumSize(
-                    load + 1, 0, 0, load, 0, new PartCounts(load, 0, energy, lookahead, 0))))
+                    load + 1, 0, 0, load, 0, new PartCounts(load, 0, energy, lookahead, 0, 0, 0))))
         .isEqualTo(expected);
   }
 
@@ -86,7 +86,7 @@ class OpeningPolicyTest {
                     1000,
                     50 + dayMovers,
                     50 + dayAnonymous,
-                    new PartCounts(dayMovers, dayAnonymous, 0, 50, 50))))
+                    new PartCounts(dayMovers, dayAnonymous, 0, 50, 50, 0, 0))))
         .isEqualTo(expected);
   }
 
@@ -114,6 +114,6 @@ class OpeningPolicyTest {
         1000,
         movers,
         anonymous,
-        new PartCounts(movers, anonymous, 0, lookaheadMovers, lookaheadAnonymous));
+        new PartCounts(movers, anonymous, 0, lookaheadMovers, lookaheadAnonymous, 0, 0));
   }
 }

@@ -86,7 +86,17 @@ final class DisclosureAudit {
           column.agents().stream().anyMatch(this::hasNewEnergyUpdate)
               && earlierColumns.stream().noneMatch(earlier -> hasSameUpdates(earlier, column));
       case LOOKAHEAD -> latest.run().getRequest().includesLookahead();
+      case NIGHT -> latest.run().getRequest().includesLookahead() && column.agents().stream().anyMatch(this::hasNewNight);
     };
+  }
+
+  /** The mornings that short plans repeat are a part of the load, like any other slots. */
+  private boolean hasNewNight(int agent) {
+    return earlierColumns.stream()
+        .filter(column -> column.agents().get(agent))
+        .reduce((first, second) -> second)
+        .filter(last -> parts.differIn(Part.NIGHT, last.total().plans()[agent], latest.plans()[agent]))
+        .isPresent();
   }
 
   private boolean hasNewEnergyUpdate(int agent) {

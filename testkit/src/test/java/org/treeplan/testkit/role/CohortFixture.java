@@ -248,7 +248,7 @@ final class CohortFixture {
                             release,
                             ReplyLayout.getCountWord(sumWords(replies)),
                             countMasks,
-                            replies.stream().mapToLong(reply -> reply.hiddenCounts()[side]).sum(),
+                            ReplyLayout.selectHiddenCounts(Aggregate.sum(replies.stream().map(MaskedReply::hiddenCounts).toList()), side),
                             List.of(),
                             0,
                             recipient,

@@ -26,9 +26,10 @@ class MemberTest {
                 .mapToLong(result -> ((RoleResult.ListChecked) result).residuals()[0])
                 .toArray());
     long[] counts = reply.hiddenCounts();
-    long countResidual =
-        IntStream.range(0, counts.length)
-            .mapToLong(side -> ReplyLayout.computeCountResidual(counts[side], side, counts.length))
+    int sideCount = reply.maskResiduals().length;
+ long countResidual =
+        IntStream.range(0, sideCount)
+            .mapToLong(side -> ReplyLayout.computeCountResidual(ReplyLayout.selectHiddenCounts(counts, side), side, sideCount))
             .sum();
     assertThat(
             ReplyLayout.computeResidual(reply.words())

@@ -35,7 +35,7 @@ class LostPadTest {
                     false,
                     0,
                     output.remainder(),
-                    output.hasPad());
+                    output.hasPad(), 0);
             network.injectMessage(
                 from,
                 to,

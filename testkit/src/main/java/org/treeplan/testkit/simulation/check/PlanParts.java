@@ -32,6 +32,10 @@ public final class PlanParts {
           IntStream.range(Math.max(daySlotCount, freeze.firstSlot()), freeze.endSlot())
               .mapToLong(plan::getLookaheadWatts)
               .toArray();
+      case NIGHT ->
+          IntStream.range(Math.max(daySlotCount, freeze.firstSlot()), freeze.endSlot())
+              .mapToLong(slot -> slot < watts.length ? watts[slot] : 0)
+              .toArray();
     };
   }
 
@@ -44,7 +48,8 @@ public final class PlanParts {
   }
 
   public boolean differIn(Part part, CountedPlan first, CountedPlan second) {
-    return !first.equals(second)
+    // A short plan's night only repeats its morning, which is in its load.
+    return !first.equals(second) && (part != Part.NIGHT || differIn(Part.LOOKAHEAD, first, second))
         && !Arrays.equals(computeValues(part, first), computeValues(part, second));
   }
 }

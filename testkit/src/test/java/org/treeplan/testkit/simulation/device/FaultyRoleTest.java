@@ -255,7 +255,7 @@ class FaultyRoleTest {
                       if (!(content instanceof SealedContent.ForwardedMasks forwarded)) {
                         return content;
                       }
-                      SumSize added = SumSize.EMPTY.withParts(new PartCounts(0, 0, 0, 1, 0));
+                      SumSize added = SumSize.EMPTY.withParts(new PartCounts(0, 0, 0, 1, 0, 0, 0));
                       return new SealedContent.ForwardedMasks(
                           forwarded.masks(),
                           SumSize.fromWords(forwarded.counts()).add(added).toWords(),
