@@ -60,13 +60,13 @@ record Baselines(LedgerState state, NodeAccess access) {
         first.id(),
         previous.map(RunStatus::id).orElse(null),
         Arrays.copyOf(total, request.getDaySlotCount()),
-        Arrays.copyOfRange(total, request.getDaySlotCount(), request.getSlotCount()),
+        access.selectLookahead(request, total),
         request.computeDayPeakWatts(total),
         wattsById.entrySet().stream()
             .map(
                 node ->
                     RoundView.NodeTotal.create(
-                        new Grid.Node(node.getKey(), Grid.NO_NODE, 0, 0), node.getValue(), request))
+                        new Grid.Node(node.getKey(), Grid.NO_NODE, 0, 0), node.getValue(), request, access))
             .toList());
   }
 

@@ -1,5 +1,7 @@
 package org.treeplan.node.ledgerapi;
 
+import org.treeplan.protocol.run.RunRequest;
+import java.util.Arrays;
 import io.javalin.http.Context;
 import java.util.HashSet;
 import java.util.List;
@@ -21,7 +23,7 @@ import org.treeplan.protocol.run.RunGrid;
  * grid         its nodes and their descendants  those not restricted      no
  * </pre>
  *
- * <p>A shortfall, a baseline or any other function of a node's total needs {@link #canReadTotal}.
+ * <p>Only the operator reads a lookahead. A shortfall, a baseline or any other function of a node's total needs {@link #canReadTotal}.
  *
  * @param ownNodeIds the nodes that a grid credential lists; ignored for the other roles
  */
@@ -62,6 +64,16 @@ record NodeAccess(Role role, Set<String> ownNodeIds) {
   /** Returns whether the total of {@code node} covers too few homes for this caller. */
   boolean isWithheld(RunGrid grid, int node) {
     return role != Role.OPERATOR && grid.coverage().restrictedNodes().get(node);
+  }
+
+  /**
+   * Returns the slots of {@code watts} after the delivery day, or none. The next date's result has
+   * the same hours, so the two differ by the nights of the homes that it does not count.
+   */
+  long[] selectLookahead(RunRequest request, long[] watts) {
+    return role == Role.OPERATOR
+        ? Arrays.copyOfRange(watts, request.getDaySlotCount(), request.getSlotCount())
+        : new long[0];
   }
 
   boolean canReadHomeIds() {

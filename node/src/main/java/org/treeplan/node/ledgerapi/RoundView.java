@@ -20,7 +20,7 @@ import org.treeplan.protocol.run.RunRequest;
  * @param cost in lexicographic order. For a caller that cannot read every node's total, a positive
  *     shortfall of the nodes is replaced by a number that only falls with each round
  * @param globalCost the unweighted value of the cost function, with power in the run's cost unit
- * @param lookaheadWatts the total in the slots after the delivery day; empty if the run has none
+ * @param lookaheadWatts the total in the slots after the delivery day; empty if the run has none, and unless the caller is the operator
  * @param lowerBoundAgentCount the agents that the bound lets choose any plan; all others are fixed
  * @param lowerBoundWaitingCount those of the fixed agents that were waiting
  * @param meanLocalCost the mean over the agents that are counted at a plan
@@ -65,7 +65,7 @@ public record RoundView(
       @JsonInclude(JsonInclude.Include.NON_NULL) long @Nullable [] importLimitsWatts,
       @JsonInclude(JsonInclude.Include.NON_NULL) long @Nullable [] exportLimitsWatts) {
     /** Splits {@code watts} into the delivery day and the lookahead of {@code request}. */
-    static NodeTotal create(Grid.Node node, long[] watts, RunRequest request) {
+    static NodeTotal create(Grid.Node node, long[] watts, RunRequest request, NodeAccess access) {
       BiFunction<long[], IntToLongFunction, long @Nullable []> listWatts =
           (curve, getWatts) ->
               curve.length == 0
@@ -74,7 +74,7 @@ public record RoundView(
       return new NodeTotal(
           node.id(),
           Arrays.copyOf(watts, request.getDaySlotCount()),
-          Arrays.copyOfRange(watts, request.getDaySlotCount(), request.getSlotCount()),
+          access.selectLookahead(request, watts),
           listWatts.apply(
               node.slots().otherLoadWatts().length > 0
                   ? node.slots().otherLoadWatts()

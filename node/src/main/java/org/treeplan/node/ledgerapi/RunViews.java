@@ -47,7 +47,7 @@ final class RunViews {
             .mapToObj(
                 node ->
                     RoundView.NodeTotal.create(
-                        grid.nodes().get(node), totals.get(node), run.request()))
+                        grid.nodes().get(node), totals.get(node), run.request(), access))
             .toList(),
         access);
   }
@@ -64,7 +64,7 @@ final class RunViews {
         round.isFinal(),
         round.elapsedMillis(),
         Arrays.copyOf(total, run.request().getDaySlotCount()),
-        getLookaheadWatts(run.request(), total),
+        access.selectLookahead(run.request(), total),
         run.request().computeDayPeakWatts(total),
         listCostTerms(run, round, access),
         run.request().search().objective().computeGlobalCost(Aggregate.getWatts(total)),
@@ -176,7 +176,7 @@ final class RunViews {
         latest
             .flatMap(
                 round ->
-                    Arrays.stream(getLookaheadWatts(request, round.total()))
+                    Arrays.stream(access.selectLookahead(request, round.total()))
                         .boxed()
                         .max(Long::compare))
             .orElse(null),
@@ -344,10 +344,6 @@ final class RunViews {
       return null;
     }
     return peak <= bound ? 0 : (double) (peak - bound) / (Math.max(baselinePeak, peak) - bound);
-  }
-
-  private static long[] getLookaheadWatts(RunRequest request, long[] total) {
-    return Arrays.copyOfRange(total, request.getDaySlotCount(), request.getSlotCount());
   }
 
   /** Returns the global cost. It is in watts in every run that has a bound. */

@@ -897,7 +897,7 @@ components:
         final: {type: boolean}
         elapsed_ms: {type: integer, format: int64, description: Since the commit of round 0.}
         total_watts: {type: array, items: {type: integer, format: int64}, description: The delivery day.}
-        lookahead_watts: {type: array, items: {type: integer, format: int64}, description: "The slots that follow it, if the run counts any."}
+        lookahead_watts: {type: array, items: {type: integer, format: int64}, description: "The slots that follow it, if the run counts any. Every lookahead_watts is empty unless the credential is an operator's."}
         peak_watts: {type: integer, format: int64, description: Of the delivery day.}
         cost:
           type: array
@@ -977,8 +977,8 @@ components:
         baseline_peak_watts: {type: [integer, "null"], format: int64, description: Of round 0.}
         peak_before_watts: {type: [integer, "null"], format: int64, description: "Of the date without optimization, as in `baseline`."}
         peak_watts: {type: [integer, "null"], format: int64}
-        lookahead_peak_watts: {type: [integer, "null"], format: int64}
-        lower_bound_watts: {type: [integer, "null"], format: int64, description: "Holds if the fixed homes stay at their counted plans."}
+        lookahead_peak_watts: {type: [integer, "null"], format: int64, description: "Null without a lookahead, and unless the credential is an operator's."}
+        lower_bound_watts: {type: [integer, "null"], format: int64, description: "Holds if the fixed homes stay at their counted plans. With enrolled homes, it is rounded down to 5 kW, like min_shortfall_watts."}
         lower_bound_fixed_count: {type: [integer, "null"], description: "Homes that the bound takes as fixed: offline, without plans or waiting."}
         lower_bound_waiting_count: {type: [integer, "null"], description: Those of the fixed homes that were waiting.}
         certified_gap:

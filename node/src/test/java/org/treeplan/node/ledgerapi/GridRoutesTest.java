@@ -313,6 +313,26 @@ class GridRoutesTest {
         "min_node_movers");
   }
 
+  /** The next date's morning would leave the night of a home that is offline for its run. */
+  @Test
+  void showsTheLookaheadOnlyToTheOperator() {
+    readSuccess(putGrid(createNode("feeder", null, HIGH_LIMIT_WATTS, 0, 1000)));
+    openRun();
+    replica.includeLookahead();
+    replica.advanceClock(CUTOFF);
+
+    for (String path : List.of("", "/rounds", "/rounds/latest", "/baseline")) {
+      JsonNode own = replica.getJson(RUN_PATH + path);
+      JsonNode read =
+          readSuccess(
+              replica.server.sendRequest("GET", RUN_PATH + path, TestReplica.READER_TOKEN, ""));
+      String field = path.isEmpty() ? "lookahead_peak_watts" : "lookahead_watts";
+
+      assertThat(own.findValues(field)).as(path).isNotEmpty().allMatch(value -> value.isNumber() || value.size() == 48);
+      assertThat(read.findValues(field)).as(path).isNotEmpty().allMatch(value -> !value.isNumber() && value.isEmpty());
+    }
+  }
+
   @Test
   void appliesDatedLimitsAndOtherLoadToAJoiningRun() throws IOException {
     readSuccess(putGrid(createNode("feeder", null, HIGH_LIMIT_WATTS, 0, 1000)));

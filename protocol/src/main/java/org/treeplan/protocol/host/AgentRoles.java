@@ -1,5 +1,6 @@
 package org.treeplan.protocol.host;
 
+import org.treeplan.protocol.root.ClaimRounding;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -214,8 +215,8 @@ final class AgentRoles {
                               grid ->
                                   new Root(
                                       spec.withAgents(spec.roster(), spec.runGrid().withGrid(grid)),
-                                      baseline)))
-              .orElse(null);
+                                      baseline, ClaimRounding.select(context.getRosterPolicy()))))
+.orElse(null);
       lastDecision = null;
     }
     if (root != null && (lastDecision == null || id - lastDecision.id() > 0)) {

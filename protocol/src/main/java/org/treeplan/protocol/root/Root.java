@@ -80,6 +80,7 @@ public final class Root {
   private static final long CLOSING_NANOS = 4 * Timeouts.IDLE_INTERVAL_NANOS;
 
   private final RunSpec spec;
+  private final ClaimRounding rounding;
   private final StartPolicy start;
   private final Gate gate;
   private final UpdatePolicy updates;
@@ -94,7 +95,8 @@ public final class Root {
   private Optional<RoundNotice> notice = Optional.empty();
   private long pauseNanos;
 
-  public Root(RunSpec spec, RoleTask.Baseline baseline) {
+  public Root(RunSpec spec, RoleTask.Baseline baseline, ClaimRounding rounding) {
+ this.rounding = rounding;
     this.spec = spec;
     start = new StartPolicy(spec);
     gate = new Gate(spec);
@@ -102,7 +104,7 @@ public final class Root {
     updates = new UpdatePolicy(spec);
     resumption = new ResumptionPolicy(spec);
     clock = new IterationClock(spec.getCloseAtMillis() - spec.getStartAtMillis());
-    search = new Search(spec, baseline);
+    search = new Search(spec, baseline, rounding);
   }
 
   /**
@@ -210,7 +212,7 @@ public final class Root {
       case LOADING -> {
         RoleTask.Baseline baseline = task.baseline().orElseThrow();
         hasRounds = baseline.state() != RunState.JOINING;
-        search = new Search(spec, condition.completeBaseline(baseline));
+        search = new Search(spec, condition.completeBaseline(baseline), rounding);
         search.retainCommittedBound(task.memberCounts().changedCount());
         isGateClosed |=
             search.hasSearchRound()

@@ -52,6 +52,7 @@ final class Search {
   private static final int MAX_ROLLING_STALL_COUNT = 3;
 
   private final RunSpec spec;
+  private final ClaimRounding rounding;
   private final ZoneCohorts cohorts;
   private final RoundSelector rounds;
   private final SearchLoop loop;
@@ -75,7 +76,8 @@ final class Search {
   /** Whether the last iteration was a last attempt at a bound, at the last round's plans. */
   private boolean hasCertifiedLastRound;
 
-  Search(RunSpec spec, RoleTask.Baseline baseline) {
+  Search(RunSpec spec, RoleTask.Baseline baseline, ClaimRounding rounding) {
+ this.rounding = rounding;
     this.spec = spec;
     RoundProposal committed = baseline.round();
     cohorts = new ZoneCohorts(spec.createZoneIndex(), spec.request().tree());
@@ -311,8 +313,8 @@ final class Search {
     if (source.isPresent() || (proven.isPresent() && isProofOfLastRound)) {
       retainedBound = new RetainedBound(proven, 0);
     }
-    Optional<Certificate> certificate = retainedBound.findCertificate();
-    Optional<StopReport> report = loop.getStopReport().filter(unused -> rounds.isAtLastRound());
+    Optional<Certificate> certificate = retainedBound.findCertificate().map(rounding::roundBound);
+    Optional<StopReport> report = loop.getStopReport().filter(unused -> rounds.isAtLastRound()).map(rounding::roundProofs);
     if (source.isEmpty() && certificate.equals(proposedBound) && report.equals(proposedReport)) {
       return Optional.empty();
     }

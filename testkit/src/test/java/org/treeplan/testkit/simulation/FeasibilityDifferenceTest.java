@@ -39,7 +39,7 @@ class FeasibilityDifferenceTest {
   }
 
   @Test
-  @ExpectedToFail(value = "proofs are exact", withExceptions = AssertionError.class)
+  
   void proofsOfInfeasibilityDoNotMeasureOneHome() {
     completeFirstRun(20);
     int shiftableWatts = computeShiftableWatts(0);
