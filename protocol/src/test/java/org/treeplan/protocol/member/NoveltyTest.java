@@ -140,7 +140,8 @@ class NoveltyTest {
     home = new TestHome(createLookaheadRequest(false), createPlans(HORIZON, BASE_WATTS, 26, 20));
     home.commitUpdate();
 
-    assertNeedsCoin(20, LOAD | LOOKAHEAD | Change.getBit(Part.NIGHT), LOAD);
+    int night = Change.getBit(Part.NIGHT);
+    assertNeedsCoin(20, LOAD | LOOKAHEAD | night, LOAD | night);
   }
 
   @ParameterizedTest
