@@ -316,9 +316,9 @@ class GridRoutesTest {
   /** The next date's morning would leave the night of a home that is offline for its run. */
   @Test
   void showsTheLookaheadOnlyToTheOperator() {
-    readSuccess(putGrid(createNode("feeder", null, HIGH_LIMIT_WATTS, 0, 1000)));
     openRun();
     replica.includeLookahead();
+    replica.joinFirstAgent();
     replica.advanceClock(CUTOFF);
 
     for (String path : List.of("", "/rounds", "/rounds/latest", "/baseline")) {

@@ -86,9 +86,8 @@ public final class TokenResolver {
    */
   public boolean isStored(Token token) {
     long digest = key.decryptDigest(token);
-    return findCandidate(digest, List.of(), (splice, plans) -> true).isPresent()
-        || listRestoredPlans().stream()
-            .anyMatch(plan -> key.computeDigest(plan.counted()) == digest);
+    return listRestoredPlans().stream().anyMatch(plan -> key.computeDigest(plan.counted()) == digest)
+        || !searchVersions(Set.of(digest), List.of()).isEmpty();
   }
 
   /**
@@ -99,33 +98,44 @@ public final class TokenResolver {
    */
   Optional<Match> resolveDigest(long digest) {
     List<ResolvedPlan> restored = listRestoredPlans();
+    return Optional.ofNullable(findPlans(Set.of(digest), restored).get(digest))
+        .flatMap(counted -> findMatch(counted, restored));
+  }
+
+  private Optional<Match> findMatch(CountedPlan counted, List<ResolvedPlan> restored) {
     BiPredicate<Splice, PlanSet> fitsFreeze =
         (splice, plans) -> splice.fitsFreeze(slots.getFreeze());
     BiPredicate<Splice, PlanSet> isWhole =
         (splice, plans) -> splice.ownSlotCount() == slots.countOwnSlots(plans, false);
-    return findCandidate(digest, restored, fitsFreeze.and(isWhole))
-        .or(() -> findCandidate(digest, restored, fitsFreeze.and(isWhole.negate())))
+    return findCandidate(counted, restored, fitsFreeze.and(isWhole))
+        .or(() -> findCandidate(counted, restored, fitsFreeze.and(isWhole.negate())))
         .or(
             () ->
                 restored.stream()
-                    .filter(plan -> key.computeDigest(plan.counted()) == digest)
-                    .findFirst()
+                    .filter(plan -> hasSameContent(plan.counted(), counted)).findFirst()
                     .map(plan -> new Match(plan, Optional.empty())))
-        .or(() -> findCandidate(digest, restored, fitsFreeze.negate()));
+        .or(() -> findCandidate(counted, restored, fitsFreeze.negate()));
   }
 
   /** Returns the plans of those {@code digests} that are not lost. */
   Map<Long, CountedPlan> findPlans(Set<Long> digests) {
-    List<ResolvedPlan> restored = listRestoredPlans();
+    return findPlans(digests, listRestoredPlans());
+  }
+
+  private Map<Long, CountedPlan> findPlans(Set<Long> digests, List<ResolvedPlan> restored) {
     Map<Long, CountedPlan> found = new HashMap<>();
     restored.forEach(plan -> found.put(key.computeDigest(plan.counted()), plan.counted()));
     found.keySet().retainAll(digests);
     Set<Long> missing = new HashSet<>(digests);
     missing.removeAll(found.keySet());
+    found.putAll(searchVersions(missing, restored));
+    return found;
+  }
+
+  private Map<Long, CountedPlan> searchVersions(Set<Long> digests, List<ResolvedPlan> restored) {
     List<Splice> stored = history.splices();
-    found.putAll(
-        PlanSearch.findPlans(
-            missing,
+    return PlanSearch.findPlans(
+            digests,
             key,
             slots,
             versions,
@@ -133,20 +143,19 @@ public final class TokenResolver {
             (plans, group) ->
                 group < stored.size()
                     ? selectFitting(plans, stored.subList(group, group + 1))
-                    : listSplices(plans, List.of(), restored)));
-    return found;
+                    : listSplices(plans, List.of(), restored));
   }
 
   private Optional<Match> findCandidate(
-      long digest, List<ResolvedPlan> restored, BiPredicate<Splice, PlanSet> isTried) {
+      CountedPlan counted, List<ResolvedPlan> restored, BiPredicate<Splice, PlanSet> isTried) {
     for (PlanSet plans : versions) {
       for (Splice splice :
           listSplices(plans, history.splices(), restored).stream()
               .filter(other -> isTried.test(other, plans))
               .toList()) {
         for (int index = 0; index < plans.getPlanCount(); index++) {
-          CountedPlan counted = splice.createPlan(slots, plans, index);
-          if (key.computeDigest(counted) == digest) {
+          if (plans.getLocalCost(index) == counted.localCost()
+              && hasSameContent(splice.createPlan(slots, plans, index), counted)) {
             int[] uncounted =
                 Arrays.copyOfRange(
                     plans.getWatts(index), counted.ownSlotCount(), plans.getSlotCount());
@@ -157,6 +166,14 @@ public final class TokenResolver {
       }
     }
     return Optional.empty();
+  }
+
+  private static boolean hasSameContent(CountedPlan plan, CountedPlan other) {
+    return plan.localCost() == other.localCost()
+        && plan.isMoved() == other.isMoved()
+        && plan.ownSlotCount() == other.ownSlotCount()
+        && plan.joinFreeze().equals(other.joinFreeze())
+        && Arrays.equals(plan.watts(), other.watts());
   }
 
   /** The splices from a {@code restored} plan replace those that were lost with the disk. */

@@ -336,7 +336,8 @@ final class WaitingChecker implements Observer {
     return hasPlainLookaheads(run, agent)
         && listSeenPlans(run, agent).stream()
             .allMatch(plan -> plan.getWatts().length == run.getRequest().getSlotCount())
-        && isIndependent(run, agent, watts -> selectLookahead(run, watts));
+        && isIndependent(run, agent, watts -> selectLookahead(run, watts))
+        && isIndependent(run, agent, watts -> Arrays.stream(watts, run.getRequest().getDaySlotCount(), watts.length).asDoubleStream().toArray());
   }
 
   /** Returns the slots after midnight, less those of the morning. */

@@ -1,0 +1,63 @@
+package org.treeplan.protocol.member;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.treeplan.protocol.member.TestPlans.DAY;
+
+import java.util.AbstractList;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.treeplan.core.plan.PlanSet;
+
+/** A home that has submitted new plans before each of 96 amendments. */
+class PlanSearchTest {
+  private static final int AMENDMENT_COUNT = 96;
+
+  private final AgentIdentity identity = TestPlans.createIdentity(1);
+  private final List<PlanSet> versions = new ArrayList<>();
+  private final List<Splice> splices = new ArrayList<>();
+  private final Set<Long> digests = new HashSet<>();
+  private int readCount;
+
+  @Test
+  void readsEachPlanSetOnlyAFewTimesForAllSeenPlans() {
+    RunSlots slots = new RunSlots(TestPlans.createRequest(32));
+    TokenKey key = new TokenKey(identity, slots.getRequest().date());
+    CountedPlan counted =
+        new CountedPlan(TestPlans.createWatts(DAY, 100), 0, false, DAY, slots.getNoFreeze());
+    for (int amendment = 0; amendment < AMENDMENT_COUNT; amendment++) {
+      slots = new RunSlots(TestPlans.createRequest(32).withFrozenSlotCount(1 + amendment / 5));
+      Splice splice = Splice.createForUpdate(slots, counted, DAY);
+      versions.add(0, TestPlans.createPlans(DAY, 200 + amendment, 21, 22, 23));
+      counted = splice.createPlan(slots, versions.get(0), amendment % 3);
+      digests.add(key.computeDigest(counted));
+      if (splices.stream().noneMatch(splice::hasSameContent)) {
+        splices.add(0, splice);
+      }
+    }
+    var resolver =
+        new TokenResolver(
+            identity, slots, countReads(), new AgentHistory(1, splices, List.of()));
+
+    assertThat(resolver.findPlans(digests)).containsOnlyKeys(digests);
+    assertThat(readCount).isLessThan(5 * AMENDMENT_COUNT);
+    assertThat(resolver.findPlans(Set.of(1L))).isEmpty();
+  }
+
+  private List<PlanSet> countReads() {
+    return new AbstractList<>() {
+      @Override
+      public PlanSet get(int index) {
+        readCount++;
+        return versions.get(index);
+      }
+
+      @Override
+      public int size() {
+        return versions.size();
+      }
+    };
+  }
+}
