@@ -66,7 +66,10 @@ record Baselines(LedgerState state, NodeAccess access) {
             .map(
                 node ->
                     RoundView.NodeTotal.create(
-                        new Grid.Node(node.getKey(), Grid.NO_NODE, 0, 0), node.getValue(), request, access))
+                        new Grid.Node(node.getKey(), Grid.NO_NODE, 0, 0),
+                        node.getValue(),
+                        request,
+                        access))
             .toList());
   }
 

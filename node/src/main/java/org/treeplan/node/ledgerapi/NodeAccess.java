@@ -1,8 +1,7 @@
 package org.treeplan.node.ledgerapi;
 
-import org.treeplan.protocol.run.RunRequest;
-import java.util.Arrays;
 import io.javalin.http.Context;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -12,6 +11,7 @@ import org.treeplan.protocol.ledger.LedgerState;
 import org.treeplan.protocol.registry.ApiCredential;
 import org.treeplan.protocol.registry.ApiCredential.Role;
 import org.treeplan.protocol.run.RunGrid;
+import org.treeplan.protocol.run.RunRequest;
 
 /**
  * Decides what the caller of a route may learn of a run's nodes.
@@ -23,7 +23,8 @@ import org.treeplan.protocol.run.RunGrid;
  * grid         its nodes and their descendants  those not restricted      no
  * </pre>
  *
- * <p>Only the operator reads a lookahead. A shortfall, a baseline or any other function of a node's total needs {@link #canReadTotal}.
+ * <p>Only the operator reads a lookahead. A shortfall, a baseline or any other function of a node's
+ * total needs {@link #canReadTotal}.
  *
  * @param ownNodeIds the nodes that a grid credential lists; ignored for the other roles
  */

@@ -20,7 +20,8 @@ import org.treeplan.protocol.run.RunRequest;
  * @param cost in lexicographic order. For a caller that cannot read every node's total, a positive
  *     shortfall of the nodes is replaced by a number that only falls with each round
  * @param globalCost the unweighted value of the cost function, with power in the run's cost unit
- * @param lookaheadWatts the total in the slots after the delivery day; empty if the run has none, and unless the caller is the operator
+ * @param lookaheadWatts the total in the slots after the delivery day; empty if the run has none,
+ *     and unless the caller is the operator
  * @param lowerBoundAgentCount the agents that the bound lets choose any plan; all others are fixed
  * @param lowerBoundWaitingCount those of the fixed agents that were waiting
  * @param meanLocalCost the mean over the agents that are counted at a plan

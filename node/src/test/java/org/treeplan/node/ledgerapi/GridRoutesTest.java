@@ -322,14 +322,20 @@ class GridRoutesTest {
     replica.advanceClock(CUTOFF);
 
     for (String path : List.of("", "/rounds", "/rounds/latest", "/baseline")) {
-      JsonNode own = replica.getJson(RUN_PATH + path);
+      JsonNode own = readSuccess(replica.sendRequest("GET", RUN_PATH + path, ""));
       JsonNode read =
           readSuccess(
               replica.server.sendRequest("GET", RUN_PATH + path, TestReplica.READER_TOKEN, ""));
       String field = path.isEmpty() ? "lookahead_peak_watts" : "lookahead_watts";
 
-      assertThat(own.findValues(field)).as(path).isNotEmpty().allMatch(value -> value.isNumber() || value.size() == 48);
-      assertThat(read.findValues(field)).as(path).isNotEmpty().allMatch(value -> !value.isNumber() && value.isEmpty());
+      assertThat(own.findValues(field))
+          .as(path)
+          .isNotEmpty()
+          .allMatch(value -> value.isNumber() || value.size() == 48);
+      assertThat(read.findValues(field))
+          .as(path)
+          .isNotEmpty()
+          .allMatch(value -> !value.isNumber() && value.isEmpty());
     }
   }
 

@@ -23,7 +23,8 @@ record Pool(
     boolean opensDelta,
     List<Sealed> masks,
     List<long[]> remainders,
-    int lookaheadMoverCount, int nightMoverCount) {
+    int lookaheadMoverCount,
+    int nightMoverCount) {
   IntStream streamAgents() {
     return cohorts.stream().flatMapToInt(checked -> Arrays.stream(checked.sum().agents()));
   }

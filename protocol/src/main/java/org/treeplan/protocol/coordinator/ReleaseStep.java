@@ -129,7 +129,14 @@ final class ReleaseStep {
     Pool planned = branch.planned();
     branchesByPool.put(planned.getNumber(), branch);
     return new Pool(
-        branch.cohorts(), planned.node(), planned.collector(), false, branch.pads(), List.of(), 0, 0);
+        branch.cohorts(),
+        planned.node(),
+        planned.collector(),
+        false,
+        branch.pads(),
+        List.of(),
+        0,
+        0);
   }
 
   void releaseMasks(List<Pool> pools, Consumer<List<Pool>> onFinished) {
@@ -200,7 +207,8 @@ final class ReleaseStep {
         verdict.opensDelta(),
         pool.masks(),
         outputs.stream().map(output -> output.remainder().orElseThrow().words()).toList(),
-        verdict.lookaheadMoverCount(), verdict.nightMoverCount());
+        verdict.lookaheadMoverCount(),
+        verdict.nightMoverCount());
   }
 
   /**
@@ -209,7 +217,12 @@ final class ReleaseStep {
   private Optional<Verdict> findVerdict(Pool pool, List<RoleResult.SealedOutput> outputs) {
     List<Verdict> verdicts =
         outputs.stream()
-            .map(output -> new Verdict(output.opensDelta(), output.lookaheadMoverCount(), output.nightMoverCount()))
+            .map(
+                output ->
+                    new Verdict(
+                        output.opensDelta(),
+                        output.lookaheadMoverCount(),
+                        output.nightMoverCount()))
             .toList();
     if (verdicts.stream().distinct().count() == 1) {
       return Optional.of(verdicts.get(0));

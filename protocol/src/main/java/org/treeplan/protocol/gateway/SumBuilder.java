@@ -43,7 +43,8 @@ final class SumBuilder {
     long residual = ReplyLayout.computeResidual(reply.words());
     for (int side = 0; side < sideCount; side++) {
       residual +=
-          ReplyLayout.computeCountResidual(ReplyLayout.selectHiddenCounts(reply.hiddenCounts(), side), side, sideCount)
+          ReplyLayout.computeCountResidual(
+                  ReplyLayout.selectHiddenCounts(reply.hiddenCounts(), side), side, sideCount)
               - reply.maskResiduals()[side];
     }
     return residual == reply.token().getBlindedChecksum() - baseToken.getBlindedChecksum();

@@ -1,6 +1,5 @@
 package org.treeplan.protocol.host;
 
-import org.treeplan.protocol.root.ClaimRounding;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -20,6 +19,7 @@ import org.treeplan.protocol.message.RoleResult;
 import org.treeplan.protocol.message.RoleTask;
 import org.treeplan.protocol.message.RoundProposal;
 import org.treeplan.protocol.message.Scope;
+import org.treeplan.protocol.root.ClaimRounding;
 import org.treeplan.protocol.root.Root;
 import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.topology.Role;
@@ -215,8 +215,9 @@ final class AgentRoles {
                               grid ->
                                   new Root(
                                       spec.withAgents(spec.roster(), spec.runGrid().withGrid(grid)),
-                                      baseline, ClaimRounding.select(context.getRosterPolicy()))))
-.orElse(null);
+                                      baseline,
+                                      ClaimRounding.select(context.getRosterPolicy()))))
+              .orElse(null);
       lastDecision = null;
     }
     if (root != null && (lastDecision == null || id - lastDecision.id() > 0)) {

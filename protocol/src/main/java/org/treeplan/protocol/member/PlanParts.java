@@ -96,7 +96,7 @@ record PlanParts(RunSlots slots, int lookaheadEndSlot, boolean repeatsMorning) {
             case LOAD -> this::selectLoad;
             case ENERGY -> createEnergySelector(steps);
             case LOOKAHEAD -> this::selectLookahead;
- case NIGHT -> this::selectNight;
+            case NIGHT -> this::selectNight;
           };
       ChangeBudget budget = new ChangeBudget(minMovers);
       boolean fits = true;

@@ -94,7 +94,7 @@ final class ReplyMasker {
     int sideCount = holderKeyIds.length;
     long[] residuals = new long[sideCount];
     long[] counts = ReplyLayout.encodeHiddenCounts(change, getMinMovers(), isUpdate);
- long[] hiddenCounts = new long[sideCount * counts.length];
+    long[] hiddenCounts = new long[sideCount * counts.length];
     long previousResidual = ReplyLayout.computeResidual(words);
     for (int side = 0; side < sideCount; side++) {
       keys.addMask(words, side, nonce);

@@ -34,9 +34,13 @@ public final class TokenResolver {
       return plans
               .filter(set -> slots.countOwnSlots(set, false) > getCounted().ownSlotCount())
               .isPresent()
-          ? new Match(
-              new ResolvedPlan(getCounted(), plan.planIndex(), new int[0]), Optional.empty())
+          ? withoutCandidate()
           : this;
+    }
+
+    private Match withoutCandidate() {
+      return new Match(
+          new ResolvedPlan(getCounted(), plan.planIndex(), new int[0]), Optional.empty());
     }
 
     /** {@code computeProfile} returns the agent's standard profile in the horizon. */
@@ -86,15 +90,15 @@ public final class TokenResolver {
    */
   public boolean isStored(Token token) {
     long digest = key.decryptDigest(token);
-    return listRestoredPlans().stream().anyMatch(plan -> key.computeDigest(plan.counted()) == digest)
+    return listRestoredPlans().stream()
+            .anyMatch(plan -> key.computeDigest(plan.counted()) == digest)
         || !searchVersions(Set.of(digest), List.of()).isEmpty();
   }
 
   /**
    * A splice that freezes more slots than the run also matches a candidate that differs from the
-   * counted plan in those slots. It is tried last, for a seen token of another run. Likewise, a
-   * splice that ends at midnight matches any night, so a candidate that it counts whole comes
-   * first.
+   * counted plan in those slots. It is tried last, and gives only the values. Likewise, a splice
+   * that ends at midnight matches any night, so a candidate that it counts whole comes first.
    */
   Optional<Match> resolveDigest(long digest) {
     List<ResolvedPlan> restored = listRestoredPlans();
@@ -112,9 +116,12 @@ public final class TokenResolver {
         .or(
             () ->
                 restored.stream()
-                    .filter(plan -> hasSameContent(plan.counted(), counted)).findFirst()
+                    .filter(plan -> hasSameContent(plan.counted(), counted))
+                    .findFirst()
                     .map(plan -> new Match(plan, Optional.empty())))
-        .or(() -> findCandidate(counted, restored, fitsFreeze.negate()));
+        .or(
+            () ->
+                findCandidate(counted, restored, fitsFreeze.negate()).map(Match::withoutCandidate));
   }
 
   /** Returns the plans of those {@code digests} that are not lost. */
@@ -135,15 +142,15 @@ public final class TokenResolver {
   private Map<Long, CountedPlan> searchVersions(Set<Long> digests, List<ResolvedPlan> restored) {
     List<Splice> stored = history.splices();
     return PlanSearch.findPlans(
-            digests,
-            key,
-            slots,
-            versions,
-            stored.size() + 1,
-            (plans, group) ->
-                group < stored.size()
-                    ? selectFitting(plans, stored.subList(group, group + 1))
-                    : listSplices(plans, List.of(), restored));
+        digests,
+        key,
+        slots,
+        versions,
+        stored.size() + 1,
+        (plans, group) ->
+            group < stored.size()
+                ? selectFitting(plans, stored.subList(group, group + 1))
+                : listSplices(plans, List.of(), restored));
   }
 
   private Optional<Match> findCandidate(

@@ -26,10 +26,10 @@ import org.treeplan.protocol.token.Token;
  *
  * <p>A word holds three counts of a {@link SumSize}, in 21 bits each. The operator opens those of
  * movers, anonymous members and move replies per cohort. The hidden words give a holder the {@link
- * PartCounts}: the second has the two counts of the night. The first has those of the lookahead, and the energy movers of an update or the members
- * that move only in the lookahead. Each of the latter adds 1 to both open counts, so the load's
- * counts follow by subtraction. Anonymity is summed in fractions of a member, and rounded down when
- * it is opened.
+ * PartCounts}: the second has the two counts of the night. The first has those of the lookahead,
+ * and the energy movers of an update or the members that move only in the lookahead. Each of the
+ * latter adds 1 to both open counts, so the load's counts follow by subtraction. Anonymity is
+ * summed in fractions of a member, and rounded down when it is opened.
  */
 public final class ReplyLayout {
   public static final int STATISTICS_WIDTH = PlanChooser.STATISTIC_COUNT + 2;
@@ -154,7 +154,7 @@ public final class ReplyLayout {
    * sideCount} sides add up to 0.
    */
   public static long computeCountResidual(long[] counts, int side, int sideCount) {
- long count = counts[0] + COUNT_FACTOR * counts[1];
+    long count = counts[0] + COUNT_FACTOR * counts[1];
     return side == 0 ? (1 - sideCount) * count : count;
   }
 
@@ -212,7 +212,7 @@ public final class ReplyLayout {
    * Returns {@code open} with the parts in the hidden {@code words}, or empty if one is damaged.
    */
   public static Optional<SumSize> addHiddenCounts(SumSize open, long[] words, int replyCount) {
- long word = words[0];
+    long word = words[0];
     int energyCount = open.isUpdate() ? getCount(word, 0) : 0;
     int nightCount = open.isUpdate() ? 0 : getCount(word, 0);
     return hasCountsUpTo(word, replyCount) && hasCountsUpTo(words[1], replyCount)
@@ -222,7 +222,10 @@ public final class ReplyLayout {
                     open.moverCount() - nightCount,
                     open.anonymousCount() - nightCount,
                     energyCount,
-                    getCount(word, 2), getAnonymousCount(word), getCount(words[1], 2), getAnonymousCount(words[1]))))
+                    getCount(word, 2),
+                    getAnonymousCount(word),
+                    getCount(words[1], 2),
+                    getAnonymousCount(words[1]))))
         : Optional.empty();
   }
 

@@ -41,7 +41,8 @@ public sealed interface RoleResult {
       boolean opensDelta,
       int lookaheadMoverCount,
       Optional<SealedContent.MaskSum> remainder,
-      boolean hasPad, int nightMoverCount)
+      boolean hasPad,
+      int nightMoverCount)
       implements RoleResult {
     public SealedOutput(byte[] ciphertext) {
       this(ciphertext, new byte[0], false, 0, Optional.empty(), false, 0);

@@ -34,14 +34,18 @@ public record OpeningPolicy(int minMovers) {
   public boolean canOpenDelta(SumSize size) {
     PartCounts parts = size.parts();
     if (size.isUpdate()) {
-      return IntStream.of(size.moverCount(), parts.energyMoverCount(), parts.lookaheadMoverCount(), parts.nightMoverCount())
+      return IntStream.of(
+              size.moverCount(),
+              parts.energyMoverCount(),
+              parts.lookaheadMoverCount(),
+              parts.nightMoverCount())
           .allMatch(count -> count == 0 || count >= minMovers);
     }
     return canOpenStatistics(size)
         && hidesMovers(size.moverCount(), size.anonymousCount())
         && hidesPart(parts.loadMoverCount(), parts.loadAnonymousCount())
         && hidesPart(parts.lookaheadMoverCount(), parts.lookaheadAnonymousCount())
- && hidesPart(parts.nightMoverCount(), parts.nightAnonymousCount());
+        && hidesPart(parts.nightMoverCount(), parts.nightAnonymousCount());
   }
 
   private boolean hidesPart(int moverCount, int anonymousCount) {

@@ -12,6 +12,7 @@ public record PartCounts(
     int energyMoverCount,
     int lookaheadMoverCount,
     int lookaheadAnonymousCount,
- int nightMoverCount, int nightAnonymousCount) {
+    int nightMoverCount,
+    int nightAnonymousCount) {
   public static final PartCounts ZERO = new PartCounts(0, 0, 0, 0, 0, 0, 0);
 }

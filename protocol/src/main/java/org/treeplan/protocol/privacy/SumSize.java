@@ -58,7 +58,9 @@ public record SumSize(
       parts.loadAnonymousCount(),
       parts.energyMoverCount(),
       parts.lookaheadMoverCount(),
-      parts.lookaheadAnonymousCount(), parts.nightMoverCount(), parts.nightAnonymousCount()
+      parts.lookaheadAnonymousCount(),
+      parts.nightMoverCount(),
+      parts.nightAnonymousCount()
     };
   }
 

@@ -96,7 +96,7 @@ public final class Root {
   private long pauseNanos;
 
   public Root(RunSpec spec, RoleTask.Baseline baseline, ClaimRounding rounding) {
- this.rounding = rounding;
+    this.rounding = rounding;
     this.spec = spec;
     start = new StartPolicy(spec);
     gate = new Gate(spec);

@@ -77,7 +77,7 @@ final class Search {
   private boolean hasCertifiedLastRound;
 
   Search(RunSpec spec, RoleTask.Baseline baseline, ClaimRounding rounding) {
- this.rounding = rounding;
+    this.rounding = rounding;
     this.spec = spec;
     RoundProposal committed = baseline.round();
     cohorts = new ZoneCohorts(spec.createZoneIndex(), spec.request().tree());
@@ -314,7 +314,8 @@ final class Search {
       retainedBound = new RetainedBound(proven, 0);
     }
     Optional<Certificate> certificate = retainedBound.findCertificate().map(rounding::roundBound);
-    Optional<StopReport> report = loop.getStopReport().filter(unused -> rounds.isAtLastRound()).map(rounding::roundProofs);
+    Optional<StopReport> report =
+        loop.getStopReport().filter(unused -> rounds.isAtLastRound()).map(rounding::roundProofs);
     if (source.isEmpty() && certificate.equals(proposedBound) && report.equals(proposedReport)) {
       return Optional.empty();
     }

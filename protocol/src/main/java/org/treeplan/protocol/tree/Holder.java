@@ -155,16 +155,14 @@ public final class Holder {
     int lateCount =
         (int) Arrays.stream(hidingRows).filter(row -> list.getNonceAge(row) > 0).count();
     int replyCount = list.memberIndexes().length;
-    if (Arrays.stream(task.countMasks()).noneMatch(mask -> mask == own.result().countMask()) || task.maskedHiddenCounts().length != ReplyLayout.HIDDEN_WIDTH) {
+    if (Arrays.stream(task.countMasks()).noneMatch(mask -> mask == own.result().countMask())
+        || task.maskedHiddenCounts().length != ReplyLayout.HIDDEN_WIDTH) {
       return Optional.empty();
     }
     long[] hiddenCounts = new long[ReplyLayout.HIDDEN_WIDTH];
     Arrays.setAll(hiddenCounts, word -> task.maskedHiddenCounts()[word] - own.hiddenMask()[word]);
     return ReplyLayout.openCounts(task.maskedCount(), task.countMasks(), replyCount)
-        .flatMap(
-            counts ->
-                ReplyLayout.addHiddenCounts(
-                    counts, hiddenCounts, replyCount))
+        .flatMap(counts -> ReplyLayout.addHiddenCounts(counts, hiddenCounts, replyCount))
         .map(SumSize.ofMembers(hidingRows.length, lateCount)::add);
   }
 
@@ -198,7 +196,8 @@ public final class Holder {
         false,
         0,
         Optional.empty(),
-        padCiphertext.length > 0, 0);
+        padCiphertext.length > 0,
+        0);
   }
 
   /** The coordinator subtracts the remainder, so a collector receives one vector per pool. */
@@ -217,7 +216,9 @@ public final class Holder {
         new byte[0],
         opensDelta,
         asksForDelta ? size.parts().lookaheadMoverCount() : 0,
-        Optional.of(new SealedContent.MaskSum(masks.words(), residual).subtractPad(pad)), false, asksForDelta ? size.parts().nightMoverCount() : 0);
+        Optional.of(new SealedContent.MaskSum(masks.words(), residual).subtractPad(pad)),
+        false,
+        asksForDelta ? size.parts().nightMoverCount() : 0);
   }
 
   /** The answer to a request for the delta has a hidden count, which a small list would expose. */

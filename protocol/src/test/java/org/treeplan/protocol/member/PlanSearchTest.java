@@ -11,7 +11,6 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.treeplan.core.plan.PlanSet;
 
-/** A home that has submitted new plans before each of 96 amendments. */
 class PlanSearchTest {
   private static final int AMENDMENT_COUNT = 96;
 
@@ -21,6 +20,7 @@ class PlanSearchTest {
   private final Set<Long> digests = new HashSet<>();
   private int readCount;
 
+  /** The home has submitted new plans before each amendment. */
   @Test
   void readsEachPlanSetOnlyAFewTimesForAllSeenPlans() {
     RunSlots slots = new RunSlots(TestPlans.createRequest(32));
@@ -38,12 +38,32 @@ class PlanSearchTest {
       }
     }
     var resolver =
-        new TokenResolver(
-            identity, slots, countReads(), new AgentHistory(1, splices, List.of()));
+        new TokenResolver(identity, slots, countReads(), new AgentHistory(1, splices, List.of()));
 
     assertThat(resolver.findPlans(digests)).containsOnlyKeys(digests);
     assertThat(readCount).isLessThan(5 * AMENDMENT_COUNT);
     assertThat(resolver.findPlans(Set.of(1L))).isEmpty();
+  }
+
+  /** The counted submission is lost, and a later run has frozen the slot that the next revises. */
+  @Test
+  void namesNoCandidateThatDiffersInAnUnfrozenSlotOfTheRun() {
+    RunSlots slots = new RunSlots(TestPlans.createRequest(32));
+    RunSlots later = new RunSlots(TestPlans.createRequest(32).withFrozenSlotCount(11));
+    CountedPlan counted =
+        new CountedPlan(TestPlans.createWatts(DAY, 100, 3), 0, false, DAY, slots.getNoFreeze());
+    var history =
+        new AgentHistory(1, List.of(Splice.createForUpdate(later, counted, DAY)), List.of());
+    var resolver =
+        new TokenResolver(identity, slots, List.of(TestPlans.createPlans(DAY, 100, 5)), history);
+
+    TokenResolver.Match match =
+        resolver
+            .resolveDigest(new TokenKey(identity, slots.getRequest().date()).computeDigest(counted))
+            .orElseThrow();
+
+    assertThat(match.getCounted().watts()).isEqualTo(counted.watts());
+    assertThat(match.plans()).isEmpty();
   }
 
   private List<PlanSet> countReads() {

@@ -82,7 +82,10 @@ public final class TestHome implements PlanSource {
       long[] expected = new long[words.length];
       ReplyLayout.complete(expected, 0, new long[0], change, TreeSettings.DEFAULT_MIN_MOVERS);
       return ReplyLayout.getCountWord(words) == ReplyLayout.getCountWord(expected)
-          && Arrays.equals(hiddenCounts, ReplyLayout.encodeHiddenCounts(change, TreeSettings.DEFAULT_MIN_MOVERS, /* isUpdate= */ false));
+          && Arrays.equals(
+              hiddenCounts,
+              ReplyLayout.encodeHiddenCounts(
+                  change, TreeSettings.DEFAULT_MIN_MOVERS, /* isUpdate= */ false));
     }
   }
 

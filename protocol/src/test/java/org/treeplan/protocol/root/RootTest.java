@@ -38,7 +38,8 @@ class RootTest {
   private static final MemberCounts REVISED =
       new MemberCounts(AGENT_COUNT, AGENT_COUNT, 60, 0, 40, 40, 0, 0, 0, 0);
 
-  private final Root root = new Root(TestSpecs.createSpec(false), createBaseline(false), ClaimRounding.EXACT);
+  private final Root root =
+      new Root(TestSpecs.createSpec(false), createBaseline(false), ClaimRounding.EXACT);
 
   @Test
   void waitsAndWarmsUpBeforeItOpensTheJoins() {
@@ -176,7 +177,8 @@ class RootTest {
 
   @Test
   void throwsOnATransitionAfterItHasFinished() {
-    Root finalizing = new Root(TestSpecs.createSpec(true), createBaseline(true), ClaimRounding.EXACT);
+    Root finalizing =
+        new Root(TestSpecs.createSpec(true), createBaseline(true), ClaimRounding.EXACT);
 
     finalizing.decide(createLoadTask(true, ABSENT), Optional.empty());
     assertThat(finalizing.decide(createTask(ABSENT, 0), Optional.empty()).action())

@@ -86,7 +86,9 @@ final class DisclosureAudit {
           column.agents().stream().anyMatch(this::hasNewEnergyUpdate)
               && earlierColumns.stream().noneMatch(earlier -> hasSameUpdates(earlier, column));
       case LOOKAHEAD -> latest.run().getRequest().includesLookahead();
-      case NIGHT -> latest.run().getRequest().includesLookahead() && column.agents().stream().anyMatch(this::hasNewNight);
+      case NIGHT ->
+          latest.run().getRequest().includesLookahead()
+              && column.agents().stream().anyMatch(this::hasNewNight);
     };
   }
 
@@ -95,7 +97,8 @@ final class DisclosureAudit {
     return earlierColumns.stream()
         .filter(column -> column.agents().get(agent))
         .reduce((first, second) -> second)
-        .filter(last -> parts.differIn(Part.NIGHT, last.total().plans()[agent], latest.plans()[agent]))
+        .filter(
+            last -> parts.differIn(Part.NIGHT, last.total().plans()[agent], latest.plans()[agent]))
         .isPresent();
   }
 

@@ -81,7 +81,9 @@ class PrivacyMutationTest {
 
   @Test
   void detectsUnmaskedMoverFlag() {
-    assertDetected("is not uniform", rewriteWords((answer, words) -> words[words.length - 1 - ReplyLayout.HIDDEN_WIDTH] = 0));
+    assertDetected(
+        "is not uniform",
+        rewriteWords((answer, words) -> words[words.length - 1 - ReplyLayout.HIDDEN_WIDTH] = 0));
   }
 
   @Test

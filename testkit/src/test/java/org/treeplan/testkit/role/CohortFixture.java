@@ -248,7 +248,10 @@ final class CohortFixture {
                             release,
                             ReplyLayout.getCountWord(sumWords(replies)),
                             countMasks,
-                            ReplyLayout.selectHiddenCounts(Aggregate.sum(replies.stream().map(MaskedReply::hiddenCounts).toList()), side),
+                            ReplyLayout.selectHiddenCounts(
+                                Aggregate.sum(
+                                    replies.stream().map(MaskedReply::hiddenCounts).toList()),
+                                side),
                             List.of(),
                             0,
                             recipient,

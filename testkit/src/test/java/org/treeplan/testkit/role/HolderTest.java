@@ -167,10 +167,16 @@ class HolderTest {
       MaskedReply reply = replies.get(row);
       long[] moveWords = new long[joinWords.length];
       ReplyLayout.complete(moveWords, 0, new long[0], changes.apply(row), MIN_MOVERS);
-      long[] moveCounts = ReplyLayout.encodeHiddenCounts(changes.apply(row), MIN_MOVERS, /* isUpdate= */ false);
+      long[] moveCounts =
+          ReplyLayout.encodeHiddenCounts(changes.apply(row), MIN_MOVERS, /* isUpdate= */ false);
       long[] joinCounts = ReplyLayout.encodeHiddenCounts(join, MIN_MOVERS, /* isUpdate= */ true);
       Arrays.setAll(reply.words(), word -> reply.words()[word] + moveWords[word] - joinWords[word]);
-      Arrays.setAll(reply.hiddenCounts(), word -> reply.hiddenCounts()[word] + moveCounts[word % moveCounts.length] - joinCounts[word % joinCounts.length]);
+      Arrays.setAll(
+          reply.hiddenCounts(),
+          word ->
+              reply.hiddenCounts()[word]
+                  + moveCounts[word % moveCounts.length]
+                  - joinCounts[word % joinCounts.length]);
     }
     return replies;
   }

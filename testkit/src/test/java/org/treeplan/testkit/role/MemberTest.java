@@ -27,9 +27,12 @@ class MemberTest {
                 .toArray());
     long[] counts = reply.hiddenCounts();
     int sideCount = reply.maskResiduals().length;
- long countResidual =
+    long countResidual =
         IntStream.range(0, sideCount)
-            .mapToLong(side -> ReplyLayout.computeCountResidual(ReplyLayout.selectHiddenCounts(counts, side), side, sideCount))
+            .mapToLong(
+                side ->
+                    ReplyLayout.computeCountResidual(
+                        ReplyLayout.selectHiddenCounts(counts, side), side, sideCount))
             .sum();
     assertThat(
             ReplyLayout.computeResidual(reply.words())

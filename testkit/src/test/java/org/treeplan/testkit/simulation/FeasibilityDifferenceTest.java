@@ -39,7 +39,6 @@ class FeasibilityDifferenceTest {
   }
 
   @Test
-  
   void proofsOfInfeasibilityDoNotMeasureOneHome() {
     completeFirstRun(20);
     int shiftableWatts = computeShiftableWatts(0);

@@ -35,7 +35,8 @@ class LostPadTest {
                     false,
                     0,
                     output.remainder(),
-                    output.hasPad(), 0);
+                    output.hasPad(),
+                    0);
             network.injectMessage(
                 from,
                 to,

@@ -87,7 +87,6 @@ class ScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(value = "the cause is unknown", withExceptions = Violation.class)
   void aSelectionNamesTheCountedPlan() {
     assertFinalRun(Name.RANDOM_DATE, 3603597);
   }

@@ -337,7 +337,13 @@ final class WaitingChecker implements Observer {
         && listSeenPlans(run, agent).stream()
             .allMatch(plan -> plan.getWatts().length == run.getRequest().getSlotCount())
         && isIndependent(run, agent, watts -> selectLookahead(run, watts))
-        && isIndependent(run, agent, watts -> Arrays.stream(watts, run.getRequest().getDaySlotCount(), watts.length).asDoubleStream().toArray());
+        && isIndependent(
+            run,
+            agent,
+            watts ->
+                Arrays.stream(watts, run.getRequest().getDaySlotCount(), watts.length)
+                    .asDoubleStream()
+                    .toArray());
   }
 
   /** Returns the slots after midnight, less those of the morning. */
