@@ -21,6 +21,9 @@ public record Grid(List<Node> nodes, List<Integer> zoneNodes) {
   public static final int NO_NODE = -1;
   public static final Grid NONE = new Grid(List.of(), List.of());
 
+  /** No roster imports or exports 100 GW. A limit asks for no more, so summed shortfalls fit a long. */
+  private static final long MAX_REQUIRED_WATTS = 100_000_000_000L;
+
   /**
    * A node whose total and other load must add up to between {@code -exportLimitWatts} and {@code
    * importLimitWatts}, unless {@code slots} has other limits.
@@ -52,12 +55,12 @@ public record Grid(List<Node> nodes, List<Integer> zoneNodes) {
 
     /** Returns the highest total of the node's zones that meets the import limit. */
     public long getUpperWatts(int slot) {
-      return subtractOtherLoad(getImportLimitWatts(slot), slot);
+      return Math.max(-MAX_REQUIRED_WATTS, subtractOtherLoad(getImportLimitWatts(slot), slot));
     }
 
     /** Returns the lowest total that meets the export limit, which yields to the import limit. */
     public long getLowerWatts(int slot) {
-      return Math.min(subtractOtherLoad(-getExportLimitWatts(slot), slot), getUpperWatts(slot));
+      return Math.min(subtractOtherLoad(-getExportLimitWatts(slot), slot), Math.min(MAX_REQUIRED_WATTS, getUpperWatts(slot)));
     }
 
     /** Returns {@code watts} minus the nearest total that meets both limits. */

@@ -3,6 +3,7 @@ package org.treeplan.core.grid;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.Collections;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -58,5 +59,15 @@ class GridTest {
 
   private static List<long[]> createTotals(long[][] watts) {
     return Arrays.stream(watts).map(row -> Arrays.copyOf(row, Aggregate.getWidth(2))).toList();
+  }
+
+  @Test
+  void theSummedShortfallOfTheLargestOtherLoadsDoesNotOverflow() {
+    long[] otherWatts = new long[96];
+    Arrays.fill(otherWatts, Objective.MAX_CURVE_VALUE);
+    var node = new Grid.Node("node", Grid.NO_NODE, 0, 0).withSlots(new SlotLimits(new long[0], new long[0], otherWatts));
+    Grid overloaded = new Grid(Collections.nCopies(100, node), List.of(0));
+
+    assertThat(overloaded.computeViolationWatts(List.of(new long[Aggregate.getWidth(96)]), 0)).isPositive();
   }
 }

@@ -2,6 +2,7 @@ package org.treeplan.node.ledgerapi;
 
 import static java.util.Objects.requireNonNullElse;
 
+import java.util.Optional;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
@@ -79,6 +80,16 @@ public class DailyInputs {
     parts.get(1).lowerLimitWatts = lowerLimitWatts;
     parts.get(2).upperLimitWatts = upperLimitWatts;
     return parts;
+  }
+
+  /** Returns the default of each part that these inputs set and {@code schedule} does not. */
+  Optional<DailyInputs> findResets(DailyInputs schedule) {
+    DailyInputs resets = new DailyInputs();
+    resets.cost = hasCost() && !schedule.hasCost() ? resets.selectCost() : null;
+    resets.lowerLimitWatts = lowerLimitWatts != null && schedule.lowerLimitWatts == null ? new long[0] : null;
+    resets.upperLimitWatts = upperLimitWatts != null && schedule.upperLimitWatts == null ? new long[0] : null;
+    return Optional.of(resets)
+        .filter(unused -> resets.hasCost() || resets.lowerLimitWatts != null || resets.upperLimitWatts != null);
   }
 
   /** Refuses {@code overrides} that would change this cost without naming another. */

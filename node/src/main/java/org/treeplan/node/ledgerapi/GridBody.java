@@ -31,6 +31,9 @@ public record GridBody(
     @JsonProperty(required = true) @JsonSetter(nulls = Nulls.FAIL, contentNulls = Nulls.FAIL)
         List<Node> nodes,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer minNodeMovers) {
+  /** Every iteration visits all nodes above each zone. A real grid has fewer than ten levels. */
+  private static final int MAX_DEPTH = 100;
+
   public GridBody(List<Node> nodes) {
     this(nodes, null);
   }
@@ -69,10 +72,13 @@ public record GridBody(
     Map<String, Node> nodesById = validateNodes();
     Map<String, Integer> indexes = new HashMap<>();
     List<GridDefinition.Entry> entries = new ArrayList<>();
+    int[] depths = new int[nodes.size()];
     for (Node last : nodes) {
       for (String id : findPath(last, nodesById, indexes.keySet())) {
         Node node = Objects.requireNonNull(nodesById.get(id));
         int parentIndex = indexes.getOrDefault(node.parentId(), Grid.NO_NODE);
+        depths[entries.size()] = parentIndex == Grid.NO_NODE ? 1 : depths[parentIndex] + 1;
+        Arguments.requireRange("level of node " + InputErrors.quoteText(id), depths[entries.size()], 1, MAX_DEPTH);
         indexes.put(id, entries.size());
         entries.add(
             new GridDefinition.Entry(

@@ -126,21 +126,29 @@ record InputRoutes(
   }
 
   private Command.Reconfigure createRemoval(LedgerState state, LocalDate date) {
-    boolean hasInputs = StoredSettings.streamInputDates(state).anyMatch(date::equals);
+    if (StoredSettings.streamInputDates(state).noneMatch(date::equals)) {
+      return new Command.Reconfigure(state.getRevision(), List.of(), List.of());
+    }
+    // The scheduled run would otherwise inherit the cleared inputs from the date's result.
+    Optional<DailyInputs> resets =
+        scheduler
+            .findSchedule(state, date)
+            .filter(unused -> RunRequests.hasStartedRun(state, date))
+            .flatMap(
+                schedule -> StoredSettings.getInputs(state, date).findResets(schedule.createBody()));
     return new Command.Reconfigure(
         state.getRevision(),
-        List.of(StoredSettings.encodeInputs(date, null)),
-        hasInputs
-            ? listJoiningRuns(state, date).stream()
-                .map(request -> revertToSchedule(state, date, request))
-                .toList()
-            : List.of());
+        List.of(StoredSettings.encodeInputs(date, resets.orElse(null))),
+        listJoiningRuns(state, date).stream()
+            .map(request -> revertToSchedule(state, request, resets.orElseGet(DailyInputs::new)))
+            .toList());
   }
 
-  private RunRequest revertToSchedule(LedgerState state, LocalDate date, RunRequest request) {
+  private RunRequest revertToSchedule(LedgerState state, RunRequest request, DailyInputs resets) {
+    LocalDate date = LocalDate.parse(request.date());
     return scheduler
         .findSchedule(state, date)
-        .map(schedule -> scheduler.createRequest(state, schedule, date, new DailyInputs()))
+        .map(schedule -> scheduler.createRequest(state, schedule, date, resets))
         .filter(scheduled -> scheduled.nonce() == request.nonce())
         .orElseThrow(
             () ->

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.treeplan.node.http.TestServer.assertProblem;
 import static org.treeplan.node.http.TestServer.readSuccess;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.net.http.HttpResponse;
@@ -123,7 +125,7 @@ class AmendmentRoutesTest {
   @ParameterizedTest
   @ValueSource(strings = {"2027-01-11", DATE})
   void refusesARunOfEnrolledHomesForThePastDate(String date) {
-    enrollHomes();
+    enrollHomes(64);
     replica.advanceClock("2027-01-13T11:30:00Z");
     String body = "{'date': '%s', 'cutoff': '2027-01-13T13:00+01:00'}".formatted(date);
 
@@ -132,7 +134,7 @@ class AmendmentRoutesTest {
 
   @Test
   void aFreshFirstRunFreezesTheElapsedSlotsOfEnrolledHomes() {
-    enrollHomes();
+    enrollHomes(64);
     replica.advanceClock("2027-01-14T11:50:00Z");
     String body = "{'date': '2027-01-14', 'cutoff': '2027-01-14T13:00+01:00', 'fresh': true}";
 
@@ -223,6 +225,42 @@ class AmendmentRoutesTest {
   }
 
   @Test
+  void theScheduledRunDoesNotInheritClearedInputs() {
+    String path = "/v1/inputs/2027-01-14";
+    String curve = Collections.nCopies(96, 900_000).toString();
+    setSchedule();
+    readSuccess(replica.sendRequest("PATCH", path, "{'cost': 'price', 'prices': %s, 'upper_limit_watts': %1$s}".formatted(curve)));
+    readSuccess(replica.sendRequest("POST", "/v1/runs", "{'date': '2027-01-14', 'cutoff': '2027-01-12T17:02+01:00'}"));
+    replica.joinFirstAgent();
+    setClock("17:02");
+
+    readSuccess(replica.sendRequest("DELETE", path, ""));
+    replica.advanceClock("2027-01-13T11:00:00Z");
+
+    JsonNode run = replica.getJson("/v1/runs/2027-01-14-2");
+    assertThat(run.get("amends").asText()).isEqualTo("2027-01-14-1");
+    assertThat(run.get("cost").asText()).isEqualTo("peak");
+    assertThat(run.get("upper_limit_watts")).isEmpty();
+  }
+
+  @Test
+  void refusesMoreEnforcedNodesThanAHomeCanSearch() {
+    enrollHomes(1000);
+    List<GridBody.Node> nodes = new ArrayList<>();
+    for (int node = 0; node < 10_000; node++) {
+      int firstHome = node / 100 * 10;
+      List<String> ids = IntStream.range(0, node % 100 == 99 ? 10 : 0).mapToObj(index -> "home-" + (firstHome + index)).toList();
+      nodes.add(new GridBody.Node("n" + node, node % 100 == 0 ? null : "n" + (node - 1), 1, 1, ids));
+    }
+    readSuccess(replica.sendRequest("PUT", "/v1/grid", Json.format(new GridBody(nodes, 5))));
+
+    assertProblem(replica.sendRequest("POST", "/v1/runs", "{'date': '2027-01-14', 'cutoff': '2027-01-12T17:02+01:00'}"), 409, "at most 8680");
+
+    nodes.add(new GridBody.Node("deep", "n99", 1, 1, List.of()));
+    assertProblem(replica.sendRequest("PUT", "/v1/grid", Json.format(new GridBody(nodes, 5))), 400, "level of node");
+  }
+
+  @Test
   void aRestoreDuringADryRunKeepsTheResult() {
     readSuccess(openRun("17:02", "'dry_run': true"));
 
@@ -294,10 +332,10 @@ class AmendmentRoutesTest {
         .isEqualTo(DATE + "-29");
   }
 
-  private void enrollHomes() {
-    for (int index = 0; index < 64; index++) {
+  private void enrollHomes(int count) {
+    for (int index = 0; index < count; index++) {
       String id = "home-" + index;
-      var agents = AgentTable.of(List.of(new AgentTable.Row(id, new byte[Keys.KEY_BYTES], 9000)));
+      var agents = AgentTable.of(List.of(new AgentTable.Row(id, new byte[Keys.KEY_BYTES], 9000))).withFloor(5);
       replica.administerRegistry(new RegistryCommand.AddHost(id, Optional.empty(), id, agents));
     }
   }

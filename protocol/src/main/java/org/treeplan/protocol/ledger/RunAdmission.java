@@ -35,6 +35,9 @@ record RunAdmission(
   /** Each conditional run tells whether an unseen total meets limits of the operator's choice. */
   static final int MAX_CANCELLED_RUN_COUNT = 100;
 
+  /** What the heap of a home holds as the root: 8,680 nodes with 36 hours of 15-minute slots. */
+  static final long MAX_NODE_SLOT_COUNT = 1_250_000;
+
   RunAdmission withGrid(GridDefinition other) {
     return new RunAdmission(runs, registry, firstEnrolledHost, other, nowMillis);
   }
@@ -94,10 +97,26 @@ record RunAdmission(
     grid.inputs().requireSlotsOf(request);
     createPolicy(createRoster(request), request.tree()).validate();
     requireCappedNodes(request, base);
+    requireSearchableGrid(request, base);
     INVALID.require(
         !request.search().isClassic() || grid.nodes().isEmpty(),
         "the grid has %d nodes, but classic mode cannot enforce their limits; use the private search",
         grid.nodes().size());
+  }
+
+  /** Every home that became the root of a larger run would exhaust its heap. */
+  private void requireSearchableGrid(RunRequest request, Optional<RunRecord> base) {
+    long slotCount = request.withLookaheadIncluded(true).getSlotCount();
+    if (grid.nodes().size() * slotCount <= MAX_NODE_SLOT_COUNT || !includesEnrolledHomes(request)) {
+      return;
+    }
+    int nodeCount = planGrid(request, createRoster(request, base), base).grid().nodes().size();
+    CONFLICT.require(
+        nodeCount * slotCount <= MAX_NODE_SLOT_COUNT,
+        "the run would enforce %d nodes, but with %d slots a home can lead the search for at most %d; remove uncongested nodes from the grid, or raise min_node_movers",
+        nodeCount,
+        slotCount,
+        MAX_NODE_SLOT_COUNT / slotCount);
   }
 
   /** Throws {@link RefusedException} if amendments could not keep a current run's caps. */
