@@ -24,6 +24,10 @@ After 12 iterations without a gain it is *held*. With all held, one more refinem
 
 The figures are from `SearchModel` with 1,800 homes and two seeds. The model now returns to its best total between repairs, as the root does.
 
+**The check.** 100 new seeds of 30 transformers of 20 homes, up to a third infeasible, the others 3-30% above a central search: no feasible limit was missed.
+The peak was a mean of 0.45% of the saving above that search's, and over 1% in 18 seeds. Retries of unprovable limits had raised it after the cost's refinement.
+That refinement is now repeated when they do. On 60 of those seeds, the mean fell from 0.58% to 0.30%, and 5 instead of 14 are over 1%, at most 1.8%. It costs 294 polls per home instead of 264.
+
 **Tests.** `InfeasibleLimitTest`.
 
 **Cost.** An infeasible reduction takes about 126 iterations instead of 33, unless the run is rolling and asks for none. Without a violated limit, nothing changes.

@@ -21,7 +21,9 @@ public record Grid(List<Node> nodes, List<Integer> zoneNodes) {
   public static final int NO_NODE = -1;
   public static final Grid NONE = new Grid(List.of(), List.of());
 
-  /** No roster imports or exports 100 GW. A limit asks for no more, so summed shortfalls fit a long. */
+  /**
+   * No roster imports or exports 100 GW. A limit asks for no more, so summed shortfalls fit a long.
+   */
   private static final long MAX_REQUIRED_WATTS = 100_000_000_000L;
 
   /**
@@ -60,7 +62,9 @@ public record Grid(List<Node> nodes, List<Integer> zoneNodes) {
 
     /** Returns the lowest total that meets the export limit, which yields to the import limit. */
     public long getLowerWatts(int slot) {
-      return Math.min(subtractOtherLoad(-getExportLimitWatts(slot), slot), Math.min(MAX_REQUIRED_WATTS, getUpperWatts(slot)));
+      return Math.min(
+          subtractOtherLoad(-getExportLimitWatts(slot), slot),
+          Math.min(MAX_REQUIRED_WATTS, getUpperWatts(slot)));
     }
 
     /** Returns {@code watts} minus the nearest total that meets both limits. */

@@ -83,6 +83,8 @@ final class PhaseSelector {
   /** Proofs poll every home once per limit, so more of them wait for a repair that stalls. */
   private static final int MAX_EARLY_PROOF_COUNT = 2;
 
+  private static final int MAX_RETRIED_ITERATION_COUNT = 9 * SearchSettings.DEFAULT_MAX_ITERATIONS;
+
   /** A repair interrupts the proofs after this many, and each time after twice as many. */
   private static final int FIRST_PROOF_BATCH_SIZE = 4;
 
@@ -140,9 +142,10 @@ final class PhaseSelector {
   private int proofBatchSize = FIRST_PROOF_BATCH_SIZE;
   private int batchStartCount;
 
-  /** Whether the cost has been refined since the last repair, with every violated limit held. */
-  private boolean isCostRefined;
+  /** The best cost after the last refinement with every violated limit held. */
+  private double refinedCost = Double.NEGATIVE_INFINITY;
 
+  private boolean isRefiningCost;
   private boolean hasHadCostCycle;
   private SlowHomes slowHomes = SlowHomes.NONE_MISSED;
 
@@ -289,7 +292,7 @@ final class PhaseSelector {
   /** Continues from a total of {@code cost} that no move has led to. */
   void restartAt(ApproximateCost cost) {
     hasResumedTowardCost = false;
-    isCostRefined = false;
+    refinedCost = Double.NEGATIVE_INFINITY;
     if (canAnneal && progress.totalIterationCount() == 0) {
       // No move has paid for this change of the cost, so it must not set the comfort price.
       progress = Progress.create(cost);
@@ -338,6 +341,8 @@ final class PhaseSelector {
     }
     double previousBound = progress.lowerBound();
     boolean isJump = recordProgress(measurement);
+    isRefiningCost &= schedule.phase() == Phase.REFINEMENT;
+    refinedCost = isRefiningCost ? progress.best().value() : refinedCost;
     boundRise =
         schedule.phase() == Phase.DESCENT
                 && slowShare <= MAX_ESTIMATE_SLOW_SHARE
@@ -560,11 +565,10 @@ final class PhaseSelector {
     }
     progress = progress.endCycle();
     if (certifier.needsRepair()) {
-      isCostRefined = false;
       return new Schedule(
           Phase.REPAIR, 0, Math.max(MIN_REPAIR_LENGTH, progress.totalIterationCount() / 2));
     }
-    if (!isCostRefined && needsCostCycle()) {
+    if (needsCostCycle()) {
       return startCostCycle();
     }
     return certifier.hasUntestedLimit()
@@ -572,13 +576,22 @@ final class PhaseSelector {
         : stopFor(selectLimitReason());
   }
 
-  private boolean needsCostCycle() {
-    return !problem.isAmendment() || progress.best().value() > progress.initial().value();
+  /** Returns whether the cost lacks a refinement since a repair has last raised it noticeably. */
+  boolean needsCostCycle() {
+    double cost = progress.best().value();
+    return cost - refinedCost > StopPolicy.FINAL_GAP * Math.abs(progress.initial().value() - cost)
+        && (!problem.isAmendment() || cost > progress.initial().value());
+  }
+
+  /** Returns whether a run that ends at convergence has spent its retries of a limit. */
+  boolean hasSpentRetries() {
+    return progress.totalIterationCount() > MAX_RETRIED_ITERATION_COUNT;
   }
 
   private Schedule startCostCycle() {
     certifier.holdLimits();
-    isCostRefined = true;
+    isRefiningCost = true;
+    refinedCost = progress.best().value();
     boolean hasOwnBudget =
         !hasHadCostCycle
             && !problem.isAmendment()
@@ -603,7 +616,7 @@ final class PhaseSelector {
   private Schedule endProbe() {
     if (!progress.best().meetsLimits()) {
       // Beside an infeasible limit, the cost gets its turn once the others have had their budget.
-      if (!hasHadCostCycle && certifier.provesAnyViolation() && needsCostCycle()) {
+      if ((certifier.provesAnyViolation() || hasSpentRetries()) && needsCostCycle()) {
         reason = Optional.empty();
         return startCostCycle();
       }

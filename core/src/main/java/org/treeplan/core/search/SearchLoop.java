@@ -27,9 +27,6 @@ public final class SearchLoop {
    */
   private static final double MIN_HOT_GAIN_SHARE = 0.005;
 
-  /** A run that ends at convergence starts no retry of a limit after this many iterations. */
-  private static final int MAX_RETRIED_ITERATION_COUNT = 9 * SearchSettings.DEFAULT_MAX_ITERATIONS;
-
   private final SearchProblem problem;
   private final Certifier certifier;
   private final PhaseSelector phases;
@@ -432,8 +429,9 @@ public final class SearchLoop {
    */
   public boolean permitsLimitRetry() {
     return hasAbandonedLimit()
+        && !problem.settings().isClassic()
         && problem.settings().maxIterations() >= SearchSettings.DEFAULT_MAX_ITERATIONS
-        && phases.getProgress().totalIterationCount() <= MAX_RETRIED_ITERATION_COUNT;
+        && (!phases.hasSpentRetries() || phases.needsCostCycle());
   }
 
   public Optional<StopReport> getStopReport() {

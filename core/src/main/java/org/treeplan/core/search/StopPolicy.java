@@ -18,7 +18,7 @@ record StopPolicy(SearchProblem problem) {
   static final double OPTIMAL_GAP = 0.0015;
 
   /** Below this gap, another refinement would gain too little for its polls. */
-  private static final double FINAL_GAP = 0.005;
+  static final double FINAL_GAP = 0.005;
 
   private static final double LARGE_FINAL_GAP = 0.01;
 

@@ -3,8 +3,8 @@ package org.treeplan.core.grid;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.Collections;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.treeplan.core.cost.Cost;
@@ -65,9 +65,12 @@ class GridTest {
   void theSummedShortfallOfTheLargestOtherLoadsDoesNotOverflow() {
     long[] otherWatts = new long[96];
     Arrays.fill(otherWatts, Objective.MAX_CURVE_VALUE);
-    var node = new Grid.Node("node", Grid.NO_NODE, 0, 0).withSlots(new SlotLimits(new long[0], new long[0], otherWatts));
+    var node =
+        new Grid.Node("node", Grid.NO_NODE, 0, 0)
+            .withSlots(new SlotLimits(new long[0], new long[0], otherWatts));
     Grid overloaded = new Grid(Collections.nCopies(100, node), List.of(0));
 
-    assertThat(overloaded.computeViolationWatts(List.of(new long[Aggregate.getWidth(96)]), 0)).isPositive();
+    assertThat(overloaded.computeViolationWatts(List.of(new long[Aggregate.getWidth(96)]), 0))
+        .isPositive();
   }
 }

@@ -2,12 +2,12 @@ package org.treeplan.node.ledgerapi;
 
 import static java.util.Objects.requireNonNullElse;
 
-import java.util.Optional;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.core.calendar.DeliveryDay;
@@ -86,10 +86,16 @@ public class DailyInputs {
   Optional<DailyInputs> findResets(DailyInputs schedule) {
     DailyInputs resets = new DailyInputs();
     resets.cost = hasCost() && !schedule.hasCost() ? resets.selectCost() : null;
-    resets.lowerLimitWatts = lowerLimitWatts != null && schedule.lowerLimitWatts == null ? new long[0] : null;
-    resets.upperLimitWatts = upperLimitWatts != null && schedule.upperLimitWatts == null ? new long[0] : null;
+    resets.lowerLimitWatts =
+        lowerLimitWatts != null && schedule.lowerLimitWatts == null ? new long[0] : null;
+    resets.upperLimitWatts =
+        upperLimitWatts != null && schedule.upperLimitWatts == null ? new long[0] : null;
     return Optional.of(resets)
-        .filter(unused -> resets.hasCost() || resets.lowerLimitWatts != null || resets.upperLimitWatts != null);
+        .filter(
+            unused ->
+                resets.hasCost()
+                    || resets.lowerLimitWatts != null
+                    || resets.upperLimitWatts != null);
   }
 
   /** Refuses {@code overrides} that would change this cost without naming another. */

@@ -78,7 +78,8 @@ public record GridBody(
         Node node = Objects.requireNonNull(nodesById.get(id));
         int parentIndex = indexes.getOrDefault(node.parentId(), Grid.NO_NODE);
         depths[entries.size()] = parentIndex == Grid.NO_NODE ? 1 : depths[parentIndex] + 1;
-        Arguments.requireRange("level of node " + InputErrors.quoteText(id), depths[entries.size()], 1, MAX_DEPTH);
+        Arguments.requireRange(
+            "level of node " + InputErrors.quoteText(id), depths[entries.size()], 1, MAX_DEPTH);
         indexes.put(id, entries.size());
         entries.add(
             new GridDefinition.Entry(

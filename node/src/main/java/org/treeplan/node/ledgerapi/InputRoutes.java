@@ -135,7 +135,8 @@ record InputRoutes(
             .findSchedule(state, date)
             .filter(unused -> RunRequests.hasStartedRun(state, date))
             .flatMap(
-                schedule -> StoredSettings.getInputs(state, date).findResets(schedule.createBody()));
+                schedule ->
+                    StoredSettings.getInputs(state, date).findResets(schedule.createBody()));
     return new Command.Reconfigure(
         state.getRevision(),
         List.of(StoredSettings.encodeInputs(date, resets.orElse(null))),

@@ -4,13 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.treeplan.node.http.TestServer.assertProblem;
 import static org.treeplan.node.http.TestServer.readSuccess;
 
-import java.util.ArrayList;
-import java.util.Collections;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.time.OffsetDateTime;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -229,8 +229,14 @@ class AmendmentRoutesTest {
     String path = "/v1/inputs/2027-01-14";
     String curve = Collections.nCopies(96, 900_000).toString();
     setSchedule();
-    readSuccess(replica.sendRequest("PATCH", path, "{'cost': 'price', 'prices': %s, 'upper_limit_watts': %1$s}".formatted(curve)));
-    readSuccess(replica.sendRequest("POST", "/v1/runs", "{'date': '2027-01-14', 'cutoff': '2027-01-12T17:02+01:00'}"));
+    readSuccess(
+        replica.sendRequest(
+            "PATCH",
+            path,
+            "{'cost': 'price', 'prices': %s, 'upper_limit_watts': %1$s}".formatted(curve)));
+    readSuccess(
+        replica.sendRequest(
+            "POST", "/v1/runs", "{'date': '2027-01-14', 'cutoff': '2027-01-12T17:02+01:00'}"));
     replica.joinFirstAgent();
     setClock("17:02");
 
@@ -249,15 +255,26 @@ class AmendmentRoutesTest {
     List<GridBody.Node> nodes = new ArrayList<>();
     for (int node = 0; node < 10_000; node++) {
       int firstHome = node / 100 * 10;
-      List<String> ids = IntStream.range(0, node % 100 == 99 ? 10 : 0).mapToObj(index -> "home-" + (firstHome + index)).toList();
-      nodes.add(new GridBody.Node("n" + node, node % 100 == 0 ? null : "n" + (node - 1), 1, 1, ids));
+      List<String> ids =
+          IntStream.range(0, node % 100 == 99 ? 10 : 0)
+              .mapToObj(index -> "home-" + (firstHome + index))
+              .toList();
+      nodes.add(
+          new GridBody.Node("n" + node, node % 100 == 0 ? null : "n" + (node - 1), 1, 1, ids));
     }
     readSuccess(replica.sendRequest("PUT", "/v1/grid", Json.format(new GridBody(nodes, 5))));
 
-    assertProblem(replica.sendRequest("POST", "/v1/runs", "{'date': '2027-01-14', 'cutoff': '2027-01-12T17:02+01:00'}"), 409, "at most 8680");
+    assertProblem(
+        replica.sendRequest(
+            "POST", "/v1/runs", "{'date': '2027-01-14', 'cutoff': '2027-01-12T17:02+01:00'}"),
+        409,
+        "at most 8680");
 
     nodes.add(new GridBody.Node("deep", "n99", 1, 1, List.of()));
-    assertProblem(replica.sendRequest("PUT", "/v1/grid", Json.format(new GridBody(nodes, 5))), 400, "level of node");
+    assertProblem(
+        replica.sendRequest("PUT", "/v1/grid", Json.format(new GridBody(nodes, 5))),
+        400,
+        "level of node");
   }
 
   @Test
@@ -335,7 +352,9 @@ class AmendmentRoutesTest {
   private void enrollHomes(int count) {
     for (int index = 0; index < count; index++) {
       String id = "home-" + index;
-      var agents = AgentTable.of(List.of(new AgentTable.Row(id, new byte[Keys.KEY_BYTES], 9000))).withFloor(5);
+      var agents =
+          AgentTable.of(List.of(new AgentTable.Row(id, new byte[Keys.KEY_BYTES], 9000)))
+              .withFloor(5);
       replica.administerRegistry(new RegistryCommand.AddHost(id, Optional.empty(), id, agents));
     }
   }
