@@ -45,7 +45,7 @@ final class Format7Converter {
     return blocks.map(
         block ->
             block.stream()
-                .map(backup -> new Command.Backup(backup.agent(), backup.ciphertext()))
+                .map(backup -> new Command.Backup(backup.agent(), 0, backup.ciphertext()))
                 .toList());
   }
 

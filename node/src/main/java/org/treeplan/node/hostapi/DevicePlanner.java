@@ -237,8 +237,8 @@ record DevicePlanner(
   }
 
   /**
-   * Backups arrive newest first, and each brings the devices. Until an earlier date's is read too,
-   * its first plans could repeat what has run.
+   * Backups are restored newest first, and a disk error can interrupt that. Until an earlier date's
+   * is read too, its first plans could repeat what has run.
    */
   private boolean mayHaveUnreadBackup(AgentConfig agent, LocalDate date) {
     LocalDate today = schedule.getToday();

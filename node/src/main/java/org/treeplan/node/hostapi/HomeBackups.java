@@ -11,7 +11,6 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.node.config.AgentConfig;
-import org.treeplan.node.devices.DeviceStore;
 import org.treeplan.node.plans.Acceptance;
 import org.treeplan.node.plans.AdjacentDates;
 import org.treeplan.node.plans.CarryOver;
@@ -26,23 +25,21 @@ import org.treeplan.node.plans.VersionTerms;
 import org.treeplan.protocol.host.KnownRound;
 
 /**
- * Creates and restores a home's {@link HomeBackup}. A disk records the number of each backup that
- * it writes, so a higher number proves that the disk is new or old. Thread-safe.
+ * Creates and restores the instruction of a {@link HomeBackup}. A disk records the number of each
+ * backup that it writes, so a higher number proves that the disk is new or old. Thread-safe.
  */
 final class HomeBackups {
   private final PlanEditor editor;
   private final HomeSchedule schedule;
   private final PlanStore store;
   private final ServedFiles served;
-  private final DeviceStore devices;
   private final long startNanos = System.nanoTime();
 
   /** The restored terms of each agent and date, until the previous date's backup is restored. */
   private final Map<Map.Entry<Integer, LocalDate>, VersionTerms> restoredTerms =
       new ConcurrentHashMap<>();
 
-  HomeBackups(PlanEditor editor, DeviceStore devices) {
-    this.devices = devices;
+  HomeBackups(PlanEditor editor) {
     this.editor = editor;
     schedule = editor.schedule();
     store = editor.store();
@@ -50,29 +47,28 @@ final class HomeBackups {
   }
 
   /** Empty without an instruction. Waits for no write. */
-  Optional<HomeBackup> createBackup(AgentConfig agent, DeliveryDay day, KnownRound round) {
-
+  Optional<HomeBackup> createBackup(
+      AgentConfig agent, DeliveryDay day, Optional<KnownRound> round) {
     synchronized (served.getLock(agent.number())) {
       ServedPlan record = schedule.getServedPlan(agent, day);
       long number = Math.max(record.backupMillis() + 1, schedule.getNow().toEpochMilli());
       return schedule
-          .derivePlan(agent, day, Optional.of(round))
+          .derivePlan(agent, day, round)
           .map(
               plan -> {
                 served.putPlan(day.date().toString(), record.withBackupMillis(number));
                 served.requestSync();
+                // Plans that are lost have no request of their own.
+                PlanVersion version =
+                    schedule.findVersion(agent, day).isPresent()
+                        ? plan.getVersion()
+                        : plan.getVersion()
+                            .withTerms(
+                                terms ->
+                                    terms.withPlanRequest(record.requestMillis(), terms.optOut()));
                 return HomeBackup.create(
-                        number, plan.getVersion(), plan.planIndex(), plan.curve(), plan.nowSecond())
-                    .withDevices(devices.exportDevices(agent.number()));
+                    number, version, plan.planIndex(), plan.curve(), plan.nowSecond());
               });
-    }
-  }
-
-  /** The devices come last, since after a crash they would be planned without their record. */
-  void restoreBackup(AgentConfig agent, DeliveryDay day, HomeBackup backup) throws IOException {
-    synchronized (store.getLock(agent.number())) {
-      restoreInstruction(agent, day, backup);
-      devices.restoreDevices(agent.number(), backup.devices());
     }
   }
 
@@ -80,7 +76,7 @@ final class HomeBackups {
    * Makes the backup's instruction the record of the time for which this disk was not in use. The
    * disk's own plans stay if they are the backup's or later, and are checked against that record.
    */
-  private void restoreInstruction(AgentConfig agent, DeliveryDay day, HomeBackup backup)
+  void restoreInstruction(AgentConfig agent, DeliveryDay day, HomeBackup backup)
       throws IOException {
     String date = day.date().toString();
     ServedPlan record = schedule.getServedPlan(agent, day);
@@ -94,16 +90,7 @@ final class HomeBackups {
     }
     Optional<PlanVersion> own =
         schedule.findVersion(agent, day).filter(current -> !current.isRestored());
-    // A request to this process follows whatever the disk has lost, by any clock.
-    Optional<Long> laterMillis =
-        own.flatMap(
-            kept ->
-                store
-                    .findFirstRequestMillis(agent.number(), date)
-                    .or(
-                        () ->
-                            Optional.of(kept.getTerms().requestMillis())
-                                .filter(millis -> millis > backup.terms().requestMillis())));
+    Optional<Long> laterMillis = own.flatMap(kept -> findLaterMillis(agent, date, kept, backup));
     boolean isOwnLater = laterMillis.isPresent();
     // Submitted plans take precedence over generated ones, however late those are. Plans that
     // this disk has generated lack the backup's devices and record, so they are generated again.
@@ -131,13 +118,48 @@ final class HomeBackups {
             .map(kept -> continueBackup(agent, day, kept, restored, isOwnLater, second))
             .or(
                 () ->
-                    own.filter(unused -> isOwnLater)
+                    schedule
+                        .findVersion(agent, day)
+                        .filter(kept -> findLaterMillis(agent, date, kept, backup).isPresent())
                         .filter(
                             kept -> !kept.isGenerated() || !kept.getTerms().endsWithPlanRequest())
                         .map(kept -> applyOptOut(restored, kept.getTerms())))
             .orElse(restored);
-    includeNight(agent, day, backup, revision);
-    restoredTerms.put(Map.entry(agent.number(), day.date()), backup.terms());
+    // A disk that has served less than the rest of a slot keeps nothing of its own record.
+    int ownSecond = -Math.floorDiv(-second, day.slotSeconds()) * day.slotSeconds();
+    PlanCurve curve =
+        own.filter(unused -> ownSecond < HomeSchedule.toSecond(day, schedule.getNow()))
+            .flatMap(unused -> record.curve())
+            .map(local -> PlanVersion.continueCurve(instruction, ownSecond, local))
+            .orElse(instruction);
+    long backupMillis = Math.max(record.backupMillis(), backup.numberMillis());
+    try {
+      includeNight(agent, day, backup, revision);
+      restoredTerms.put(Map.entry(agent.number(), day.date()), backup.terms());
+      storeVersion(agent, date, version, backup);
+    } catch (IOException diskError) {
+      // A full disk holds the record in memory. That is all it lacks if it has the backup's plans.
+      PlanVersion current =
+          own.filter(kept -> hasSameRequests(kept, restored)).orElseThrow(() -> diskError);
+      int index = restored.toSubmittedIndex(0);
+      putRecord(date, record.withCurve(curve, current, index).withBackupMillis(backupMillis));
+      schedule.recordPlans(List.of(agent), day.date());
+      schedule.host().notifyPlans(agent.number(), date);
+      return;
+    }
+    boolean keepsIndex = isOwnLater && !version.isRestored() && record.follows(own.orElseThrow());
+    putRecord(
+        date,
+        record
+            .withCurve(curve, version, keepsIndex ? record.planIndex() : -1)
+            .withBackupMillis(backupMillis));
+    editor.changeVersions(agent, day, latest -> latest);
+    editor.updateCarryOver(agent, day);
+  }
+
+  /** Keeps the reserved plans unless the backup has a later request. */
+  private void storeVersion(AgentConfig agent, String date, PlanVersion version, HomeBackup backup)
+      throws IOException {
     store.updateVersions(
         agent.number(),
         date,
@@ -151,27 +173,26 @@ final class HomeBackups {
                                     >= backup.terms().requestMillis()),
                     Stream.of(version))
                 .toList());
-    // A disk that has served less than the rest of a slot keeps nothing of its own record.
-    int ownSecond = -Math.floorDiv(-second, day.slotSeconds()) * day.slotSeconds();
-    PlanCurve curve =
-        own.filter(unused -> ownSecond < HomeSchedule.toSecond(day, schedule.getNow()))
-            .flatMap(unused -> record.curve())
-            .map(local -> PlanVersion.continueCurve(instruction, ownSecond, local))
-            .orElse(instruction);
-    synchronized (served.getLock(agent.number())) {
-      served.putPlan(
-          date,
-          record
-              .withCurve(
-                  curve,
-                  version,
-                  isOwnLater && !version.isRestored() && record.follows(own.orElseThrow())
-                      ? record.planIndex()
-                      : -1)
-              .withBackupMillis(Math.max(record.backupMillis(), backup.numberMillis())));
+  }
+
+  private void putRecord(String date, ServedPlan record) {
+    synchronized (served.getLock(record.agent())) {
+      served.putPlan(date, record);
     }
-    editor.changeVersions(agent, day, latest -> latest);
-    editor.updateCarryOver(agent, day);
+  }
+
+  /**
+   * Returns the number of a request for {@code own} that has followed {@code backup}. One to this
+   * process follows whatever the disk has lost, by any clock.
+   */
+  private Optional<Long> findLaterMillis(
+      AgentConfig agent, String date, PlanVersion own, HomeBackup backup) {
+    return store
+        .findFirstRequestMillis(agent.number(), date)
+        .or(
+            () ->
+                Optional.of(own.getTerms().requestMillis())
+                    .filter(millis -> millis > backup.terms().requestMillis()));
   }
 
   /** Returns the lowest number of a request that has followed {@code backup}. */
@@ -332,6 +353,11 @@ final class HomeBackups {
                             .map(included -> next.withTerms(terms -> terms.withCarryOver(included)))
                             .orElse(next))
                 .toList());
+  }
+
+  private static boolean hasSameRequests(PlanVersion first, PlanVersion second) {
+    return hasSameSubmission(first, second)
+        && first.getTerms().requestMillis() == second.getTerms().requestMillis();
   }
 
   private static boolean hasSameSubmission(PlanVersion first, PlanVersion second) {

@@ -3,6 +3,7 @@ package org.treeplan.node.hostapi;
 import java.io.IOException;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -22,7 +23,6 @@ import org.treeplan.node.config.AgentConfig;
 import org.treeplan.node.config.HostConfig;
 import org.treeplan.node.devices.DeviceStore;
 import org.treeplan.node.plans.Eligibility;
-import org.treeplan.node.plans.HomeBackup;
 import org.treeplan.node.plans.HomeStates;
 import org.treeplan.node.plans.MeterStore;
 import org.treeplan.node.plans.PlanStore;
@@ -30,10 +30,12 @@ import org.treeplan.node.plans.PlanVersion;
 import org.treeplan.node.plans.RoundFiles;
 import org.treeplan.protocol.host.HostQueries;
 import org.treeplan.protocol.host.KnownRound;
+import org.treeplan.protocol.host.RoundStore;
 import org.treeplan.protocol.member.ArchivedToken;
 import org.treeplan.protocol.member.Candidates;
 import org.treeplan.protocol.member.PlanSource;
 import org.treeplan.protocol.member.Selection;
+import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.runtime.RefusedException;
 
@@ -45,7 +47,7 @@ public final class HomePlans implements PlanSource, HomeStates {
   private static final Logger LOG = LoggerFactory.getLogger(HomePlans.class);
 
   private record Services(
-      HomeSchedule schedule, PlanEditor editor, HomeBackups backups, DevicePlanner planner) {}
+      HomeSchedule schedule, PlanEditor editor, HomeStateExchange backups, DevicePlanner planner) {}
 
   private interface Update {
     void applyUpdate() throws IOException;
@@ -87,7 +89,7 @@ public final class HomePlans implements PlanSource, HomeStates {
         new Services(
             schedule,
             editor,
-            new HomeBackups(editor, devices),
+            new HomeStateExchange(editor, devices),
             new DevicePlanner(editor, schedule, devices, new BaseLoadForecaster(schedule, meters)));
     store.setElapsedSlotCounter(
         date ->
@@ -245,43 +247,34 @@ public final class HomePlans implements PlanSource, HomeStates {
   }
 
   @Override
-  public byte[] exportHomeState(int agent, KnownRound round) {
-    String date = round.request().date();
-    // A new disk takes the latest backup, so that of a replaced run must not have an older plan.
-    KnownRound newest =
-        rounds.getRounds(date).rounds().stream()
-            .filter(known -> known.isFinal() && known.run() > round.run())
-            .findFirst()
-            .orElse(round);
-    return !hasHomeState(agent, date)
-        ? new byte[0]
-        : getServices()
-            .backups()
-            .createBackup(getAgent(agent), getServices().schedule().parseDay(date), newest)
-            .map(HomeBackup::encode)
-            .orElse(new byte[0]);
+  public List<String> listHomeStateDates() {
+    return store.listDates();
   }
 
   @Override
-  public CompletableFuture<?> restoreHomeState(int agent, String date, byte[] state) {
-    return store.runOnLoader(
-        () -> {
-          try {
-            getServices()
-                .backups()
-                .restoreBackup(
-                    getAgent(agent),
-                    getServices().schedule().parseDay(date),
-                    HomeBackup.decode(state));
-          } catch (IOException e) {
-            var refusal =
-                new RefusedException(
-                    RefusedException.Reason.UNAVAILABLE, "cannot store the backup for " + date);
-            refusal.initCause(e);
-            throw refusal;
-          }
-        },
-        Runnable::run);
+  public byte[] exportHomeState(int agent, String date, Optional<KnownRound> result) {
+    return date.equals(Command.StoreBackups.DEVICES) || hasHomeState(agent, date)
+        ? getServices().backups().exportState(getAgent(agent), date, result)
+        : new byte[0];
+  }
+
+  @Override
+  public CompletableFuture<Set<String>> restoreHomeStates(
+      int agent, List<RoundStore.HomeState> states) {
+    Set<String> failedDates = new HashSet<>();
+    return store
+        .runOnLoader(
+            () -> {
+              synchronized (store.getLock(agent)) {
+                failedDates.addAll(getServices().backups().restoreStates(getAgent(agent), states));
+              }
+            },
+            Runnable::run)
+        .thenApply(restored -> failedDates);
+  }
+
+  boolean hasOversizedBackups() {
+    return getServices().backups().hasOversizedStates();
   }
 
   /**

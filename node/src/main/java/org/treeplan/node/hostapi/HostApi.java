@@ -64,9 +64,7 @@ public final class HostApi implements HttpApi {
     rounds = homePlans.getRounds();
     access = new HostAccess(config);
     PlanEditor editor = homePlans.connectHost(host);
-    health =
-        new HostHealth(
-            config.agents(), host, store, rounds, homePlans.getDevicePlanner().devices());
+    health = new HostHealth(config.agents(), host, homePlans);
     HomeSchedule schedule = editor.schedule();
     var writes = new PlanWrites(schedule);
     var parser = new SubmissionParser(host);

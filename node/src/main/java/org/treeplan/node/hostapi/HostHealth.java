@@ -42,21 +42,18 @@ final class HostHealth {
 
   private final List<AgentConfig> agents;
   private final HostQueries host;
+  private final HomePlans homePlans;
   private final PlanStore store;
   private final RoundFiles rounds;
   private final DeviceStore devices;
 
-  HostHealth(
-      List<AgentConfig> agents,
-      HostQueries host,
-      PlanStore store,
-      RoundFiles rounds,
-      DeviceStore devices) {
-    this.devices = devices;
+  HostHealth(List<AgentConfig> agents, HostQueries host, HomePlans homePlans) {
     this.agents = agents;
     this.host = host;
-    this.store = store;
-    this.rounds = rounds;
+    this.homePlans = homePlans;
+    store = homePlans.getStore();
+    rounds = homePlans.getRounds();
+    devices = homePlans.getDevicePlanner().devices();
   }
 
   Health describeHealth() {
@@ -125,6 +122,10 @@ final class HostHealth {
     }
     if (devices.hasDamagedFiles()) {
       warnings.add("a home's descriptions are damaged; describe its devices again");
+    }
+    if (homePlans.hasOversizedBackups()) {
+      warnings.add(
+          "an instruction or a home's devices are too large to back up and would not survive a lost disk; use setpoints with longer steps");
     }
     if (!agents.stream().allMatch(agent -> host.hasEnrolledSecret(agent.number()))) {
       warnings.add(SelectionRoutes.WRONG_SECRET_MESSAGE);

@@ -25,6 +25,7 @@ import org.treeplan.node.plans.VersionTerms;
 import org.treeplan.node.plans.VersionTerms.OptOut;
 import org.treeplan.protocol.host.HostQueries;
 import org.treeplan.protocol.host.KnownRound;
+import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.runtime.RefusedException;
 import org.treeplan.protocol.runtime.RefusedException.Reason;
@@ -134,8 +135,27 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
         LOG.warn(
             "Cannot update the second copy of an opt-out for {}: {}", day.date(), e.toString());
       }
+      numberOptOut(agent, day);
       return stored;
     }
+  }
+
+  /** The request is in force even if its number cannot be stored. */
+  private void numberOptOut(AgentConfig agent, DeliveryDay day) {
+    String date = day.date().toString();
+    try {
+      if (store.listDates().contains(date)
+          || Command.StoreBackups.isAccepted(date, schedule.getNow().toEpochMilli())) {
+        long millis =
+            Math.max(
+                store.getOptOutMillis(agent.number(), date) + 1,
+                createRequestMillis(agent, day) - 1);
+        store.storeOptOutMillis(agent.number(), date, millis, /* isRequest= */ true);
+      }
+    } catch (IOException | RefusedException e) {
+      LOG.warn("Cannot store the time of an opt-out for {}: {}", date, e.toString());
+    }
+    host.notifyPlans(agent.number(), date);
   }
 
   /** Opts out until the agent's next submission. Empty without plans. */

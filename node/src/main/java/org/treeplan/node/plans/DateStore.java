@@ -23,6 +23,7 @@ import org.slf4j.LoggerFactory;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.node.storage.DurableFiles;
 import org.treeplan.protocol.runtime.RefusedException;
+import org.treeplan.protocol.schema.Codec;
 
 /**
  * The plan set versions of one date: a directory of numbered {@link SegmentFile}s, loaded on
@@ -35,7 +36,8 @@ import org.treeplan.protocol.runtime.RefusedException;
  * versions and versions with the same plans, and a reserved version replaces only a reserved one.
  *
  * <p>An empty file {@code AGENT.opt-out-1}, where 1 is its format version, is a persistent opt-out.
- * It applies while the agent's latest version is missing or damaged.
+ * It applies while the agent's latest version is missing or damaged. {@code AGENT.opt-out-time} has
+ * the number of the latest request that has started or ended it.
  */
 final class DateStore {
   /**
@@ -45,6 +47,8 @@ final class DateStore {
   static final long BUDGET_BYTES = 16 << 20;
 
   private static final Logger LOG = LoggerFactory.getLogger(DateStore.class);
+
+  private static final Codec<StoredTime> TIME_CODEC = Codec.of(StoredTime.class);
 
   private final Path directory;
 
@@ -307,6 +311,22 @@ final class DateStore {
         Files.write(file, new byte[0]);
       }
       throw e;
+    }
+  }
+
+  long readOptOutMillis(int agent) {
+    return MessageFile.FORMAT_6
+        .readMessage(directory.resolve(agent + ".opt-out-time"), TIME_CODEC)
+        .map(StoredTime::ledgerMillis)
+        .orElse(0L);
+  }
+
+  void writeOptOutMillis(int agent, long millis) throws IOException {
+    try {
+      MessageFile.FORMAT_6.writeMessage(
+          directory.resolve(agent + ".opt-out-time"), TIME_CODEC.encode(new StoredTime(millis)));
+    } catch (UncheckedIOException e) {
+      throw new IOException(e.getMessage(), e);
     }
   }
 

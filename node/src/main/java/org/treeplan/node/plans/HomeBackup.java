@@ -18,7 +18,9 @@ import org.treeplan.protocol.schema.Codec;
  * instruction, its setpoints, the carry-over, the opt-out and the number of the latest request.
  *
  * @param numberMillis rises with each backup of the date
- * @param devices the JSON of the home's device descriptions; empty without any
+ * @param watts empty if the backup has only the opt-out
+ * @param devices the JSON of the home's devices in a backup of an earlier release; otherwise empty
+ * @param optOutMillis see {@link PlanStore#getOptOutMillis}
  */
 public record HomeBackup(
     long numberMillis,
@@ -26,7 +28,8 @@ public record HomeBackup(
     long localCost,
     Annotation annotation,
     VersionTerms terms,
-    byte[] devices) {
+    byte[] devices,
+    long optOutMillis) {
   private static final Codec<HomeBackup> CODEC = Codec.of(HomeBackup.class);
 
   /** {@code instruction} is the candidate {@code planIndex} from {@code nowSecond} on. */
@@ -57,11 +60,63 @@ public record HomeBackup(
                 Optional.of(served),
                 List.of(),
                 terms.carryOver().filter(unused -> served.getEndSecond() > 0))),
-        new byte[0]);
+        new byte[0],
+        0);
   }
 
-  public HomeBackup withDevices(byte[] json) {
-    return new HomeBackup(numberMillis, watts, localCost, annotation, terms, json);
+  /** Returns a backup without an instruction or an opt-out. */
+  public static HomeBackup createEmpty(long numberMillis) {
+    return new HomeBackup(
+        numberMillis, new int[0], 0, Annotation.NONE, VersionTerms.NONE, new byte[0], 0);
+  }
+
+  public boolean hasInstruction() {
+    return watts.length > 0;
+  }
+
+  public boolean hasPersistentOptOut() {
+    return terms.optOut() == VersionTerms.OptOut.PERSISTENT;
+  }
+
+  public HomeBackup withOptOut(boolean isPersistent, long millis) {
+    VersionTerms changed =
+        isPersistent
+            ? terms.withRequest(terms.requestMillis(), VersionTerms.OptOut.PERSISTENT)
+            : terms;
+    return new HomeBackup(numberMillis, watts, localCost, annotation, changed, devices, millis);
+  }
+
+  /** Returns this backup with one value of power per slot. It keeps the instruction's means. */
+  public HomeBackup withSlotPower(int slotSeconds) {
+    var averager = new SlotAverager(slotSeconds);
+    Continuation exact = terms.continuation();
+    // The candidate's mean in a slot differs from that of the part which it has taken over.
+    int fixedSecond =
+        -Math.floorDiv(-Math.max(exact.fixedSecond(), annotation.startSecond()), slotSeconds)
+            * slotSeconds;
+    Optional<CarryOver> carryOver = averager.averageCarryOver(terms.carryOver());
+    VersionTerms averaged =
+        carryOver
+            .map(terms::withCarryOver)
+            .orElse(terms)
+            .withSource(
+                terms.source(),
+                new Continuation(
+                    0,
+                    fixedSecond,
+                    Optional.of(
+                        averager.averageCurve(
+                            toVersion().getCurve(0, slotSeconds).crop(0, fixedSecond))),
+                    List.of(),
+                    carryOver.filter(unused -> fixedSecond > 0)));
+    return new HomeBackup(
+        numberMillis,
+        watts,
+        localCost,
+        annotation.withCurve(new PlanCurve(StepSeries.EMPTY, annotation.setpoints()), slotSeconds),
+        averaged,
+        devices,
+        optOutMillis);
   }
 
   public PlanVersion toVersion() {
@@ -70,11 +125,19 @@ public record HomeBackup(
   }
 
   public byte[] encode() {
-    return readBytes(new DeflaterInputStream(new ByteArrayInputStream(CODEC.encode(this))));
+    return compressBytes(CODEC.encode(this));
   }
 
   public static HomeBackup decode(byte[] bytes) {
-    return CODEC.decode(readBytes(new InflaterInputStream(new ByteArrayInputStream(bytes))));
+    return CODEC.decode(decompressBytes(bytes));
+  }
+
+  public static byte[] compressBytes(byte[] bytes) {
+    return readBytes(new DeflaterInputStream(new ByteArrayInputStream(bytes)));
+  }
+
+  public static byte[] decompressBytes(byte[] bytes) {
+    return readBytes(new InflaterInputStream(new ByteArrayInputStream(bytes)));
   }
 
   private static byte[] readBytes(InputStream input) {

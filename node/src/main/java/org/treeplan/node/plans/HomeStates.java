@@ -1,5 +1,8 @@
 package org.treeplan.node.plans;
 
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.treeplan.protocol.host.KnownRound;
 import org.treeplan.protocol.host.RoundStore;
@@ -8,9 +11,11 @@ import org.treeplan.protocol.host.RoundStore;
 public interface HomeStates {
   boolean hasHomeState(int agent, String date);
 
-  byte[] exportHomeState(int agent, KnownRound round);
+  List<String> listHomeStateDates();
 
-  CompletableFuture<?> restoreHomeState(int agent, String date, byte[] state);
+  byte[] exportHomeState(int agent, String date, Optional<KnownRound> result);
+
+  CompletableFuture<Set<String>> restoreHomeStates(int agent, List<RoundStore.HomeState> states);
 
   /** Must run {@code update}, which changes the rounds of the ISO {@code date}, once. */
   void applyRounds(String date, Runnable update);

@@ -13,6 +13,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -54,6 +55,7 @@ public final class PlanStore implements PlanSource {
   private final Map<String, DateStore> dates = new ConcurrentHashMap<>();
   private final Object[] agentLocks = Stream.generate(Object::new).limit(64).toArray();
   private final Map<Map.Entry<Integer, String>, Long> firstRequests = new ConcurrentHashMap<>();
+  private final Set<Map.Entry<Integer, String>> optOutRequests = ConcurrentHashMap.newKeySet();
   private volatile String latestJoinDate = "";
   private volatile ToIntFunction<String> countElapsedSlots = date -> 0;
 
@@ -226,6 +228,29 @@ public final class PlanStore implements PlanSource {
     }
   }
 
+  /**
+   * Returns the number of the latest request that has started or ended a persistent opt-out, or 0.
+   * It orders the opt-outs of two disks, whichever has the later plans.
+   */
+  public long getOptOutMillis(int agent, String date) {
+    DateStore store = dates.get(date);
+    return store == null ? 0 : store.readOptOutMillis(agent);
+  }
+
+  /** {@code isRequest} is false for the number of a backup. */
+  public void storeOptOutMillis(int agent, String date, long millis, boolean isRequest)
+      throws IOException {
+    if (isRequest) {
+      optOutRequests.add(Map.entry(agent, date));
+    }
+    openDate(date).writeOptOutMillis(agent, millis);
+  }
+
+  /** Returns whether this process has had a request that starts or ends the opt-out. */
+  public boolean hasOptOutRequest(int agent, String date) {
+    return optOutRequests.contains(Map.entry(agent, date));
+  }
+
   /** Serializes the writes of an agent, for all dates. Readers do not need it. */
   public Object getLock(int agent) {
     return agentLocks[Math.floorMod(agent, agentLocks.length)];
@@ -346,6 +371,7 @@ public final class PlanStore implements PlanSource {
       if (isExpired(path, now)) {
         dates.remove(date);
         firstRequests.keySet().removeIf(request -> request.getValue().equals(date));
+        optOutRequests.removeIf(request -> request.getValue().equals(date));
         DurableFiles.deleteRecursively(path);
       }
     }

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -159,13 +160,18 @@ public final class RoundFiles implements RoundStore, AutoCloseable {
   }
 
   @Override
-  public byte[] exportHomeState(int agent, KnownRound round) {
-    return homes.map(states -> states.exportHomeState(agent, round)).orElse(new byte[0]);
+  public List<String> listHomeStateDates() {
+    return homes.map(HomeStates::listHomeStateDates).orElse(List.of());
   }
 
   @Override
-  public CompletableFuture<?> restoreHomeState(int agent, String date, byte[] state) {
-    return homes.orElseThrow().restoreHomeState(agent, date, state);
+  public byte[] exportHomeState(int agent, String date, Optional<KnownRound> result) {
+    return homes.map(states -> states.exportHomeState(agent, date, result)).orElse(new byte[0]);
+  }
+
+  @Override
+  public CompletableFuture<Set<String>> restoreHomeStates(int agent, List<HomeState> states) {
+    return homes.orElseThrow().restoreHomeStates(agent, states);
   }
 
   private void applyUpdates(String date, List<UnaryOperator<KnownRounds>> added) {

@@ -17,7 +17,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.node.devices.Dispatch;
 import org.treeplan.node.http.Json;
 import org.treeplan.protocol.run.RunTerms;
@@ -880,9 +879,6 @@ class DevicesTest extends HomeRoutesFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only a date with a result has a backup",
-      withExceptions = AssertionError.class)
   void aNewDiskRepeatsNoChargeOfADateWithoutAResult() throws IOException {
     setHour(12);
     putDevice("car", CAR);

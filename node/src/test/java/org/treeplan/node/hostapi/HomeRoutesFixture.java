@@ -3,6 +3,7 @@ package org.treeplan.node.hostapi;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.treeplan.node.hostapi.PlanBuilder.BASE_WATTS;
 import static org.treeplan.node.hostapi.PlanBuilder.DEVICE;
+import static org.treeplan.protocol.message.Command.StoreBackups.DEVICES;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
@@ -17,6 +18,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
@@ -35,6 +37,7 @@ import org.treeplan.node.plans.MeterStore;
 import org.treeplan.node.plans.PlanStore;
 import org.treeplan.node.plans.RoundFiles;
 import org.treeplan.node.storage.DurableFiles;
+import org.treeplan.protocol.host.RoundStore;
 
 /**
  * One home's routes, with real stores and scripted rounds. Hours count from the start of {@link
@@ -53,6 +56,7 @@ abstract class HomeRoutesFixture {
   private final RestartableApi routes = new RestartableApi();
   final TestRounds ledger = getLedger(TODAY.date());
   final TestRounds nextLedger = getLedger(TOMORROW.date());
+  private byte[] deviceBackup = {};
   @TempDir Path directory;
   Instant now;
   volatile Duration localClockError = Duration.ZERO;
@@ -132,14 +136,29 @@ abstract class HomeRoutesFixture {
   }
 
   void storeBackups() {
+    store.listDates().forEach(date -> getLedger(LocalDate.parse(date)));
     ledgers.values().forEach(TestRounds::storeBackup);
+  }
+
+  void storeDeviceBackup() {
+    deviceBackup = rounds.exportHomeState(AGENT.number(), DEVICES, Optional.empty());
+  }
+
+  void restoreHomeStates(List<TestRounds> sources) {
+    List<RoundStore.HomeState> states =
+        Stream.concat(
+                sources.stream().map(TestRounds::getHomeState),
+                Stream.of(new RoundStore.HomeState(DEVICES, deviceBackup)))
+            .filter(state -> state.content().length > 0)
+            .toList();
+    assertThat(rounds.restoreHomeStates(AGENT.number(), states).join()).isEmpty();
   }
 
   /** Does what a process does when it first reaches the ledger, for the newest date first. */
   void readBackups() {
-    for (TestRounds source : List.copyOf(ledgers.descendingMap().values())) {
-      source.restoreBackup();
-    }
+    List<TestRounds> sources = List.copyOf(ledgers.descendingMap().values());
+    sources.forEach(TestRounds::restoreCountedPlan);
+    restoreHomeStates(sources);
     host.hasQuorum = true;
     storeBackups();
   }

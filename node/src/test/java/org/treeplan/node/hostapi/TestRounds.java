@@ -19,6 +19,7 @@ import org.treeplan.node.config.AgentConfig;
 import org.treeplan.node.plans.RoundFiles;
 import org.treeplan.protocol.host.KnownRound;
 import org.treeplan.protocol.host.RoundReader;
+import org.treeplan.protocol.host.RoundStore;
 import org.treeplan.protocol.member.AgentHistory;
 import org.treeplan.protocol.member.BackupCipher;
 import org.treeplan.protocol.member.BackupContent;
@@ -46,7 +47,9 @@ final class TestRounds {
     Token token = Token.STANDARD_PROFILE;
     Optional<CountedPlan> counted = Optional.empty();
     Optional<ResolvedPlan> backedUpPlan = Optional.empty();
-    byte[] homeState = {};
+
+    /** What a restore of the ledger to before this run brings back. */
+    byte[] earlierHomeState = {};
   }
 
   private final AgentConfig agent;
@@ -55,6 +58,7 @@ final class TestRounds {
   private final Deque<Run> runs = new ArrayDeque<>();
   private final Set<Long> lostRuns = new HashSet<>();
   private long runCount;
+  private byte[] homeState = {};
   private int lookaheadSlotCount = 48;
   private long[] totalWatts = new long[0];
 
@@ -118,6 +122,7 @@ final class TestRounds {
       run.token = base.token;
       run.counted = base.counted;
     }
+    run.earlierHomeState = homeState;
     runs.push(run);
     home.homePlans.prepareRun(run.request, run.openedAtMillis, Runnable::run).join();
     return this;
@@ -165,24 +170,28 @@ final class TestRounds {
     home.rounds.close();
   }
 
-  /** Replaces the backup of the result, as a connected host does after each request. */
+  /** Replaces the date's backup, as a connected host does after each request. */
   void storeBackup() {
-    if (hasResult()) {
-      KnownRound round = createRound(true);
-      Run run = runs.element();
-      run.backedUpPlan =
-          createReader(round).findCountedPlan(agent.toIdentity()).map(TokenResolver.Match::plan);
-      run.homeState = home.rounds.exportHomeState(agent.number(), round);
-      home.rounds.getServed().syncChanges();
-    }
+    Optional<KnownRound> result = hasResult() ? Optional.of(createRound(true)) : Optional.empty();
+    result.ifPresent(
+        round ->
+            runs.element().backedUpPlan =
+                createReader(round)
+                    .findCountedPlan(agent.toIdentity())
+                    .map(TokenResolver.Match::plan));
+    homeState = home.rounds.exportHomeState(agent.number(), getDate(), result);
+    home.storeDeviceBackup();
+    home.rounds.getServed().syncChanges();
   }
 
-  /** Gives the result and its backup to a process that has just connected. */
+  RoundStore.HomeState getHomeState() {
+    return new RoundStore.HomeState(getDate(), homeState);
+  }
+
+  /** Gives a process that has just connected the result, this date's backup and the devices. */
   void restoreBackup() {
     restoreCountedPlan();
-    if (hasResult() && runs.element().homeState.length > 0) {
-      home.rounds.restoreHomeState(agent.number(), getDate(), runs.element().homeState).join();
-    }
+    home.restoreHomeStates(List.of(this));
   }
 
   /**
@@ -198,7 +207,7 @@ final class TestRounds {
     if (createReader(createRound(true)).needsBackup(agent.toIdentity())) {
       byte[] ciphertext =
           new BackupCipher(agent.toIdentity(), run.request)
-              .encryptContent(new BackupContent(run.backedUpPlan, run.homeState));
+              .encryptContent(new BackupContent(run.backedUpPlan, homeState));
       storeHistory(new AgentHistory(agent.number(), List.of(), List.of(ciphertext)));
     }
   }
@@ -208,6 +217,7 @@ final class TestRounds {
    * it lacks that.
    */
   void loseLatestRun() {
+    homeState = runs.element().earlierHomeState;
     lostRuns.add(runs.pop().key);
     reportLostRuns();
     if (hasResult() && home.rounds.getRounds(getDate()).findRound(runs.element().key).isEmpty()) {

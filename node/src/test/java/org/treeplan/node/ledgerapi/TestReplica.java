@@ -248,9 +248,11 @@ final class TestReplica implements ReplicatedLog, AutoCloseable {
     long key = runKeys.get(runId);
     List<Command.Backup> backups =
         IntStream.range(0, count)
-            .mapToObj(agent -> new Command.Backup(agent, new byte[1], true))
+            .mapToObj(agent -> new Command.Backup(agent, count, new byte[1], true))
             .toList();
-    ledger.execute(new Command.StoreBackups(key, backups)).join();
+    ledger
+        .execute(new Command.StoreBackups(runId.substring(0, runId.lastIndexOf('-')), key, backups))
+        .join();
   }
 
   /** Reports that the oldest unfinished run misses a limit by less than the rounding. */

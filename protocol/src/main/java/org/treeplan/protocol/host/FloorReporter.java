@@ -2,6 +2,8 @@ package org.treeplan.protocol.host;
 
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.OptionalLong;
+import java.util.function.Supplier;
 import org.treeplan.protocol.agent.LedgerClient;
 import org.treeplan.protocol.member.AgentIdentity;
 import org.treeplan.protocol.message.Command;
@@ -20,14 +22,21 @@ final class FloorReporter {
   private final LedgerClient ledger;
   private final int host;
   private final List<AgentIdentity> identities;
+  private final Supplier<OptionalLong> ledgerTimeMillis;
 
   /** Empty until the ledger has stated it, and after a request with an unknown outcome. */
   private OptionalInt storedFloor = OptionalInt.empty();
 
   private boolean isPending;
+  private long lastNumber;
 
   FloorReporter(
-      Scheduler scheduler, LedgerClient ledger, int host, List<AgentIdentity> identities) {
+      Scheduler scheduler,
+      LedgerClient ledger,
+      int host,
+      List<AgentIdentity> identities,
+      Supplier<OptionalLong> ledgerTimeMillis) {
+    this.ledgerTimeMillis = ledgerTimeMillis;
     this.scheduler = scheduler;
     this.ledger = ledger;
     this.host = host;
@@ -39,15 +48,19 @@ final class FloorReporter {
     reportFloor();
   }
 
-  /** Sends one request at a time, until the ledger has the highest floor of the agents. */
+  /**
+   * Sends one request at a time, until the ledger has the highest floor of the agents. One whose
+   * number is below that of an earlier process is refused, and succeeds at a later time.
+   */
   void reportFloor() {
     int floor = identities.stream().mapToInt(AgentIdentity::getMinMoversFloor).max().orElse(1);
     if (isPending || storedFloor.equals(OptionalInt.of(floor))) {
       return;
     }
     isPending = true;
+    lastNumber = Math.max(lastNumber + 1, ledgerTimeMillis.get().orElse(0));
     ledger.call(
-        new Command.StoreFloor(host, floor),
+        new Command.StoreFloor(host, floor, lastNumber),
         reply -> {
           storedFloor = reply instanceof Reply.Done ? OptionalInt.of(floor) : OptionalInt.empty();
           scheduler.schedule(

@@ -117,7 +117,7 @@ public final class HostNode implements HostQueries {
     identitiesByNumber =
         identities.stream()
             .collect(Collectors.toMap(AgentIdentity::getNumber, identity -> identity));
-    floors = new FloorReporter(scheduler, ledger, host, identities);
+    floors = new FloorReporter(scheduler, ledger, host, identities, this::getLedgerTimeMillis);
     secretCheck = new SecretCheck(environment, ledger, background, identitiesByNumber, floors);
     var backups = new BackupService(environment, ledger, identitiesByNumber, this::invalidatePlans);
     selections = new SelectionService(environment, ledger, backups, identitiesByNumber.keySet());
@@ -139,6 +139,12 @@ public final class HostNode implements HostQueries {
   public void start() {
     scheduler.execute(uplink::start);
     scheduler.execute(secretCheck::start);
+    scheduler.execute(
+        () ->
+            secretCheck.whenDone(
+                () ->
+                    synchronizer.startBackups(
+                        secretCheck::hasEnrolledSecret, secretCheck.hasBackups())));
   }
 
   public void receive(int peer, Message message) {
@@ -357,7 +363,7 @@ public final class HostNode implements HostQueries {
             });
       }
     }
-    synchronizer.receiveRunList(list.runs(), list.restoredAtMillis());
+    synchronizer.receiveRunList(list);
     // A replica that knows a run and does not list it as unfinished has seen it close.
     for (HostedRun run : List.copyOf(runs.values())) {
       RunSpec spec = run.getSpec();

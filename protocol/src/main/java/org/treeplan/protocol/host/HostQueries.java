@@ -32,9 +32,7 @@ public interface HostQueries {
   /** Returns whether the host has a gateway that is in touch with the ledger's leader. */
   boolean isConnected();
 
-  /**
-   * Returns whether this process has read the ledger's backups of all results that are in force.
-   */
+  /** Returns whether this process has merged all of its backups at the ledger into the disk. */
   boolean hasReadBackups();
 
   /** Returns why the gateways refuse this host, until one accepts it again. */

@@ -1,11 +1,17 @@
 package org.treeplan.protocol.host;
 
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
+import org.treeplan.protocol.message.Command;
 
 /** Keeps on a host's disk what it needs while the ledger is unreachable. */
 public interface RoundStore {
+  /** What a backup holds for the ISO {@code date}, besides a counted plan. */
+  record HomeState(String date, byte[] content) {}
+
   /** Applies {@code update} to the ISO {@code date}, after all earlier updates. Does not block. */
   void updateRounds(String date, UnaryOperator<KnownRounds> update);
 
@@ -39,20 +45,28 @@ public interface RoundStore {
     return false;
   }
 
+  /** Returns the ISO dates for which this disk may have a home state. Reads no file. */
+  default List<String> listHomeStateDates() {
+    return List.of();
+  }
+
   /**
-   * Returns what the backup of {@code agent} in the last {@code round} holds besides its counted
-   * plan, or an empty array. May fail like {@link #getRounds}.
+   * Returns the home state of {@code agent}, or an empty array. May fail like {@link #getRounds}.
+   *
+   * @param date an ISO date, or {@link Command.StoreBackups#DEVICES}
+   * @param result the last round of the date's newest closed run, which may not be in force yet
    */
-  default byte[] exportHomeState(int agent, KnownRound round) {
+  default byte[] exportHomeState(int agent, String date, Optional<KnownRound> result) {
     return new byte[0];
   }
 
   /**
-   * Takes the {@code state} from the ledger's backup, which may be older or newer than the disk.
-   * The result completes, on any thread, once {@link #exportHomeState} would include it.
+   * Merges {@code states}, each of which may be older or newer than the disk, in one step and in
+   * their order. The result has the dates that have failed. It completes, on any thread, once
+   * {@link #exportHomeState} would include the others.
    */
-  default CompletableFuture<?> restoreHomeState(int agent, String date, byte[] state) {
-    return CompletableFuture.completedFuture(date);
+  default CompletableFuture<Set<String>> restoreHomeStates(int agent, List<HomeState> states) {
+    return CompletableFuture.completedFuture(Set.of());
   }
 
   /** Does not block. */

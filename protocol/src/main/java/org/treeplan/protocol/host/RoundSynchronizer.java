@@ -1,17 +1,20 @@
 package org.treeplan.protocol.host;
 
 import java.time.LocalDate;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BinaryOperator;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
@@ -27,7 +30,6 @@ import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.runtime.RefusedException;
 import org.treeplan.protocol.runtime.Scheduler;
-import org.treeplan.protocol.timing.Timeouts;
 
 /**
  * Keeps the {@link RoundStore} current. It fetches a run's tokens when the search settles and when
@@ -41,8 +43,8 @@ final class RoundSynchronizer {
   /** Spreads the queries that are not urgent over 2 s per 40,000 agents. */
   private static final long SPREAD_NANOS_PER_AGENT = 50_000;
 
-  private static final int HOMES_PER_BACKUP_TURN = 2000;
   private static final long DISK_RETRY_NANOS = 1_000_000_000;
+  private static final long ERROR_RETRY_NANOS = 30 * DISK_RETRY_NANOS;
 
   private static final class RunState {
     @Nullable PolledTokens polled;
@@ -52,24 +54,17 @@ final class RoundSynchronizer {
     /** The last round, until it is stored as final. */
     @Nullable KnownRound closed;
 
-    /** The date of a run whose last round has been fetched. */
-    @Nullable String resultDate;
-
-    /** The agent numbers whose backups lack their latest home state. */
-    final Set<Integer> revisedAgents = new HashSet<>();
-
     /** When this host first asked for the last round. */
     OptionalLong closedNanos = OptionalLong.empty();
 
-    boolean isComplete;
+    /** Present once the last round is stored, with the lost plans that it counts. */
+    Optional<BackupUploader.Result> result = Optional.empty();
 
-    /** Whether a restore has made all homes' backups due again, and they have yet to be stored. */
-    boolean isReopened;
+    /** Whether a fetch has failed although the ledger was reachable. */
+    boolean hasFailed;
 
-    void reopen() {
-      isReopened = resultDate != null;
-      closedNanos = OptionalLong.empty();
-    }
+    /** Set after such a failure, so that the other runs go first. */
+    boolean awaitsRetry;
   }
 
   private final Scheduler scheduler;
@@ -78,12 +73,16 @@ final class RoundSynchronizer {
   private final PlanSource plans;
   private final LedgerClient ledger;
   private final BackupService backups;
+  private final HomeStateReader homeStates;
+  private final BackupUploader uploader;
   private final LongSupplier ledgerTimeMillis;
   private final Map<Long, RunState> states = new HashMap<>();
   private List<Message.RunSummary> listedRuns = List.of();
   private boolean isFetching;
   private boolean isScheduled;
   private boolean hasRunList;
+  private boolean hasCheckedSecrets;
+  private boolean mayHaveBackups;
   private long knownRestoreMillis;
   private volatile boolean hasReadBackups;
 
@@ -99,19 +98,33 @@ final class RoundSynchronizer {
     this.ledger = ledger;
     this.backups = backups;
     this.ledgerTimeMillis = ledgerTimeMillis;
+    homeStates =
+        new HomeStateReader(environment, ledger, backups.getIdentities(), this::finishHomeStates);
+    uploader = new BackupUploader(environment, ledger, backups, homeStates, ledgerTimeMillis);
+  }
+
+  /** Call it once the agents' secrets have been checked. */
+  void startBackups(IntPredicate hasEnrolledSecret, boolean hasBackups) {
+    hasCheckedSecrets = true;
+    mayHaveBackups |= hasBackups;
+    uploader.start(hasEnrolledSecret);
+    synchronizeBackups();
   }
 
   void recordPoll(PolledTokens polled) {
     getState(polled.getSpec().key()).polled = polled;
   }
 
-  /** A restore has the backups of an earlier time, so each result is synchronized again. */
-  void receiveRunList(List<Message.RunSummary> runs, long restoredAtMillis) {
-    if (hasRunList && restoredAtMillis != knownRestoreMillis) {
-      states.values().forEach(RunState::reopen);
+  /** A restore has the backups of an earlier time, so all are merged and stored again. */
+  void receiveRunList(Message.RunList list) {
+    uploader.setHostCount(list.hostCount());
+    if (hasRunList && list.restoredAtMillis() != knownRestoreMillis) {
+      mayHaveBackups = true;
+      homeStates.reset();
+      uploader.addCountedPlans();
     }
-    knownRestoreMillis = restoredAtMillis;
-    listedRuns = runs;
+    knownRestoreMillis = list.restoredAtMillis();
+    listedRuns = list.runs();
     hasRunList = true;
     states.keySet().retainAll(listKeys());
     storeFinalRounds();
@@ -139,12 +152,9 @@ final class RoundSynchronizer {
     return hasReadBackups;
   }
 
-  /** Replaces the backup of {@code agent} in the newest result for the ISO {@code date}. */
+  /** Replaces the backups of {@code agent} for the ISO {@code date} and for its devices. */
   void notifyPlans(int agent, String date) {
-    if (store.hasHomeState(agent, date)) {
-      findResultState(date).ifPresent(state -> state.revisedAgents.add(agent));
-      synchronizeDueRun();
-    }
+    uploader.notifyPlans(agent, date);
   }
 
   /** Stores the round that stands for the ISO {@code date}, and reads its backups. */
@@ -163,13 +173,21 @@ final class RoundSynchronizer {
   }
 
   /**
-   * Completes once the host has the result that {@code request} amends, and its backups. An old
-   * disk must not offer its plans before that.
+   * Completes once the host has the result that {@code request} amends, and the backups of its
+   * date. An old disk must not offer its plans before that.
    */
   CompletableFuture<?> loadBase(RunRequest request) {
-    return request.findBase().filter(base -> !backups.hasRestored(base)).isPresent()
-        ? fetchResult(request.date())
-        : CompletableFuture.completedFuture(request);
+    CompletableFuture<?> base =
+        request.findBase().filter(run -> !backups.hasRestored(run)).isPresent()
+            ? fetchResult(request.date())
+            : CompletableFuture.completedFuture(request);
+    return base.thenCompose(loaded -> homeStates.getLatestAttempt())
+        .thenAccept(
+            attempt ->
+                RefusedException.Reason.UNAVAILABLE.require(
+                    attempt.hasRestored(request.date()),
+                    "the backups for %s could not be restored",
+                    request.date()));
   }
 
   /**
@@ -183,8 +201,7 @@ final class RoundSynchronizer {
         listedRuns.stream()
             .filter(run -> run.isClosed() && run.id().startsWith(date))
             .anyMatch(
-                run ->
-                    getState(run.run()).resultDate == null || getState(run.run()).closed != null);
+                run -> getState(run.run()).result.isEmpty() || getState(run.run()).closed != null);
     CompletableFuture<?> fetched =
         isPending ? fetchResult(date) : CompletableFuture.completedFuture(date);
     return fetched.thenCompose(result -> store.runAfterUpdates(() -> {}));
@@ -195,13 +212,6 @@ final class RoundSynchronizer {
         .fetch(query, Reply.Tokens.class)
         .thenCompose(
             reply -> plans.loadDate(reply.request().date(), scheduler).thenApply(loaded -> reply));
-  }
-
-  private Optional<RunState> findResultState(String date) {
-    return states.entrySet().stream()
-        .filter(entry -> date.equals(entry.getValue().resultDate))
-        .max(Map.Entry.comparingByKey())
-        .map(Map.Entry::getValue);
   }
 
   /** A closed run cannot change, so its final entry needs no further query. */
@@ -216,9 +226,7 @@ final class RoundSynchronizer {
   }
 
   private void synchronizeDueRun() {
-    if (hasRunList && listedRuns.stream().allMatch(run -> !run.isClosed() || hasRead(run.run()))) {
-      hasReadBackups = true;
-    }
+    synchronizeBackups();
     findDueRun()
         .ifPresent(
             run -> {
@@ -236,8 +244,37 @@ final class RoundSynchronizer {
             });
   }
 
-  private boolean hasRead(long run) {
-    return backups.hasRestored(run) || getState(run).isComplete;
+  /** The home states follow the results, under which they are restored. */
+  private void synchronizeBackups() {
+    Map<String, BackupUploader.Result> results = new TreeMap<>();
+    Set<String> unreadIds = new HashSet<>();
+    boolean hasTriedResults = hasRunList && hasCheckedSecrets;
+    for (Message.RunSummary run : listedRuns) {
+      RunState state = getState(run.run());
+      state.result.ifPresent(
+          result ->
+              results.merge(
+                  result.round().request().date(),
+                  result,
+                  BinaryOperator.maxBy(Comparator.comparingLong(each -> each.round().run()))));
+      if (run.isClosed() && state.result.isEmpty()) {
+        unreadIds.add(run.id());
+        hasTriedResults &= state.hasFailed;
+      }
+    }
+    uploader.setResults(results, unreadIds);
+    if (hasTriedResults) {
+      homeStates.start(mayHaveBackups);
+    }
+    CompletableFuture<HomeStateReader.Attempt> attempt = homeStates.getLatestAttempt();
+    if (unreadIds.isEmpty() && attempt.isDone() && attempt.join().isComplete()) {
+      hasReadBackups = true;
+    }
+  }
+
+  private void finishHomeStates() {
+    uploader.addHomeStates(homeStates.getLatestAttempt().join());
+    synchronizeBackups();
   }
 
   /** One run is fetched at a time: closed runs first, and of those the newest. */
@@ -250,9 +287,9 @@ final class RoundSynchronizer {
   }
 
   private static boolean isDue(Message.RunSummary run, RunState state) {
-    return state.isComplete
-        ? state.isReopened || !state.revisedAgents.isEmpty()
-        : run.isClosed() || run.settledRound().orElse(-1) > state.fetchedRound;
+    return state.result.isEmpty()
+        && !state.awaitsRetry
+        && (run.isClosed() || run.settledRound().orElse(-1) > state.fetchedRound);
   }
 
   private void fetchRound(Message.RunSummary run) {
@@ -270,14 +307,7 @@ final class RoundSynchronizer {
                   if (failure != null) {
                     handleFailure(run, state, failure);
                   }
-                  if (failure != null
-                      && failure.getCause() instanceof RefusedException refused
-                      && refused.getCause() != null) {
-                    // The cause is the disk, which fails at once, and not a timeout of the ledger.
-                    scheduler.schedule(DISK_RETRY_NANOS, this::finishFetch);
-                  } else {
-                    finishFetch();
-                  }
+                  finishFetch();
                 });
   }
 
@@ -291,12 +321,20 @@ final class RoundSynchronizer {
    */
   private void handleFailure(Message.RunSummary run, RunState state, Throwable failure) {
     storePolledTokens();
-    if (!(failure.getCause() instanceof RefusedException refused
-        && refused.getReason() == RefusedException.Reason.UNAVAILABLE)) {
+    boolean isUnavailable = BackupService.isUnavailable(failure);
+    if (!isUnavailable) {
       LOG.warn("Cannot synchronize the selections of run {}", run.id(), failure);
-      state.isComplete = true;
-      state.isReopened = false;
-      state.revisedAgents.clear();
+    }
+    // A disk error has a cause. It fails at once, unlike a timeout of the ledger.
+    if (!isUnavailable || Objects.requireNonNull(failure.getCause()).getCause() != null) {
+      state.hasFailed = true;
+      state.awaitsRetry = true;
+      scheduler.schedule(
+          isUnavailable ? DISK_RETRY_NANOS : ERROR_RETRY_NANOS,
+          () -> {
+            state.awaitsRetry = false;
+            synchronizeDueRun();
+          });
     }
   }
 
@@ -304,7 +342,7 @@ final class RoundSynchronizer {
       Reply.Tokens reply, RunState state, int agentCount) {
     KnownRound round = KnownRound.create(reply, ledgerTimeMillis.getAsLong());
     state.fetchedRound = reply.round();
-    if (reply.round() >= state.storedRound && !state.isComplete) {
+    if (reply.round() >= state.storedRound) {
       state.storedRound = reply.round();
       storeRound(round);
       state.closed = reply.isLast() && !round.isFinal() ? round : null;
@@ -313,63 +351,14 @@ final class RoundSynchronizer {
       return CompletableFuture.completedFuture(round);
     }
     state.polled = null;
-    state.resultDate = reply.request().date();
     storeFinalRounds();
-    return backups
-        .restoreBackups(reply)
-        .thenCompose(restored -> awaitBackupTurn(reply, state, agentCount))
-        .thenCompose(isDue -> storeBackups(reply, round, state));
-  }
-
-  /** All homes learn of a run's close at once. A host of several agents paces its own backups. */
-  private CompletableFuture<?> awaitBackupTurn(Reply.Tokens reply, RunState state, int agentCount) {
-    int[] agents = reply.agents();
-    boolean isFirst =
-        agents.length == 1
-            && (state.isReopened || (!state.isComplete && reply.backedUpRows().isEmpty()));
-    int turn = isFirst ? agents[0] % Math.max(1, agentCount) / HOMES_PER_BACKUP_TURN : 0;
-    var isDue = new CompletableFuture<Boolean>();
-    long nowNanos = scheduler.getNanoTime();
-    long delayNanos =
-        Timeouts.BACKUP_NANOS_PER_HOME * HOMES_PER_BACKUP_TURN * turn
-            - (nowNanos - state.closedNanos.orElse(nowNanos));
-    if (delayNanos <= 0) {
-      isDue.complete(true);
-    } else {
-      scheduler.schedule(delayNanos, () -> isDue.complete(true));
-    }
-    return isDue;
-  }
-
-  /** An earlier process may have taken a request that it could not back up. */
-  private CompletableFuture<?> storeBackups(Reply.Tokens reply, KnownRound round, RunState state) {
-    String date = reply.request().date();
-    boolean isNewestResult = findResultState(date).filter(state::equals).isPresent();
-    Set<Integer> agents = new HashSet<>(state.revisedAgents);
-    state.revisedAgents.clear();
-    boolean isEveryAgentDue = !state.isComplete || state.isReopened;
-    state.isReopened = false;
-    for (int row = 0; isEveryAgentDue && row < reply.agents().length; row++) {
-      int agent = reply.agents()[row];
-      if (!reply.backedUpRows().get(row) || (isNewestResult && store.hasHomeState(agent, date))) {
-        agents.add(agent);
-      }
-    }
-    if (reply.archive().isPresent()) {
-      // Only the backup of the earlier release has the counted plan.
-      reply.backedUpRows().stream().forEach(row -> agents.remove(reply.agents()[row]));
-    }
-    return backups
-        .storeBackups(round, Arrays.stream(reply.agents()).filter(agents::contains).toArray())
-        .whenComplete(
-            (stored, failure) -> {
-              if (failure == null) {
-                LOG.info("Backed up the selections of run {}", reply.runId());
-                state.isComplete = true;
-              } else {
-                state.revisedAgents.addAll(agents);
-              }
-            });
+    var result =
+        new BackupUploader.Result(
+            round,
+            reply.backedUpRows(),
+            state.closedNanos.orElseGet(scheduler::getNanoTime),
+            agentCount);
+    return backups.restoreBackups(reply).thenRun(() -> state.result = Optional.of(result));
   }
 
   private void storeRound(KnownRound round) {

@@ -37,6 +37,7 @@ final class SecretCheck {
   private volatile Set<Integer> removedAgents = Set.of();
   private int revocationHash;
   private boolean isDone;
+  private boolean hasBackups;
 
   SecretCheck(
       HostEnvironment environment,
@@ -63,6 +64,7 @@ final class SecretCheck {
                     agents.stream()
                         .findFirst()
                         .ifPresent(agent -> floors.compareFloor(agent.minMoversFloor()));
+                    hasBackups = agents.stream().anyMatch(Reply.PublicAgent::hasBackups);
                     removedAgents =
                         agents.stream()
                             .filter(Reply.PublicAgent::isRemoved)
@@ -91,6 +93,11 @@ final class SecretCheck {
   /** Thread-safe. */
   boolean isRemoved(int agentNumber) {
     return removedAgents.contains(agentNumber);
+  }
+
+  /** Returns whether the ledger had a backup of any agent at the check. */
+  boolean hasBackups() {
+    return hasBackups;
   }
 
   void whenDone(Runnable action) {

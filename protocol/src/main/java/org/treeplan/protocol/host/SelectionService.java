@@ -88,7 +88,7 @@ final class SelectionService {
         .forEach(agent -> selections.put(agent, resolveSelection(reply, reader, agent)));
     IntPredicate isLost = agent -> isUnresolved(Objects.requireNonNull(selections.get(agent)));
     return backups
-        .fetchBackups(reply, isLost, /* includesBase= */ true)
+        .fetchBackups(reply, isLost)
         .thenApply(
             fetched -> {
               var restored =

@@ -28,8 +28,8 @@ final class BackupQueue {
     final CompletableFuture<Reply> reply = new CompletableFuture<>();
     int byteCount;
 
-    Batch(long run) {
-      command = new Command.StoreBackups(run, new ArrayList<>());
+    Batch(String date, long run) {
+      command = new Command.StoreBackups(date, run, new ArrayList<>());
     }
   }
 
@@ -51,7 +51,10 @@ final class BackupQueue {
     Optional<Batch> open =
         batches.stream()
             .filter(
-                queued -> queued.command.run() == command.run() && queued.byteCount < BATCH_BYTES)
+                queued ->
+                    queued.command.date().equals(command.date())
+                        && queued.command.run() == command.run()
+                        && queued.byteCount < BATCH_BYTES)
             .findFirst();
     if (open.isEmpty() && batches.size() >= MAX_BATCH_COUNT) {
       return CompletableFuture.completedFuture(
@@ -60,7 +63,7 @@ final class BackupQueue {
               MAX_BATCH_COUNT + " batches of backups are pending at this replica"));
     }
     if (open.isEmpty()) {
-      batches.add(new Batch(command.run()));
+      batches.add(new Batch(command.date(), command.run()));
     }
     Batch batch = open.orElse(batches.getLast());
     batch.command.backups().addAll(command.backups());

@@ -15,8 +15,6 @@ import org.treeplan.protocol.runtime.ReplicatedLog;
 
 /** Encrypted backups by agent number, in shards outside the heap. Not thread-safe. */
 final class BackupTable {
-  private static final int COPIED_BACKUP_COUNT = 1024;
-
   private final Supplier<AppendBuffer> bufferFactory;
   private final List<BackupShard> shards = new ArrayList<>();
 
@@ -25,7 +23,7 @@ final class BackupTable {
   }
 
   /** Stores {@code backups}, each of which replaces its agent's earlier one. */
-  void addBackups(List<Command.Backup> backups) {
+  void addBackups(long run, List<Command.Backup> backups) {
     backups.stream()
         .collect(Collectors.groupingBy(backup -> backup.agent() / BackupShard.AGENT_COUNT))
         .forEach(
@@ -33,51 +31,17 @@ final class BackupTable {
               while (shards.size() <= index) {
                 shards.add(new BackupShard(bufferFactory));
               }
-              shards.set(index, shards.get(index).addBackups(added));
+              shards.set(index, shards.get(index).addBackups(run, added));
             });
   }
 
-  /**
-   * Moves the backups of {@code base} here, except those of the agents that have one here or whose
-   * number {@code isOutdated}. It changes the table that needs fewer writes.
-   */
-  void inheritBackups(BackupTable base, IntPredicate isOutdated) {
-    int[] own = streamAgents().toArray();
-    int[] inherited =
-        base.streamAgents().filter(agent -> !hasBackup(agent) && !isOutdated.test(agent)).toArray();
-    int[] outdated =
-        base.streamAgents().filter(agent -> !hasBackup(agent) && isOutdated.test(agent)).toArray();
-    if (inherited.length <= own.length + outdated.length) {
-      copyBackups(base, inherited);
-      base.clear();
-      return;
-    }
-    base.deleteBackups(Arrays.stream(outdated));
-    base.copyBackups(this, own);
-    clear();
-    shards.addAll(base.shards);
-    base.shards.clear();
-  }
-
-  void deleteBackups(IntStream agents) {
+  void deleteBackups(IntPredicate isDeleted) {
     addBackups(
-        agents
-            .filter(this::hasBackup)
-            .mapToObj(agent -> new Command.Backup(agent, new byte[0]))
+        Command.StoreBackups.NO_RUN,
+        IntStream.range(0, shards.size() * BackupShard.AGENT_COUNT)
+            .filter(agent -> hasBackup(agent) && isDeleted.test(agent))
+            .mapToObj(agent -> new Command.Backup(agent, 0, new byte[0]))
             .toList());
-  }
-
-  IntStream streamAgents() {
-    return IntStream.range(0, shards.size() * BackupShard.AGENT_COUNT).filter(this::hasBackup);
-  }
-
-  private void copyBackups(BackupTable source, int[] agents) {
-    for (int first = 0; first < agents.length; first += COPIED_BACKUP_COUNT) {
-      addBackups(
-          source.getBackups(
-              Arrays.copyOfRange(
-                  agents, first, Math.min(agents.length, first + COPIED_BACKUP_COUNT))));
-    }
   }
 
   long getLiveByteCount() {
@@ -89,12 +53,26 @@ final class BackupTable {
     return index < shards.size() && shards.get(index).hasBackup(agent);
   }
 
+  /** Returns -1 without a backup. */
+  long getNumber(int agent) {
+    return hasBackup(agent) ? getShard(agent).getNumber(agent) : -1;
+  }
+
+  /** Returns the key of the run whose plan the backup of {@code agent} has. */
+  long getRun(int agent) {
+    return hasBackup(agent) ? getShard(agent).getRun(agent) : Command.StoreBackups.NO_RUN;
+  }
+
+  private BackupShard getShard(int agent) {
+    return shards.get(agent / BackupShard.AGENT_COUNT);
+  }
+
   /** Returns the stored backups of {@code agents}. */
   List<Command.Backup> getBackups(int[] agents) {
     return Arrays.stream(agents)
         .distinct()
         .filter(this::hasBackup)
-        .mapToObj(agent -> shards.get(agent / BackupShard.AGENT_COUNT).getBackup(agent))
+        .mapToObj(agent -> getShard(agent).getBackup(agent))
         .toList();
   }
 

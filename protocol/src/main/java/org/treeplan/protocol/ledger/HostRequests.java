@@ -18,6 +18,7 @@ import org.treeplan.core.plan.Aggregate;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.authority.DropReason;
 import org.treeplan.protocol.authority.Grant;
+import org.treeplan.protocol.member.BackupContent;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.Query;
@@ -42,7 +43,7 @@ import org.treeplan.protocol.topology.ZoneIndex;
 /** Authorizes and serves the requests of hosts. A host can act only for its own agents. */
 final class HostRequests {
   private static final int MAX_BACKUP_BYTES =
-      (24 << 10) + 3 * Integer.BYTES * PlanSet.MAX_SLOT_COUNT;
+      BackupContent.MAX_HOME_STATE_BYTES + 3 * Integer.BYTES * PlanSet.MAX_SLOT_COUNT;
   private static final int MAX_NAME_LENGTH = 256;
 
   private record RunIndex(Roster compactRoster, ZoneIndex zones) {}
@@ -184,6 +185,9 @@ final class HostRequests {
     if (request instanceof Query.GetBackups query) {
       return query.agents().length;
     }
+    if (request instanceof Query.GetBackupDates query) {
+      return query.agents().length;
+    }
     return request instanceof Query.GetHosts query ? query.hosts().length : 0;
   }
 
@@ -197,6 +201,7 @@ final class HostRequests {
   }
 
   private Command.StoreBackups authorizeBackups(int host, Command.StoreBackups store) {
+    requireDate(store.date());
     store.backups().forEach(backup -> requireOwner(host, backup.agent()));
     return store;
   }
@@ -220,7 +225,8 @@ final class HostRequests {
                                 agent.host() == host
                                     ? state.readRegistry(
                                         registry -> registry.getMinMoversFloor(agent.number()))
-                                    : 0))
+                                    : 0,
+                                agent.host() == host && runs.getBackups().hasAgent(agent.number())))
                     .toList());
           }
 
@@ -248,13 +254,13 @@ final class HostRequests {
                 .map(run -> describeJoin(run, join.agent()))
                 .orElse(new Reply.Done());
           }
+          if (query instanceof Query.GetBackupDates dates) {
+            Arrays.stream(dates.agents()).forEach(agent -> requireOwner(host, agent));
+            return runs.getBackups().listDates(dates.agents());
+          }
           Query.GetBackups backups = (Query.GetBackups) query;
           Arrays.stream(backups.agents()).forEach(agent -> requireOwner(host, agent));
-          return new Reply.Backups(
-              backups.run() == Query.GetBackups.EXPIRED
-                  ? runs.findExpiredBackups(
-                      backups.agents(), environment.wallClockMillis().getAsLong())
-                  : runs.getByKey(backups.run()).getBackupTable().getBackups(backups.agents()));
+          return new Reply.Backups(runs.getBackups().getBackups(backups.date(), backups.agents()));
         });
   }
 
@@ -316,13 +322,17 @@ final class HostRequests {
                 .toArray());
   }
 
-  private Reply listRuns(RunCatalog runs, String date) {
+  private static void requireDate(String date) {
     try {
       LocalDate.parse(date);
     } catch (DateTimeParseException e) {
       throw new RefusedException(
           RefusedException.Reason.INVALID, "date is " + date + ", expected YYYY-MM-DD");
     }
+  }
+
+  private Reply listRuns(RunCatalog runs, String date) {
+    requireDate(date);
     return new Reply.Runs(
         runs.streamByDate(date)
             .filter(run -> run.getPhase() != RunPhase.ABANDONED)
@@ -372,7 +382,7 @@ final class HostRequests {
         spec.openedAtMillis(),
         Aggregate.getWatts(round.total()),
         round.isFinal() || (run.isClosed() && selector.round().isEmpty()),
-        selectRows(numbers, run.getBackupTable()::hasBackup),
+        selectRows(numbers, agent -> runs.getBackups().hasBackup(run, agent)),
         numbers.length == 0 ? new int[0] : getAgent(numbers[0]).fallbackWatts(),
         Aggregate.getWatts(run.getRoundLog().entries().get(0).round().total()),
         selectRows(indexes, index -> spec.isDayOnly(spec.getZone(index))),

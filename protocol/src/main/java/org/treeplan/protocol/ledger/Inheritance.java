@@ -106,23 +106,6 @@ record Inheritance(RunRecord base, Roster roster, RunGrid grid, int[] baseIndexe
     return totals;
   }
 
-  /** Gives the final {@code amendment} the backups of the agents whose tokens it has left alone. */
-  static void moveBackups(RunRecord base, RunRecord amendment) {
-    RosterIndex baseRoster = base.getSpec().createRosterIndex();
-    RosterIndex roster = amendment.getSpec().createRosterIndex();
-    amendment
-        .getBackupTable()
-        .inheritBackups(
-            base.getBackupTable(),
-            number -> {
-              int baseIndex = baseRoster.findIndex(number);
-              int index = roster.findIndex(number);
-              return baseIndex < 0
-                  || index < 0
-                  || !base.getTokens().get(baseIndex).equals(amendment.getTokens().get(index));
-            });
-  }
-
   /** Returns the zone of each zone of the base that has agents in the roster. */
   private Map<Integer, Integer> mapZones() {
     int[] zones = new int[base.getSpec().getGrid().getZoneCount()];

@@ -27,8 +27,8 @@ import org.treeplan.protocol.schema.WireWriter;
  * entry:    | version (1 byte) | Command |
  * snapshot: | version (1 byte) | length, Head without tables | 4 tables | backups | run count | run | ...
  * table:    | row count | length, row | ...    hosts, pending and closed invitations, histories
- * run:      | length, run without backups | backups |
- * backups:  | shard count | {@link BackupShard} | ...
+ * run:      | length, run |
+ * backups:  | {@link BackupCatalog} |
  * </pre>
  */
 public final class LedgerFormat {
@@ -41,7 +41,8 @@ public final class LedgerFormat {
       WriteOutcomes.Snapshot writeOutcomes,
       ClockReadings clocks,
       List<RunCatalog.StoredHistory> histories,
-      long restoredAtMillis) {
+      long restoredAtMillis,
+      List<Command.StoreFloor> floors) {
     Head withTables(
         Registry.Snapshot otherRegistry, List<RunCatalog.StoredHistory> otherHistories) {
       return new Head(
@@ -52,12 +53,13 @@ public final class LedgerFormat {
           writeOutcomes,
           clocks,
           otherHistories,
-          restoredAtMillis);
+          restoredAtMillis,
+          floors);
     }
   }
 
   /** A snapshot as it was read, with the registry that its runs refer to. */
-  record Loaded(Head head, Registry registry, BackupTable expiredBackups, List<RunRecord> runs) {}
+  record Loaded(Head head, Registry registry, BackupCatalog backups, List<RunRecord> runs) {}
 
   static final Codec<Reply> REPLY = Codec.of(Reply.class);
 
@@ -91,21 +93,18 @@ public final class LedgerFormat {
   }
 
   static ReplicatedLog.Snapshot captureSnapshot(
-      Head head, BackupTable expiredBackups, Collection<RunRecord> records) {
-    ReplicatedLog.Snapshot expired = expiredBackups.captureBlocks();
+      Head head, BackupCatalog backups, Collection<RunRecord> records) {
+    ReplicatedLog.Snapshot tables = backups.captureTables();
     List<RunRecord.Snapshot> runs = records.stream().map(RunRecord::createSnapshot).toList();
-    List<ReplicatedLog.Snapshot> backups =
-        records.stream().map(run -> run.getBackupTable().captureBlocks()).toList();
     return stream -> {
       DataOutputStream output = new DataOutputStream(stream);
       output.writeByte(VERSION);
       writeHead(output, head);
-      expired.writeTo(output);
+      tables.writeTo(output);
       output.writeInt(runs.size());
       var writer = new WireWriter();
-      for (int index = 0; index < runs.size(); index++) {
-        writeBlock(output, writer, RUN, runs.get(index));
-        backups.get(index).writeTo(output);
+      for (RunRecord.Snapshot run : runs) {
+        writeBlock(output, writer, RUN, run);
       }
       output.flush();
     };
@@ -118,17 +117,13 @@ public final class LedgerFormat {
     requireVersion(input.readByte());
     Head head = readHead(input);
     Registry registry = new Registry(head.registry());
-    var expired = new BackupTable(bufferFactory);
-    expired.readBlocks(input);
+    var backups = new BackupCatalog(bufferFactory);
+    backups.readTables(input);
     List<RunRecord> runs = new ArrayList<>();
     for (int remaining = input.readInt(); remaining > 0; remaining--) {
-      RunRecord.Snapshot run = readBlock(input, RUN);
-      BackupTable backups = new BackupTable(bufferFactory);
-
-      backups.readBlocks(input);
-      runs.add(new RunRecord(run, backups, registry));
+      runs.add(new RunRecord(readBlock(input, RUN), registry));
     }
-    return new Loaded(head, registry, expired, runs);
+    return new Loaded(head, registry, backups, runs);
   }
 
   /** The tables are written by row, so that no array has the size of the state. */

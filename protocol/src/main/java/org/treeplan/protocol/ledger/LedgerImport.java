@@ -1,5 +1,8 @@
 package org.treeplan.protocol.ledger;
 
+import static org.treeplan.protocol.message.Command.StoreBackups.DEVICES;
+import static org.treeplan.protocol.message.Command.StoreBackups.NO_RUN;
+
 import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -17,7 +20,12 @@ public final class LedgerImport {
 
   private LedgerImport() {}
 
-  /** Replaces the content of {@code state}. {@code encodedHead} includes the head's tables. */
+  /**
+   * Replaces the content of {@code state}. {@code encodedHead} includes the head's tables.
+   *
+   * <p>Every earlier backup has its home's devices, so that of the newest run, or else the expired
+   * one, also becomes the backup of the devices. Its host replaces it at the first connection.
+   */
   public static void importState(
       LedgerState state,
       byte[] encodedHead,
@@ -25,16 +33,22 @@ public final class LedgerImport {
       Stream<Run> runs) {
     LedgerFormat.Head head = decodeHead(encodedHead);
     Registry registry = new Registry(head.registry());
-    BackupTable expired = state.createBackupTable();
-    expiredBackups.forEachOrdered(expired::addBackups);
+    BackupCatalog backups = state.createBackupCatalog();
+    expiredBackups.forEachOrdered(block -> backups.importBackups(DEVICES, NO_RUN, block));
     List<RunRecord> records = new ArrayList<>();
     runs.forEachOrdered(
         run -> {
-          BackupTable backups = state.createBackupTable();
-          run.backups().forEachOrdered(backups::addBackups);
-          records.add(new RunRecord(LedgerFormat.decodeRun(run.snapshot()), backups, registry));
+          var record = new RunRecord(LedgerFormat.decodeRun(run.snapshot()), registry);
+          run.backups()
+              .forEachOrdered(
+                  block -> {
+                    backups.importBackups(
+                        record.getRequest().date(), record.getSpec().key(), block);
+                    backups.importBackups(DEVICES, NO_RUN, block);
+                  });
+          records.add(record);
         });
-    state.replaceContent(new LedgerFormat.Loaded(head, registry, expired, records));
+    state.replaceContent(new LedgerFormat.Loaded(head, registry, backups, records));
   }
 
   private static LedgerFormat.Head decodeHead(byte[] bytes) {

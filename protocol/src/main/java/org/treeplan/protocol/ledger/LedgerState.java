@@ -66,6 +66,9 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
   private RunCatalog runs;
   private GridDefinition grid = GridDefinition.NONE;
 
+  /** By host number: the latest command that has changed its floor. */
+  private final Map<Integer, Command.StoreFloor> floors = new TreeMap<>();
+
   private ClockReadings clocks = ClockReadings.NONE;
   private WriteOutcomes writeOutcomes = new WriteOutcomes();
   private volatile int revocationHash;
@@ -81,7 +84,7 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
     this.firstEnrolledHost = firstEnrolledHost;
     this.bufferFactory = bufferFactory;
     registry = initialRegistry;
-    runs = new RunCatalog(bufferFactory, createBackupTable(), false, 0);
+    runs = new RunCatalog(createBackupCatalog(), false, 0);
   }
 
   @Override
@@ -111,27 +114,28 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
             writeOutcomes.createSnapshot(),
             clocks,
             runs.listHistories(),
-            runs.getRestoredAtMillis()),
-        runs.getExpiredBackupTable(),
+            runs.getRestoredAtMillis(),
+            List.copyOf(floors.values())),
+        runs.getBackups(),
         runs.getAll());
   }
 
   @Override
   public synchronized void readSnapshot(InputStream input) throws IOException {
     // The heap need not hold two states. A replica that cannot read its snapshot stops.
-    runs.streamBackupTables().forEach(BackupTable::clear);
-    runs = new RunCatalog(bufferFactory, createBackupTable(), false, 0);
+    runs.getBackups().clear();
+    runs = new RunCatalog(createBackupCatalog(), false, 0);
     registry = new Registry();
     replaceContent(LedgerFormat.readSnapshot(input, bufferFactory));
   }
 
   @Override
   public synchronized long getBulkBytes() {
-    return runs.streamBackupTables().mapToLong(BackupTable::getLiveByteCount).sum();
+    return runs.getBackups().getLiveByteCount();
   }
 
-  BackupTable createBackupTable() {
-    return new BackupTable(bufferFactory);
+  BackupCatalog createBackupCatalog() {
+    return new BackupCatalog(bufferFactory);
   }
 
   synchronized void replaceContent(LedgerFormat.Loaded snapshot) {
@@ -139,13 +143,12 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
     revocationHash = registry.getRevocationHash();
     settings.clear();
     snapshot.head().settings().forEach(setting -> settings.put(setting.key(), setting.value()));
-    runs.streamBackupTables().forEach(BackupTable::clear);
+    floors.clear();
+    snapshot.head().floors().forEach(floor -> floors.put(floor.host(), floor));
+    runs.getBackups().clear();
     runs =
         new RunCatalog(
-            bufferFactory,
-            snapshot.expiredBackups(),
-            snapshot.head().isRestored(),
-            snapshot.head().restoredAtMillis());
+            snapshot.backups(), snapshot.head().isRestored(), snapshot.head().restoredAtMillis());
     clocks = snapshot.head().clocks();
 
     writeOutcomes = new WriteOutcomes(snapshot.head().writeOutcomes());
@@ -515,22 +518,43 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
       applyRetention(nowMillis);
       BitSet listed = runs.findListedAgents();
       grid = grid.withoutAgents(registry.eraseRemovedHomes(listed, getConfirmedMillis(nowMillis)));
-      BackupTable expired = runs.getExpiredBackupTable();
-      expired.deleteBackups(expired.streamAgents().filter(agent -> !listed.get(agent)));
+      runs.getBackups().deleteAgents(agent -> registry.isRemoved(agent) && !listed.get(agent));
     } else if (command instanceof Command.MarkRestored) {
       writeOutcomes = new WriteOutcomes();
       runs.markRestored(nowMillis);
     } else if (command instanceof Command.StoreFloor store) {
-      registry.setFloor(store.host(), store.minMovers());
+      storeFloor(store);
     } else if (command instanceof Command.StoreBackups store) {
-      RunRecord run = runs.getByKey(store.run());
-      if (runs.acceptsBackups(run, nowMillis)) {
-        run.storeBackups(store.backups());
-        runs.getExpiredBackupTable()
-            .deleteBackups(store.backups().stream().mapToInt(Command.Backup::agent));
-      }
+      storeBackups(store, nowMillis);
     }
     return new Reply.Done();
+  }
+
+  private void storeFloor(Command.StoreFloor floor) {
+    long storedNumber = floors.getOrDefault(floor.host(), floor).number();
+    CONFLICT.require(
+        floor.number() >= storedNumber,
+        "the floor's number is %d, expected at least %d",
+        floor.number(),
+        storedNumber);
+    registry.setFloor(floor.host(), floor.minMovers());
+    floors.put(floor.host(), floor);
+  }
+
+  /** A removed home's backups are erased once no run lists it, and must not return. */
+  private void storeBackups(Command.StoreBackups store, long nowMillis) {
+    if (!runs.getBackups().hasDate(store.date())) {
+      runs.deleteExpiredBackups(getConfirmedMillis(nowMillis));
+    }
+    boolean hasRun = store.run() != Command.StoreBackups.NO_RUN;
+    runs.storeBackups(
+        new Command.StoreBackups(
+            store.date(),
+            store.run(),
+            store.backups().stream()
+                .filter(backup -> hasRun || !registry.isRemoved(backup.agent()))
+                .toList()),
+        nowMillis);
   }
 
   private Reply redeemInvitations(List<RegistryCommand.Redeem> redemptions, long nowMillis) {

@@ -18,7 +18,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.treeplan.protocol.attendance.AttendanceTable;
 import org.treeplan.protocol.message.Command;
@@ -66,8 +65,7 @@ final class RunCatalog {
   /** A run without an entry has an incomplete history. */
   private final Map<Long, SeenHistory> historiesByKey = new TreeMap<>();
 
-  private final Supplier<AppendBuffer> bufferFactory;
-  private final BackupTable expiredTable;
+  private final BackupCatalog backups;
 
   /** Whether no run has opened since a restore, which may have lost a run for the same date. */
   private boolean isRestored;
@@ -75,14 +73,9 @@ final class RunCatalog {
   /** The time of the latest restore, or 0. */
   private long restoredAtMillis;
 
-  RunCatalog(
-      Supplier<AppendBuffer> bufferFactory,
-      BackupTable expiredTable,
-      boolean isRestored,
-      long restoredAtMillis) {
-    this.expiredTable = expiredTable;
+  RunCatalog(BackupCatalog backups, boolean isRestored, long restoredAtMillis) {
+    this.backups = backups;
     this.restoredAtMillis = restoredAtMillis;
-    this.bufferFactory = bufferFactory;
     this.isRestored = isRestored;
   }
 
@@ -146,7 +139,7 @@ final class RunCatalog {
 
   RunRecord createRun(
       RunSpec spec, AttendanceTable attendance, StandardProfiles profiles, long historyKey) {
-    return new RunRecord(spec, attendance, new BackupTable(bufferFactory), profiles, historyKey);
+    return new RunRecord(spec, attendance, profiles, historyKey);
   }
 
   SeenHistory getHistory(RunRecord run) {
@@ -288,27 +281,35 @@ final class RunCatalog {
         && findResult(run.getRequest().date()).equals(Optional.of(run));
   }
 
-  BackupTable getExpiredBackupTable() {
-    return expiredTable;
-  }
-
-  Stream<BackupTable> streamBackupTables() {
-    return Stream.concat(Stream.of(expiredTable), getAll().stream().map(RunRecord::getBackupTable));
-  }
-
-  List<Command.Backup> findExpiredBackups(int[] agents, long nowMillis) {
-    return createExpiredBackups(nowMillis).findBackups(agents);
-  }
-
-  private ExpiredBackups createExpiredBackups(long nowMillis) {
-    var backups = new ExpiredBackups(expiredTable, new ArrayList<>(), new ArrayList<>());
-    for (RunRecord run : getAll()) {
-      if (run.getBackupTable().getLiveByteCount() > 0) {
-        (acceptsBackups(run, nowMillis) ? backups.currentTables() : backups.expiredTables())
-            .add(0, run.getBackupTable());
-      }
-    }
+  BackupCatalog getBackups() {
     return backups;
+  }
+
+  /** Ignores a date that has expired or is too far ahead, unless a run of it accepts backups. */
+  void storeBackups(Command.StoreBackups command, long nowMillis) {
+    List<RunRecord> accepting = listAcceptingRuns(command.date(), nowMillis);
+    if (!accepting.isEmpty() || Command.StoreBackups.isAccepted(command.date(), nowMillis)) {
+      List<Command.Backup> stored = backups.storeBackups(command);
+      accepting.stream()
+          .filter(run -> run.getSpec().key() == command.run())
+          .forEach(run -> run.recordBackups(stored));
+    }
+  }
+
+  void deleteExpiredBackups(long nowMillis) {
+    backups.deleteDates(
+        date ->
+            Command.StoreBackups.hasExpired(date, nowMillis)
+                && listAcceptingRuns(date, nowMillis).isEmpty());
+  }
+
+  private List<RunRecord> listAcceptingRuns(String date, long nowMillis) {
+    List<RunRecord> accepting = new ArrayList<>();
+    // Each amendment of a date would search for its result again.
+    findResult(date).ifPresent(accepting::add);
+    streamByDate(date).filter(run -> run.getPhase().isActive()).forEach(accepting::add);
+    accepting.removeIf(run -> !acceptsBackups(run, nowMillis));
+    return accepting;
   }
 
   Optional<RunRecord> findByNonce(long nonce) {
@@ -317,7 +318,7 @@ final class RunCatalog {
 
   /** Discards old details of final runs, and whole rolling amendments that have been replaced. */
   void applyRetention(long nowMillis, int agentCount) {
-    createExpiredBackups(nowMillis).adoptBackups();
+    deleteExpiredBackups(nowMillis);
     deleteEarlierOpenings(nowMillis - OPENING_RETENTION_MILLIS);
     long budgetBytes = Math.max(MIN_BUDGET_BYTES, BUDGET_BYTES_PER_AGENT * agentCount);
     Set<RunRecord> results = new HashSet<>(getResultsByDate().values());
@@ -332,7 +333,7 @@ final class RunCatalog {
       run.getRequest().findBase().ifPresent(amendedKeys::add);
       retainedHistoryKeys.add(run.getHistoryKey());
     }
-    // A host reads the backups of a result's base.
+    // An amendment names its base.
     Set<Long> baseKeys = new HashSet<>(amendedKeys);
     results.forEach(run -> run.getRequest().findBase().ifPresent(baseKeys::add));
     // Results come first, so that the many amendments of one date displace no other date.
@@ -349,9 +350,6 @@ final class RunCatalog {
       boolean isInUse = nowMillis < run.getBackupExpiryMillis() && results.contains(run);
       boolean isOverBudget = retainedBytes > budgetBytes;
       retainedBytes += run.estimateBytes();
-      if (!isInUse) {
-        run.getBackupTable().clear();
-      }
       if (isOverBudget || ageMillis > ROUND_RETENTION_MILLIS) {
         run.getRoundLog().discardEarlierRounds();
       }

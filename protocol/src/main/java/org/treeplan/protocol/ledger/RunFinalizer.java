@@ -40,12 +40,12 @@ final class RunFinalizer {
     pendingCommands.values().removeIf(CompletableFuture::isDone);
     if (!pendingCommands.containsKey(key)) {
       state
-          .readRuns(runs -> findDueCommand(runs.getByKey(key), nowMillis))
+          .readRuns(runs -> findDueCommand(runs.getByKey(key), runs.getBackups(), nowMillis))
           .ifPresent(command -> pendingCommands.put(key, ledger.execute(command)));
     }
   }
 
-  private Optional<Command> findDueCommand(RunRecord run, long nowMillis) {
+  private Optional<Command> findDueCommand(RunRecord run, BackupCatalog backups, long nowMillis) {
     RunSpec spec = run.getSpec();
     if (run.isDue(nowMillis)) {
       return Optional.of(new Command.FinalizeIfDue(spec.key()));
@@ -59,18 +59,18 @@ final class RunFinalizer {
     return state.endsBeforeCutoff(run)
             && (waitedMillis >= spec.getBackupTimeoutMillis()
                 || !run.getKind().selectsPlans()
-                || !awaitsBackups(run))
+                || !awaitsBackups(run, backups))
         ? Optional.of(new Command.FinalizeRun(spec.key(), run.getEpoch()))
         : Optional.empty();
   }
 
-  private boolean awaitsBackups(RunRecord run) {
+  private boolean awaitsBackups(RunRecord run, BackupCatalog backups) {
     RosterIndex roster = run.getRosterIndex();
     int size = roster.getSize();
     for (int offset = 0; offset < size; offset++) {
       int index = (lastAwaitedIndex + offset) % size;
       if (run.getTokens().isJoined(index)
-          && !run.getBackupTable().hasBackup(roster.getAgentNumber(index))
+          && !backups.hasBackup(run, roster.getAgentNumber(index))
           && isHostConnected.test(roster.getHost(index))) {
         lastAwaitedIndex = index;
         return true;

@@ -110,9 +110,6 @@ final class RunLifecycle {
       return;
     }
     run.finalizeRun(nowMillis);
-    run.getRequest()
-        .findBase()
-        .ifPresent(base -> Inheritance.moveBackups(runs.getByKey(base), run));
     freezePreviousDate(run);
   }
 

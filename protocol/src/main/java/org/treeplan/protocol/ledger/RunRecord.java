@@ -51,7 +51,7 @@ final class RunRecord {
   /** The current root: its epoch, its agent number and the nonce of its claim. */
   record Claim(int epoch, int agent, long nonce) {}
 
-  /** The stored form, whose components are the fields of this class. Backups follow in blocks. */
+  /** The stored form, whose components are the fields of this class. */
   record Snapshot(
       RunSpec spec,
       RunState state,
@@ -79,7 +79,6 @@ final class RunRecord {
   /** The runs of a date have mostly the same curves, which can take megabytes. */
   private static final Interner<Grid.Node> NODES = new Interner<>();
 
-  private final BackupTable backups;
   private final StandardProfiles profiles;
 
   /** Names the run's {@link SeenHistory} in the {@link RunCatalog}. */
@@ -128,25 +127,18 @@ final class RunRecord {
   private final LruCache<List<?>, RunAttendance> attendanceViews = new LruCache<>(1);
 
   /** Creates a run that counts every agent at its standard profile. */
-  RunRecord(
-      RunSpec spec,
-      AttendanceTable attendance,
-      BackupTable backups,
-      StandardProfiles profiles,
-      long historyKey) {
+  RunRecord(RunSpec spec, AttendanceTable attendance, StandardProfiles profiles, long historyKey) {
     this.spec = spec.mapNodes(NODES::intern);
     this.attendance = attendance;
-    this.backups = backups;
     this.profiles = profiles;
     this.historyKey = historyKey;
     tokens = TokenTable.create(spec.roster().getAgentCount());
   }
 
-  RunRecord(Snapshot snapshot, BackupTable backups, Registry registry) {
+  RunRecord(Snapshot snapshot, Registry registry) {
     this(
         snapshot.spec(),
         snapshot.attendance(),
-        backups,
         new StandardProfiles(registry, snapshot.addedAgents()),
         snapshot.historyKey());
     state = snapshot.state();
@@ -540,7 +532,6 @@ final class RunRecord {
    */
   void abandonRun() {
     transitionTo(RunState.ABANDONED);
-    backups.clear();
     inheritedTotals = ZoneTotals.NONE;
     recorded = Optional.empty();
     rounds.entries().clear();
@@ -585,17 +576,12 @@ final class RunRecord {
         unused -> new RunAttendance(spec.roster(), attendance, tokens, finalizedAtMillis));
   }
 
-  void storeBackups(List<Command.Backup> added) {
-    backups.addBackups(added);
+  void recordBackups(List<Command.Backup> added) {
     revisedAgents.recordBackups(added, this::getRosterIndex);
   }
 
   int[] countRevisedAgents() {
     return revisedAgents.countByZone(spec, getAttendance());
-  }
-
-  BackupTable getBackupTable() {
-    return backups;
   }
 
   RunStatus getStatus(TreeHealth health) {

@@ -31,26 +31,39 @@ public record BackupCipher(AgentIdentity identity, RunRequest request) {
 
   /** Pads {@code content}, so that the size shows neither the plan's length nor its values. */
   public byte[] encryptContent(BackupContent content) {
+    return encryptContent(identity, request.date(), computeMaxPlanSlotCount(), content);
+  }
+
+  /** Encrypts a backup without a counted plan, for the ISO {@code date}. */
+  public static byte[] encryptHomeState(AgentIdentity identity, String date, byte[] homeState) {
+    return encryptContent(identity, date, 0, new BackupContent(Optional.empty(), homeState));
+  }
+
+  private static byte[] encryptContent(
+      AgentIdentity identity, String date, int planSlotCount, BackupContent content) {
     byte[] encoded = CODEC.encode(content);
     int blockCount = -Math.floorDiv(-content.homeState().length, HOME_STATE_BLOCK_BYTES);
     int paddedLength =
-        MAX_HEADER_BYTES
-            + Integer.BYTES * computeMaxPlanSlotCount()
-            + HOME_STATE_BLOCK_BYTES * blockCount;
+        MAX_HEADER_BYTES + Integer.BYTES * planSlotCount + HOME_STATE_BLOCK_BYTES * blockCount;
     byte[] plaintext =
         ByteBuffer.allocate(Integer.BYTES + Math.max(paddedLength, encoded.length))
             .putInt(encoded.length)
             .put(encoded)
             .array();
-    byte[] nonceKey = identity.deriveDateKey("backup-nonce", request.date());
+    byte[] nonceKey = identity.deriveDateKey("backup-nonce", date);
     byte[] nonce = Arrays.copyOf(Keys.computeHmac(nonceKey, plaintext), NONCE_BYTES);
     byte[] ciphertext =
-        applyCipher(identity, request.date(), Cipher.ENCRYPT_MODE, nonce, plaintext).orElseThrow();
+        applyCipher(identity, date, Cipher.ENCRYPT_MODE, nonce, plaintext).orElseThrow();
     return ByteBuffer.allocate(NONCE_BYTES + ciphertext.length + Integer.BYTES)
         .put(nonce)
         .put(ciphertext)
-        .putInt(Math.toIntExact(LocalDate.parse(request.date()).toEpochDay()))
+        .putInt(Math.toIntExact(LocalDate.parse(date).toEpochDay()))
         .array();
+  }
+
+  /** Returns a value that identifies the content of {@code backup}. */
+  public static byte[] readNonce(byte[] backup) {
+    return Arrays.copyOf(backup, NONCE_BYTES);
   }
 
   /**
@@ -79,7 +92,7 @@ public record BackupCipher(AgentIdentity identity, RunRequest request) {
             identity,
             date,
             Cipher.DECRYPT_MODE,
-            Arrays.copyOf(backup, NONCE_BYTES),
+            readNonce(backup),
             Arrays.copyOfRange(backup, NONCE_BYTES, backup.length - Integer.BYTES))
         .map(
             plaintext -> {

@@ -8,4 +8,7 @@ import java.util.Optional;
  * @param plan empty at the standard profile
  * @param homeState opaque to the protocol; empty for imported plans
  */
-public record BackupContent(Optional<ResolvedPlan> plan, byte[] homeState) {}
+public record BackupContent(Optional<ResolvedPlan> plan, byte[] homeState) {
+  /** The ledger refuses a backup with a longer {@code homeState}. */
+  public static final int MAX_HOME_STATE_BYTES = 24 << 10;
+}

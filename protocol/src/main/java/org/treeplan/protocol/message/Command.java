@@ -1,5 +1,7 @@
 package org.treeplan.protocol.message;
 
+import java.time.Duration;
+import java.time.LocalDate;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -21,8 +23,11 @@ import org.treeplan.protocol.token.TokenUpdate;
 public sealed interface Command extends Request {
   record OpenRun(RunRequest request) implements Command {}
 
-  /** States the lowest {@code min_movers} that all agents of {@code host} accept. */
-  record StoreFloor(int host, int minMovers) implements Command {}
+  /**
+   * States the lowest {@code min_movers} that all agents of {@code host} accept. It is refused if
+   * one with a higher {@code number} has been applied.
+   */
+  record StoreFloor(int host, int minMovers, long number) implements Command {}
 
   /**
    * One attempt at an operator's request. If {@code id} has an outcome, it only returns that.
@@ -101,17 +106,46 @@ public sealed interface Command extends Request {
   /** Ignored unless the run is unfinished, so the attendance of a final run never changes. */
   record RecordAttendance(long run, AttendanceUpdate update) implements Command {}
 
-  record StoreBackups(long run, List<Backup> backups) implements Command {}
+  /**
+   * Replaces each agent's backup for {@code date}, unless the stored one has as high a number.
+   *
+   * @param date an ISO date, or {@link #DEVICES}
+   * @param run the key of the closed run whose counted plans the backups have, or {@link #NO_RUN}
+   */
+  record StoreBackups(String date, long run, List<Backup> backups) implements Command {
+    /** Stands for the date of the backups of devices. It precedes all others, and never expires. */
+    public static final String DEVICES = "0000-01-01";
+
+    public static final long NO_RUN = 0;
+    private static final int MAX_DAYS_AHEAD = 8;
+
+    /** Returns whether the ledger takes a backup for {@code date} that belongs to no run. */
+    public static boolean isAccepted(String date, long nowMillis) {
+      return !hasExpired(date, nowMillis) && countDaysAhead(date, nowMillis) <= MAX_DAYS_AHEAD;
+    }
+
+    /** By then, the next day's noon has passed in every time zone. A result can last longer. */
+    public static boolean hasExpired(String date, long nowMillis) {
+      return !date.equals(DEVICES) && countDaysAhead(date, nowMillis) < -1;
+    }
+
+    private static long countDaysAhead(String date, long nowMillis) {
+      return LocalDate.parse(date).toEpochDay()
+          - Math.floorDiv(nowMillis, Duration.ofDays(1).toMillis());
+    }
+  }
 
   /**
-   * An agent's final plan and state, encrypted to itself. It replaces the agent's earlier one.
+   * An agent's counted plan and state, encrypted to itself.
    *
+   * @param number exceeds that of the agent's earlier backups, and is at least the ledger's time in
+   *     milliseconds; 0 for one of an earlier format
    * @param isWaiting whether the agent's latest plans lack the plan that the run counts. The ledger
    *     does not return it
    */
-  record Backup(int agent, byte[] ciphertext, boolean isWaiting) {
-    public Backup(int agent, byte[] ciphertext) {
-      this(agent, ciphertext, false);
+  record Backup(int agent, long number, byte[] ciphertext, boolean isWaiting) {
+    public Backup(int agent, long number, byte[] ciphertext) {
+      this(agent, number, ciphertext, false);
     }
   }
 

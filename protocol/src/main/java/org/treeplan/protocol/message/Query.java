@@ -45,10 +45,10 @@ public sealed interface Query extends Request {
   /** Asks which runs the ledger has for the ISO {@code date}. */
   record GetRuns(String date) implements Linearizable {}
 
-  record GetBackups(long run, int[] agents) implements Linearizable {
-    /** As {@code run}, asks for the newest backups of agents that have none in a current result. */
-    public static final long EXPIRED = 0;
-  }
+  /** {@code date} is as in {@link Command.StoreBackups}. */
+  record GetBackups(String date, int[] agents) implements Linearizable {}
+
+  record GetBackupDates(int[] agents) implements Linearizable {}
 
   /**
    * Names a committed round.

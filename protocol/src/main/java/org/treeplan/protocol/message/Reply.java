@@ -109,8 +109,12 @@ public sealed interface Reply {
 
   record Agents(List<PublicAgent> agents) implements Reply {}
 
-  /** The public part of an enrollment. Only the agent's own host gets {@code minMoversFloor}. */
-  record PublicAgent(int number, byte[] publicKey, boolean isRemoved, int minMoversFloor) {}
+  /**
+   * The public part of an enrollment. Only the agent's own host gets {@code minMoversFloor} and
+   * {@code hasBackups}, which saves a new home the query for its backups.
+   */
+  record PublicAgent(
+      int number, byte[] publicKey, boolean isRemoved, int minMoversFloor, boolean hasBackups) {}
 
   record Hosts(List<HostRecord> hosts, int firstEnrolledHost) implements Reply {}
 
@@ -247,4 +251,11 @@ public sealed interface Reply {
   record Runs(long[] runs, Optional<Long> result, boolean isLookaheadFrozen) implements Reply {}
 
   record Backups(List<Command.Backup> backups) implements Reply {}
+
+  /**
+   * The {@code dates} for which any of the requested agents has a backup.
+   *
+   * @param maxNumber the highest number of those backups, or 0
+   */
+  record BackupDates(List<String> dates, long maxNumber) implements Reply {}
 }

@@ -63,7 +63,7 @@ class LedgerClientTest {
 
   @Test
   void retriesABulkCommandMuchLaterThanAQuery() {
-    client.call(new Command.StoreBackups(1, List.of()), reply -> {});
+    client.call(new Command.StoreBackups("2027-01-12", 1, List.of()), reply -> {});
     scheduler.runFor(Duration.ofSeconds(4));
     assertThat(requests).hasSize(1);
 
@@ -98,7 +98,7 @@ class LedgerClientTest {
       assertThat(page).hasSize(expectedSize);
       List<Reply.PublicAgent> agents =
           Arrays.stream(page)
-              .mapToObj(agent -> new Reply.PublicAgent(agent, new byte[0], false, 0))
+              .mapToObj(agent -> new Reply.PublicAgent(agent, new byte[0], false, 0, false))
               .toList();
       client.receive(-1, new Call.LedgerResponse(request.id(), new Reply.Agents(agents)));
     }

@@ -4,6 +4,8 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
@@ -11,6 +13,7 @@ import org.treeplan.protocol.authority.DropCounter;
 import org.treeplan.protocol.crypto.FakeCryptography;
 import org.treeplan.protocol.member.MeterSource;
 import org.treeplan.protocol.member.PlanSource;
+import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.runtime.AgentFaults;
 import org.treeplan.protocol.runtime.RecordingNetwork;
 import org.treeplan.protocol.runtime.Scheduler;
@@ -22,6 +25,12 @@ final class MemoryStore implements RoundStore {
 
   /** Of every agent and date; null for imported plans. */
   byte[] homeState;
+
+  byte[] devices = {};
+  List<String> homeStateDates = List.of();
+
+  /** The dates whose restore fails. */
+  Set<String> unwritableDates = Set.of();
 
   private final Map<String, KnownRounds> roundsByDate = new HashMap<>();
 
@@ -52,15 +61,30 @@ final class MemoryStore implements RoundStore {
   }
 
   @Override
-  public byte[] exportHomeState(int agent, KnownRound round) {
+  public List<String> listHomeStateDates() {
+    return homeStateDates;
+  }
+
+  @Override
+  public byte[] exportHomeState(int agent, String date, Optional<KnownRound> result) {
+    if (date.equals(Command.StoreBackups.DEVICES)) {
+      return devices;
+    }
     return homeState == null ? new byte[0] : homeState;
   }
 
   /** The greater state is the newer one. */
   @Override
-  public CompletableFuture<?> restoreHomeState(int agent, String date, byte[] state) {
-    homeState = Arrays.compare(state, homeState) > 0 ? state : homeState;
-    return CompletableFuture.completedFuture(date);
+  public CompletableFuture<Set<String>> restoreHomeStates(int agent, List<HomeState> states) {
+    for (HomeState state : states) {
+      byte[] content = state.content();
+      if (state.date().equals(Command.StoreBackups.DEVICES)) {
+        devices = Arrays.compare(content, devices) > 0 ? content : devices;
+      } else if (!unwritableDates.contains(state.date())) {
+        homeState = Arrays.compare(content, homeState) > 0 ? content : homeState;
+      }
+    }
+    return CompletableFuture.completedFuture(unwritableDates);
   }
 
   @Override

@@ -7,18 +7,25 @@ import static org.treeplan.protocol.member.TestPlans.createIdentity;
 import static org.treeplan.protocol.member.TestPlans.createPlans;
 import static org.treeplan.protocol.member.TestPlans.createRequest;
 import static org.treeplan.protocol.member.TestPlans.createWatts;
+import static org.treeplan.protocol.message.Command.StoreBackups.DEVICES;
 
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.agent.LedgerClient;
 import org.treeplan.protocol.member.AgentIdentity;
@@ -35,9 +42,10 @@ import org.treeplan.protocol.message.Request;
 import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.runtime.ManualScheduler;
+import org.treeplan.protocol.runtime.RefusedException;
 import org.treeplan.protocol.token.Token;
 
-/** One home's exchange of backups with a scripted ledger, which has a final run. */
+/** One home's exchange of backups with a scripted ledger, which may have a final run. */
 class RoundSynchronizerTest {
   private static final int AGENT = TestHome.AGENT;
   private static final RunRequest REQUEST = createRequest(32);
@@ -46,31 +54,137 @@ class RoundSynchronizerTest {
   private final ManualScheduler scheduler = new ManualScheduler();
   private AgentIdentity identity = createIdentity(AGENT);
   private final List<Request> requests = new ArrayList<>();
-  private final LedgerClient ledger =
-      new LedgerClient(
-          scheduler, () -> List.of(-1), () -> -1, this::answerRequest, new SplittableRandom(1));
+  private LedgerClient ledger;
   private MemoryStore store = new MemoryStore();
   private List<PlanSet> versions = List.of(PLANS);
-  private List<Command.Backup> backups = List.of();
+  private Map<String, Command.Backup> backupsByDate = new HashMap<>();
+  private final List<Command.StoreBackups> sentCommands = new ArrayList<>();
+  private Predicate<Request> isRefused = request -> false;
+  private boolean hasRun = true;
+  private boolean hasRunBackup;
+  private boolean hasEnrolledSecret = true;
+  private long clockErrorMillis;
   private Token token = createMovedToken();
   private boolean isLedgerUp = true;
   private int agentCount = 1;
+  private int processCount;
   private RoundSynchronizer synchronizer;
 
-  private List<Command.Backup> expiredBackups = List.of();
-
   @Test
-  void aNewDiskGetsTheHomeStateOfAnExpiredBackupBeforeItStoresItsOwn() {
+  void aNewDiskGetsTheHomeStateOfAnExpiredBackupOfAnEarlierRelease() {
     store.homeState = new byte[] {7};
     startHost();
-    expiredBackups = backups;
-    backups = List.of();
+    backupsByDate.put(DEVICES, backupsByDate.remove(REQUEST.date()));
+    hasRunBackup = false;
 
     store = new MemoryStore();
     store.homeState = new byte[0];
     startHost();
 
     assertThat(readBackup().homeState()).containsExactly(7);
+  }
+
+  @Test
+  void aNewDiskGetsItsDevicesAndInstructionWithoutAnyRun() {
+    hasRun = false;
+    store.homeState = new byte[0];
+    startHost();
+    store.homeState = new byte[] {7};
+    store.devices = new byte[] {8};
+    notifyPlans();
+
+    store = new MemoryStore();
+    store.homeState = new byte[0];
+    sentCommands.clear();
+    startHost();
+
+    assertThat(store.homeState).containsExactly(7);
+    assertThat(store.devices).containsExactly(8);
+    assertThat(sentCommands).noneMatch(command -> command.date().equals(DEVICES));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      classes = {Query.GetTokens.class, Query.GetBackupDates.class, Query.GetBackups.class})
+  void aRefusedReadDoesNotCountAndIsRepeated(Class<?> type) {
+    store.homeState = new byte[] {7};
+    startHost();
+    store.homeState = new byte[] {3};
+    isRefused = type::isInstance;
+
+    startHost();
+    notifyPlans();
+    assertThat(synchronizer.hasReadBackups()).isFalse();
+    assertThat(readBackup().homeState()).containsExactly(7);
+
+    isRefused = request -> false;
+    scheduler.runFor(Duration.ofMinutes(1));
+    assertThat(synchronizer.hasReadBackups()).isTrue();
+    assertThat(store.homeState).containsExactly(7);
+  }
+
+  @Test
+  void aDateThatCannotBeRestoredIsNeitherReplacedNorOfferedToARun() {
+    store.homeState = new byte[] {7};
+    startHost();
+    store.homeState = new byte[] {3};
+    store.devices = new byte[] {8};
+    store.unwritableDates = Set.of(REQUEST.date());
+
+    startHost();
+    assertThat(synchronizer.loadBase(REQUEST)).isCompletedExceptionally();
+    assertThat(readBackup().homeState()).containsExactly(7);
+    assertThat(backupsByDate).containsKey(DEVICES);
+
+    store.unwritableDates = Set.of();
+    scheduler.runFor(Duration.ofMinutes(1));
+    assertThat(synchronizer.loadBase(REQUEST)).isCompleted();
+    assertThat(store.homeState).containsExactly(7);
+  }
+
+  @Test
+  void aWrongSecretReplacesNoBackup() {
+    store.homeState = new byte[] {7};
+    hasEnrolledSecret = false;
+
+    startHost();
+
+    assertThat(sentCommands).isEmpty();
+  }
+
+  /** The states rise with each request, so the ledger's must never fall. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+  void noHistoryLosesARequestThatHasReachedTheLedger(int seed) {
+    var random = new SplittableRandom(seed);
+    hasRun = seed % 2 == 0;
+    store.homeState = new byte[] {0};
+    store.homeStateDates = List.of(REQUEST.date());
+    startHost();
+    byte requestCount = 0;
+    byte storedState = 0;
+    while (requestCount < 100) {
+      switch (random.nextInt(8)) {
+        case 0 -> isLedgerUp = !isLedgerUp;
+        case 1 -> storeBackups(sentCommands.get(random.nextInt(sentCommands.size())));
+        case 2 -> {
+          store.homeState = new byte[] {(byte) random.nextInt(store.homeState[0] + 1)};
+          startHost();
+        }
+        case 3 -> clockErrorMillis = -random.nextInt(3_600_000);
+        case 4 -> scheduler.runFor(Duration.ofSeconds(random.nextInt(20)));
+        default -> {
+          store.homeState = new byte[] {++requestCount};
+          notifyPlans();
+        }
+      }
+      assertThat(readBackup().homeState()[0]).isGreaterThanOrEqualTo(storedState);
+      storedState = readBackup().homeState()[0];
+    }
+
+    isLedgerUp = true;
+    scheduler.runFor(Duration.ofMinutes(1));
+    assertThat(readBackup().homeState()).containsExactly(100);
   }
 
   @Test
@@ -124,12 +238,12 @@ class RoundSynchronizerTest {
   void aRestoreOfTheLedgerMakesTheHostStoreItsBackupAgainOnce() {
     store.homeState = new byte[] {1};
     startHost();
-    List<Command.Backup> archivedBackups = backups;
+    Map<String, Command.Backup> archivedBackups = new HashMap<>(backupsByDate);
     store.homeState = new byte[] {2};
     synchronizer.notifyPlans(AGENT, REQUEST.date());
     scheduler.runFor(Duration.ofSeconds(1));
 
-    backups = archivedBackups;
+    backupsByDate = archivedBackups;
     sendRunList(1000);
 
     assertThat(readBackup().homeState()).containsExactly(2);
@@ -152,7 +266,7 @@ class RoundSynchronizerTest {
 
     scheduler.runFor(Duration.ofMillis(5900));
     assertThat(store.getRounds(REQUEST.date()).findInForce(0)).isPresent();
-    assertThat(backups).isEmpty();
+    assertThat(backupsByDate).isEmpty();
     scheduler.runFor(Duration.ofMillis(200));
     assertThat(readBackup().homeState()).containsExactly(1);
   }
@@ -177,7 +291,8 @@ class RoundSynchronizerTest {
 
     startHost();
 
-    assertThat(requests).singleElement().isInstanceOf(Query.GetTokens.class);
+    assertThat(requests)
+        .hasExactlyElementsOfTypes(Query.GetTokens.class, Query.GetBackupDates.class);
     assertThat(synchronizer.hasReadBackups()).isTrue();
   }
 
@@ -207,41 +322,79 @@ class RoundSynchronizerTest {
     assertThat(findInstruction().countedAs()).isEqualTo(Selection.Kind.PLAN);
   }
 
+  /** The earlier process gets no further reply. */
   private void startHost() {
     HostEnvironment environment = store.createEnvironment(scheduler, (agent, date) -> versions);
+    int process = ++processCount;
+    ledger =
+        new LedgerClient(
+            scheduler,
+            () -> List.of(-1),
+            () -> -1,
+            (replica, call, isRetry) -> answerRequest(call, process),
+            new SplittableRandom(process));
     var service =
         new BackupService(
             environment, ledger, Map.of(identity.getNumber(), identity), (date, agent) -> {});
-    synchronizer = new RoundSynchronizer(environment, ledger, service, () -> 0);
+    synchronizer = new RoundSynchronizer(environment, ledger, service, this::getLedgerMillis);
+    synchronizer.startBackups(agent -> hasEnrolledSecret, !backupsByDate.isEmpty());
     sendRunList(0);
   }
 
-  private void sendRunList(long restoredAtMillis) {
-    synchronizer.receiveRunList(
-        List.of(
-            new Message.RunSummary(
-                1, "run", RunPhase.FINAL, agentCount, false, true, Optional.of(1))),
-        restoredAtMillis);
+  private long getLedgerMillis() {
+    return Instant.parse(REQUEST.date() + "T00:00:00Z").toEpochMilli()
+        + scheduler.getNanoTime() / 1_000_000
+        + clockErrorMillis;
+  }
+
+  private void notifyPlans() {
+    synchronizer.notifyPlans(AGENT, REQUEST.date());
     scheduler.runFor(Duration.ofSeconds(1));
   }
 
-  private void answerRequest(int replica, Call.LedgerRequest call, boolean isRetry) {
-    if (isLedgerUp) {
+  private void sendRunList(long restoredAtMillis) {
+    var run =
+        new Message.RunSummary(
+            1, REQUEST.date() + "-1", RunPhase.FINAL, agentCount, false, true, Optional.of(1));
+    synchronizer.receiveRunList(
+        new Message.RunList(
+            hasRun ? List.of(run) : List.of(), 1, getLedgerMillis(), 0, 0, 1, restoredAtMillis));
+    scheduler.runFor(Duration.ofSeconds(1));
+  }
+
+  private void answerRequest(Call.LedgerRequest call, int process) {
+    if (isLedgerUp && process == processCount) {
       requests.add(call.request());
       Reply reply = createReply(call.request());
-      scheduler.execute(() -> ledger.receive(replica, new Call.LedgerResponse(call.id(), reply)));
+      LedgerClient client = ledger;
+      scheduler.execute(() -> client.receive(-1, new Call.LedgerResponse(call.id(), reply)));
     }
   }
 
+  private void storeBackups(Command.StoreBackups command) {
+    hasRunBackup |= command.run() == 1;
+    backupsByDate.merge(
+        command.date(),
+        command.backups().get(0),
+        (stored, added) -> added.number() > stored.number() ? added : stored);
+  }
+
   private Reply createReply(Request request) {
-    if (request instanceof Command.StoreBackups command) {
-      backups = command.backups();
+    if (isRefused.test(request)) {
+      return new Reply.Refused(RefusedException.Reason.NOT_FOUND, "injected");
+    } else if (request instanceof Command.StoreBackups command) {
+      sentCommands.add(command);
+      storeBackups(command);
       return new Reply.Done();
     } else if (request instanceof Query.GetBackups query) {
-      return new Reply.Backups(query.run() == Query.GetBackups.EXPIRED ? expiredBackups : backups);
+      return new Reply.Backups(Stream.ofNullable(backupsByDate.get(query.date())).toList());
+    } else if (request instanceof Query.GetBackupDates) {
+      return new Reply.BackupDates(
+          List.copyOf(backupsByDate.keySet()),
+          backupsByDate.values().stream().mapToLong(Command.Backup::number).max().orElse(0));
     }
     BitSet backedUpRows = new BitSet();
-    backedUpRows.set(0, backups.size());
+    backedUpRows.set(0, hasRunBackup);
     return new Reply.Tokens(
         1,
         "run",
@@ -265,7 +418,7 @@ class RoundSynchronizerTest {
 
   private BackupContent readBackup() {
     return new BackupCipher(identity, REQUEST)
-        .decryptContent(backups.get(0).ciphertext())
+        .decryptContent(backupsByDate.get(REQUEST.date()).ciphertext())
         .orElseThrow();
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -42,7 +43,7 @@ class SecretCheckTest {
                         new AgentIdentity(
                             agent, new byte[AgentIdentity.SECRET_BYTES], 1, 10_000, true))
                 .collect(Collectors.toMap(AgentIdentity::getNumber, identity -> identity)),
-            new FloorReporter(scheduler, ledger, 0, List.of()));
+            new FloorReporter(scheduler, ledger, 0, List.of(), OptionalLong::empty));
     check.compareRevocationHash(1);
     answerLookups(true);
     assertThat(check.isRemoved(0)).isTrue();
@@ -57,15 +58,16 @@ class SecretCheckTest {
     var reply =
         new Reply.Agents(
             List.of(
-                new Reply.PublicAgent(0, new byte[32], isFirstRemoved, 1),
-                new Reply.PublicAgent(1, new byte[32], false, 1)));
+                new Reply.PublicAgent(0, new byte[32], isFirstRemoved, 1, false),
+                new Reply.PublicAgent(1, new byte[32], false, 1, false)));
     requests.forEach(request -> ledger.receive(-1, new Call.LedgerResponse(request.id(), reply)));
   }
 
   @Test
   void reportsEachChangedFloorInOrder() {
     var identity = new AgentIdentity(0, new byte[AgentIdentity.SECRET_BYTES], 5, 10_000, true);
-    var reporter = new FloorReporter(scheduler, ledger, 7, List.of(identity));
+    var reporter =
+        new FloorReporter(scheduler, ledger, 7, List.of(identity), () -> OptionalLong.of(100));
     reporter.compareFloor(5);
     assertThat(requests).isEmpty();
 
@@ -77,6 +79,6 @@ class SecretCheckTest {
 
     assertThat(requests)
         .extracting(Call.LedgerRequest::request)
-        .containsExactly(new Command.StoreFloor(7, 5), new Command.StoreFloor(7, 8));
+        .containsExactly(new Command.StoreFloor(7, 5, 100), new Command.StoreFloor(7, 8, 101));
   }
 }

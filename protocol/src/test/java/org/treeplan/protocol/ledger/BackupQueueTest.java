@@ -59,6 +59,7 @@ class BackupQueueTest {
 
   private CompletableFuture<Reply> submitBackup(long run, int byteCount) {
     return queue.submitCommand(
-        new Command.StoreBackups(run, List.of(new Command.Backup(0, new byte[byteCount]))));
+        new Command.StoreBackups(
+            "2027-01-12", run, List.of(new Command.Backup(0, 1, new byte[byteCount]))));
   }
 }

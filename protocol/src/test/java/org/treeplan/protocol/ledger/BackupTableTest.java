@@ -9,6 +9,7 @@ import java.io.DataInputStream;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.treeplan.protocol.message.Command;
@@ -18,10 +19,13 @@ class BackupTableTest {
   private int referenceCount;
   private boolean isCorrupt;
 
+  /** Of the newest buffer. */
+  private int appendedByteCount;
+
   @Test
   void returnsOnlyTheRequestedBackupsAfterASnapshot() throws IOException {
-    table.addBackups(createBackups(7, 8, 9));
-    table.addBackups(createBackups(0, 1));
+    table.addBackups(0, createBackups(7, 8, 9));
+    table.addBackups(0, createBackups(0, 1));
     BackupTable loaded = new BackupTable(HeapBuffer::new);
     loaded.readBlocks(new DataInputStream(new ByteArrayInputStream(writeBlocks())));
     assertThat(loaded.getBackups(new int[] {0, 2, 7, 9, 1000}))
@@ -30,14 +34,14 @@ class BackupTableTest {
   }
 
   @Test
-  void keepsTheNewestBackupOfEachAgentInABoundedBuffer() throws IOException {
-    table.addBackups(createBackups(1, 2));
+  void keepsTheNewestBackupOfEachAgentInABoundedBuffer() {
+    table.addBackups(0, createBackups(1, 2));
     for (int repetition = 0; repetition < 100; repetition++) {
-      table.addBackups(createBackups(2, 3, 3));
-      assertThat(writeBlocks().length).isLessThan(1_600_000);
+      table.addBackups(0, createBackups(2, 3, 3));
+      assertThat(appendedByteCount).isLessThan(1_600_000);
     }
-    var newest = new Command.Backup(3, new byte[] {9});
-    table.addBackups(List.of(newest));
+    var newest = new Command.Backup(3, 1, new byte[] {9});
+    table.addBackups(0, List.of(newest));
 
     assertThat(table.getBackups(new int[] {1, 2, 3}))
         .usingRecursiveFieldByFieldElementComparator()
@@ -46,49 +50,35 @@ class BackupTableTest {
   }
 
   @Test
-  void inheritsOnlyCurrentBackupsThatItLacks() throws IOException {
-    BackupTable base = new BackupTable(FakeBuffer::new);
-    base.addBackups(createBackups(1, 2, 3));
-    var own = new Command.Backup(3, new byte[] {9});
-    table.addBackups(List.of(own));
-
-    table.inheritBackups(base, agent -> agent > 1);
-
-    BackupTable loaded = new BackupTable(HeapBuffer::new);
-    loaded.readBlocks(new DataInputStream(new ByteArrayInputStream(writeBlocks())));
-    assertThat(loaded.getBackups(new int[] {1, 2, 3}))
-        .usingRecursiveFieldByFieldElementComparator()
-        .containsExactlyInAnyOrder(createBackups(1).get(0), own);
-    assertThat(base.hasBackup(1)).isFalse();
-    assertThat(referenceCount).isOne();
-  }
-
-  @Test
-  void inheritsInEitherDirectionAcrossShards() throws IOException {
+  void aSnapshotHasNoReplacedBackupAndDoesNotDependOnCompactions() throws IOException {
     int far = 3 * BackupShard.AGENT_COUNT + 1;
-    for (int[] own : new int[][] {{1}, {1, 4, 5, far + 4}}) {
-      BackupTable base = new BackupTable(FakeBuffer::new);
-      base.addBackups(createBackups(1, 2, 3, far, far + 1));
-      table.clear();
-      table.addBackups(createBackups(own));
-      table.inheritBackups(base, agent -> agent == 3);
-      BackupTable loaded = new BackupTable(HeapBuffer::new);
-      loaded.readBlocks(new DataInputStream(new ByteArrayInputStream(writeBlocks())));
+    var random = new SplittableRandom(1);
+    BackupTable reloaded = new BackupTable(HeapBuffer::new);
+    table.addBackups(1, createBackups(0, 1, 2, 3, 4, 5, far));
+    for (int step = 0; step < 60; step++) {
+      if (step % 7 == 0) {
+        reloaded = new BackupTable(HeapBuffer::new);
+        reloaded.readBlocks(new DataInputStream(new ByteArrayInputStream(writeBlocks())));
+      }
+      List<Command.Backup> added = createBackups(random.nextInt(6));
+      table.addBackups(step, added);
+      reloaded.addBackups(step, added);
 
-      assertThat(loaded.getBackups(IntStream.range(0, far + 9).toArray()))
-          .usingRecursiveFieldByFieldElementComparator()
-          .containsExactlyInAnyOrderElementsOf(
-              createBackups(
-                  IntStream.concat(IntStream.of(own), IntStream.of(2, far, far + 1)).toArray()));
-      assertThat(referenceCount).isEqualTo(2);
+      var output = new ByteArrayOutputStream();
+      reloaded.captureBlocks().writeTo(output);
+      assertThat(output.toByteArray()).isEqualTo(writeBlocks()).hasSizeBetween(420_000, 421_000);
     }
+    assertThat(reloaded.getBackups(IntStream.range(0, far + 9).toArray()))
+        .usingRecursiveFieldByFieldElementComparator()
+        .containsExactlyElementsOf(createBackups(0, 1, 2, 3, 4, 5, far));
+    assertThat(reloaded.getRun(far)).isOne();
   }
 
   @Test
   void holdsABufferOnlyWhileItHasBackups() throws IOException {
     byte[] expected = writeBlocks();
     assertThat(referenceCount).isZero();
-    table.addBackups(createBackups(1));
+    table.addBackups(0, createBackups(1));
     table.clear();
     assertThat(referenceCount).isZero();
     assertThat(table.getBackups(new int[] {1})).isEmpty();
@@ -97,10 +87,10 @@ class BackupTableTest {
 
   @Test
   void aCaptureIsUnaffectedByLaterChanges() throws IOException {
-    table.addBackups(createBackups(1));
+    table.addBackups(0, createBackups(1));
     byte[] expected = writeBlocks();
     var capture = table.captureBlocks();
-    table.addBackups(createBackups(2));
+    table.addBackups(0, createBackups(2));
     table.clear();
     assertThat(referenceCount).isOne();
     var output = new ByteArrayOutputStream();
@@ -111,7 +101,7 @@ class BackupTableTest {
 
   @Test
   void refusesToSnapshotACorruptBuffer() {
-    table.addBackups(createBackups(1));
+    table.addBackups(0, createBackups(1));
     isCorrupt = true;
     assertThatThrownBy(this::writeBlocks).hasMessageContaining("checksum mismatch");
   }
@@ -129,7 +119,7 @@ class BackupTableTest {
             agent -> {
               byte[] ciphertext = new byte[60_000];
               Arrays.fill(ciphertext, (byte) agent);
-              return new Command.Backup(agent, ciphertext);
+              return new Command.Backup(agent, 100 + agent, ciphertext);
             })
         .toList();
   }
@@ -138,11 +128,13 @@ class BackupTableTest {
     private final HeapBuffer delegate = new HeapBuffer();
 
     FakeBuffer() {
+      appendedByteCount = 0;
       referenceCount++;
     }
 
     @Override
     public void append(byte[] bytes) {
+      appendedByteCount += bytes.length;
       delegate.append(bytes);
     }
 

@@ -62,19 +62,6 @@ class ContinuedRunTest {
   }
 
   @Test
-  void takesOverTheBackupsOfUnchangedTokens() {
-    List<Command.Backup> backups =
-        List.of(new Command.Backup(0, new byte[1]), new Command.Backup(1, new byte[1]));
-    ledger.execute(new Command.StoreBackups(base.getSpec().key(), backups));
-    RunRecord run = ledger.openRun(ledger.createRequest(DATE));
-    ledger.execute(ledger.prepareMove(run, -1, -1, -1, -1));
-
-    assertThat(ledger.finalizeRun(run).getBackupTable().getBackups(new int[] {0, 1}))
-        .extracting(Command.Backup::agent)
-        .containsExactly(1);
-  }
-
-  @Test
   void takesTheNewDeviceOfAHomeThatHadNotJoined() {
     ledger.removeAgent(HOME_COUNT - 1);
     ledger.enrollHome("home" + (HOME_COUNT - 1), 10_000);

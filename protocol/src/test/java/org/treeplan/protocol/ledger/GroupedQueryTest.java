@@ -21,7 +21,9 @@ class GroupedQueryTest {
     RunRecord first = ledger.completeFirstRun(ledger.createRequest(TestLedger.DATE), 9, 9, 9, 9);
     ledger.execute(
         new Command.StoreBackups(
-            first.getSpec().key(), List.of(new Command.Backup(3, new byte[1]))));
+            TestLedger.DATE,
+            first.getSpec().key(),
+            List.of(new Command.Backup(3, 1, new byte[1]))));
     ledger.removeAgent(2);
     for (int home = 0; home < TestLedger.MIN_MOVERS; home++) {
       int[] curve = new int[24];

@@ -226,8 +226,10 @@ class LedgerStateTest {
     HostRequests requests = createHostRequests();
     for (Request request :
         List.of(
-            new Command.StoreBackups(run, List.of(new Command.Backup(5, new byte[1]))),
-            new Query.GetBackups(run, new int[] {5}),
+            new Command.StoreBackups(
+                "2027-01-12", run, List.of(new Command.Backup(5, 1, new byte[1]))),
+            new Query.GetBackups("2027-01-12", new int[] {5}),
+            new Query.GetBackupDates(new int[] {5}),
             new Query.GetJoin("2027-01-12", 5))) {
       assertThatThrownBy(() -> serveRequest(requests, 1, request))
           .hasMessageContaining("agent 5 is not on host 1");
@@ -308,7 +310,8 @@ class LedgerStateTest {
             Stream.of(
                     new Query.GetAgents(numbers),
                     new Query.GetHosts(numbers),
-                    new Query.GetBackups(run, numbers))
+                    new Query.GetBackups("2027-01-12", numbers),
+                    new Query.GetBackupDates(numbers))
                 .map(query -> serveRequest(requests, 0, query)))
         .hasOnlyElementsOfType(Reply.Refused.class);
     assertThat(serveRequest(requests, 0, new Query.GetAgents(new int[30])))

@@ -8,8 +8,6 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
-import java.time.LocalDate;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -102,69 +100,6 @@ class RunHistoryTest {
   }
 
   @Test
-  void keepsTheBackupsOfAResultWithoutLookaheadThroughTheNextDay() {
-    RunRecord run = ledger.completeFirstRun(ledger.createRequest(DATE), 9, 9, 9, 9);
-    ledger.execute(
-        new Command.StoreBackups(run.getSpec().key(), List.of(new Command.Backup(1, new byte[1]))));
-
-    ledger.advanceClock(Duration.ofMillis(run.getEndMillis() - ledger.nowMillis));
-    applyRetentionAfter(1);
-    assertThat(hasBackup(run, 1)).isTrue();
-
-    applyRetentionAfter(1);
-    assertThat(hasBackup(run, 1)).isFalse();
-  }
-
-  @Test
-  void keepsTheNewestBackupOfAHomeUntilItIsReplaced() {
-    storeBackups(ledger.completeFirstRun(ledger.createRequest(DATE), 9, 9, 9, 9), 10, 1, 2, 3);
-    RunRecord second =
-        ledger.completeFirstRun(
-            ledger.createRequest(LocalDate.parse(DATE).plusDays(1).toString()), 9, 9, 9, 9);
-    storeBackups(second, 20, 2);
-    assertThat(listExpiredBackups()).isEmpty();
-
-    ledger.advanceClock(Duration.ofMillis(second.getBackupExpiryMillis() - 1 - ledger.nowMillis));
-    assertThat(listExpiredBackups()).containsExactly("1=10", "3=10");
-    applyRetentionAfter(0);
-    assertThat(listExpiredBackups()).containsExactly("1=10", "3=10");
-    storeBackups(second, 20, 3);
-    assertThat(listExpiredBackups()).containsExactly("1=10");
-
-    applyRetentionAfter(5);
-    assertThat(listExpiredBackups()).containsExactly("1=10", "2=20", "3=20");
-  }
-
-  @Test
-  void keepsTheBackupsOfAResultThatARestoreHasHidden() {
-    storeBackups(ledger.completeFirstRun(ledger.createRequest(DATE), 9, 9, 9, 9), 10, 1);
-    ledger.openRun(ledger.createRequest(DATE));
-    ledger.execute(new Command.MarkRestored(1));
-
-    applyRetentionAfter(5);
-
-    assertThat(listExpiredBackups()).containsExactly("1=10");
-  }
-
-  private void storeBackups(RunRecord run, int content, int... agents) {
-    ledger.execute(
-        new Command.StoreBackups(
-            run.getSpec().key(),
-            Arrays.stream(agents)
-                .mapToObj(agent -> new Command.Backup(agent, new byte[] {(byte) content}))
-                .toList()));
-  }
-
-  private List<String> listExpiredBackups() {
-    return ledger
-        .state
-        .readRuns(runs -> runs.findExpiredBackups(new int[] {0, 1, 2, 3}, ledger.nowMillis))
-        .stream()
-        .map(backup -> backup.agent() + "=" + backup.ciphertext()[0])
-        .toList();
-  }
-
-  @Test
   void erasesARemovedHomeOnceItsNewInvitationHasExpired() throws IOException {
     var node =
         new GridDefinition.Entry(
@@ -195,11 +130,6 @@ class RunHistoryTest {
 
   private RunRequest createRequestWithLookahead() {
     return ledger.createRequest(DATE).withLookahead(2, Objective.of("peak"));
-  }
-
-  private boolean hasBackup(RunRecord run, int agent) {
-    return ledger.state.readRuns(
-        runs -> runs.getByKey(run.getSpec().key()).getBackupTable().hasBackup(agent));
   }
 
   private void applyRetentionAfter(int dayCount) {

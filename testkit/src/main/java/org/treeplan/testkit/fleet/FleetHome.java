@@ -179,7 +179,8 @@ final class FleetHome {
       } else if (backupMillis < 0
           && message instanceof Message.Forwarded forwarded
           && forwarded.call() instanceof Call.LedgerRequest call
-          && call.request() instanceof Command.StoreBackups) {
+          && call.request() instanceof Command.StoreBackups store
+          && store.run() != Command.StoreBackups.NO_RUN) {
         backupMillis = millis;
       }
     }

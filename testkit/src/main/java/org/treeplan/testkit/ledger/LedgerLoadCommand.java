@@ -257,11 +257,15 @@ public final class LedgerLoadCommand implements Callable<Integer> {
       new SplittableRandom(1).nextBytes(ciphertext);
       measureRequests(
           "all homes: store the backup",
-          host -> new Command.StoreBackups(key, List.of(new Command.Backup(host, ciphertext))),
+          host ->
+              new Command.StoreBackups(
+                  spec.request().date(),
+                  key,
+                  List.of(new Command.Backup(host, spec.openedAtMillis(), ciphertext))),
           Reply.Done.class);
       measureRequests(
           "all homes: read the backup",
-          host -> new Query.GetBackups(key, new int[] {host}),
+          host -> new Query.GetBackups(spec.request().date(), new int[] {host}),
           Reply.Backups.class);
       measureRequests(
           "all homes: own enrollment",

@@ -119,9 +119,10 @@ public final class LedgerMonthCommand implements Callable<Integer> {
       execute(
           state,
           new Command.StoreBackups(
+              date.toString(),
               spec.key(),
               IntStream.range(first, Math.min(homeCount, first + BACKUPS_PER_COMMAND))
-                  .mapToObj(agent -> new Command.Backup(agent, new byte[backupBytes]))
+                  .mapToObj(agent -> new Command.Backup(agent, nowMillis, new byte[backupBytes]))
                   .toList()));
     }
     execute(state, new Command.FinalizeRun(spec.key(), 0));

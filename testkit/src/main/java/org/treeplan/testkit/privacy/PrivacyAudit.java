@@ -143,6 +143,7 @@ public final class PrivacyAudit implements Observer {
     }
     return call instanceof Call.LedgerRequest request
             && request.request() instanceof Command.StoreBackups store
+            && store.run() != Command.StoreBackups.NO_RUN
         ? OptionalLong.of(store.run())
         : OptionalLong.empty();
   }

@@ -21,6 +21,7 @@ import org.treeplan.protocol.member.Candidates;
 import org.treeplan.protocol.member.FollowRule;
 import org.treeplan.protocol.member.MeterReadings;
 import org.treeplan.protocol.member.PlanSource;
+import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.run.RunRequest;
 
 /** Plan sets and requests by agent and date, and the known rounds of each date. */
@@ -111,19 +112,22 @@ public final class PlanDisk implements PlanSource, RoundStore {
   }
 
   @Override
-  public byte[] exportHomeState(int agent, KnownRound round) {
-    long number =
-        restoredNumbers.getOrDefault(new Key(agent, round.request().date()), requestNumber);
-    return number == 0 ? new byte[0] : BigInteger.valueOf(number).toByteArray();
+  public byte[] exportHomeState(int agent, String date, Optional<KnownRound> result) {
+    long number = restoredNumbers.getOrDefault(new Key(agent, date), requestNumber);
+    return number == 0 || date.equals(Command.StoreBackups.DEVICES)
+        ? new byte[0]
+        : BigInteger.valueOf(number).toByteArray();
   }
 
   @Override
-  public CompletableFuture<?> restoreHomeState(int agent, String date, byte[] state) {
-    long number = new BigInteger(state).longValue();
-    if (number > requestNumber) {
-      restoredNumbers.merge(new Key(agent, date), number, Math::max);
+  public CompletableFuture<Set<String>> restoreHomeStates(int agent, List<HomeState> states) {
+    for (HomeState state : states) {
+      long number = new BigInteger(state.content()).longValue();
+      if (number > requestNumber) {
+        restoredNumbers.merge(new Key(agent, state.date()), number, Math::max);
+      }
     }
-    return CompletableFuture.completedFuture(date);
+    return CompletableFuture.completedFuture(Set.of());
   }
 
   @Override

@@ -193,7 +193,7 @@ public final class CheckedCluster {
 
   /** Has the ledger store the floor of {@code host} with the grid, as an enrollment would. */
   public void storeFloor(int host, int floor) {
-    floors.add(new Command.StoreFloor(host, floor));
+    floors.add(new Command.StoreFloor(host, floor, 0));
   }
 
   public RunRequest getFirstRequest() {
