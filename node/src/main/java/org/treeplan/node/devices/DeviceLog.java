@@ -38,7 +38,7 @@ public final class DeviceLog {
       return new Entry(id, other, false, device, change);
     }
 
-    private boolean isDefinition() {
+    boolean isDefinition() {
       return change instanceof DeviceChange.Description || change instanceof DeviceChange.Deletion;
     }
 

@@ -48,12 +48,14 @@ public final class DeviceStore {
     }
   }
 
-  /** Empty if nothing is known about the agent's devices, or its file is lost. */
+  /** Empty if the agent has never described a device or a forecast, or its file is lost. */
   public Optional<HomeDevices> findDevices(int agent) {
-    return Optional.ofNullable(entries.get(agent)).map(Entry::home);
+    return Optional.ofNullable(entries.get(agent))
+        .filter(entry -> entry.stored.hasRequests())
+        .map(Entry::home);
   }
 
-  /** Like {@link #findDevices}, with a home that has none instead. */
+  /** Like {@link #findDevices}, but also with the reports for devices that are not known. */
   public HomeDevices getDevices(int agent) {
     return getEntry(agent).home;
   }
@@ -110,7 +112,9 @@ public final class DeviceStore {
     if (!stored.equals(getEntry(agent).stored)) {
       DurableFiles.writeAtomically(directory.resolve(agent + ".json"), encodeDevices(stored));
       entries.put(agent, new Entry(stored, home, false));
-      damagedAgents.remove(agent);
+      if (stored.hasRequests()) {
+        damagedAgents.remove(agent);
+      }
     }
   }
 

@@ -106,7 +106,9 @@ record Format6Devices(
     DeviceEvent.Type event = last.map(EventSession::event).orElse(null);
     return new DeviceProgress(
         device.describedAt,
-        device.isPlugged == null ? event == DeviceEvent.Type.PLUGGED_IN : device.isPlugged,
+        device.isPlugged == null
+            ? event != null && event != DeviceEvent.Type.UNPLUGGED
+            : device.isPlugged,
         event == DeviceEvent.Type.UNPLUGGED ? last.orElseThrow().start : null,
         credited.or(() -> last.map(each -> convertSession(each, regular))).orElse(null),
         credited.map(session -> session.start().plusSeconds(1)).orElse(regularFrom),

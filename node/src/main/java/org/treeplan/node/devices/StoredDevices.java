@@ -37,6 +37,11 @@ record StoredDevices(
     return Json.parse(json, JsonNode.class).has("home");
   }
 
+  /** Returns false if only a charger has reported, as after the file was lost or damaged. */
+  boolean hasRequests() {
+    return log.stream().anyMatch(DeviceLog.Entry::isDefinition) || !forecastMillis.isEmpty();
+  }
+
   HomeDevices toHome(ZoneId zone) {
     return new HomeDevices(nextNumber, new DeviceLog(log, zone), forecasts);
   }

@@ -216,6 +216,19 @@ class DeviceRevisionsTest extends DevicesFixture {
   }
 
   @Test
+  void aChargersReportAfterADamagedFileKeepsTheInstruction() throws IOException {
+    List<Dispatch> selected = selectNight();
+    Files.writeString(directory.resolve("devices/0.json"), "{");
+    restartHost();
+
+    api.getDeviceControl().applyChargerReport(AGENT, "car", ChargerReport.ARRIVAL);
+
+    assertThat(listDispatches(0, 0, 36)).isEqualTo(selected);
+    assertThat(server.sendRequest("GET", "/health", "none", "").body())
+        .contains("describe its devices again");
+  }
+
+  @Test
   void aChargersReportOnAnOldDiskKeepsTheStatedEnergy() throws IOException {
     selectNight();
     Path oldDisk = copyDisk();
