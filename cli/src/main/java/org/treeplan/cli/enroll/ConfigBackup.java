@@ -18,8 +18,10 @@ import org.treeplan.node.tls.Credentials;
  *
  * @param integrationFiles the content of {@code mqtt.json}, its {@code ca_file} and {@code
  *     ocpp.json}, by relative path
+ * @param fallback empty if the curve is unknown
  */
-record ConfigBackup(HostConfig host, Map<Path, byte[]> integrationFiles) {
+record ConfigBackup(
+    HostConfig host, Map<Path, byte[]> integrationFiles, Optional<FallbackConfig> fallback) {
   /** Reads every file, so that a damaged backup is refused before the token is redeemed. */
   static ConfigBackup read(Path directory) throws IOException {
     HostConfig host = HostConfig.read(directory);
@@ -52,7 +54,7 @@ record ConfigBackup(HostConfig host, Map<Path, byte[]> integrationFiles) {
           Path.of(OcppConfig.FILE_NAME),
           Files.readAllBytes(directory.resolve(OcppConfig.FILE_NAME)));
     }
-    return new ConfigBackup(host, files);
+    return new ConfigBackup(host, files, FallbackConfig.readIfPresent(directory));
   }
 
   AgentConfig getAgent() {

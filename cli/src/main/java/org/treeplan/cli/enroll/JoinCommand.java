@@ -148,6 +148,9 @@ final class JoinCommand implements Callable<Integer> {
     if (backup.isPresent()) {
       backup.get().restoreIntegrationFiles(configDirectory);
     }
+    if (fallbackFile != null || backup.filter(old -> old.fallback().isEmpty()).isEmpty()) {
+      new FallbackConfig(ConfigFiles.VERSION, enrollment.fallbackWatts()).write(configDirectory);
+    }
     new SignInConfig(
             ConfigFiles.VERSION,
             Fingerprints.hashToken(token.secret()),
@@ -195,7 +198,12 @@ final class JoinCommand implements Callable<Integer> {
         powerLimit,
         floor,
         acceptsExposure || restored.filter(AgentConfig::acceptsExposure).isPresent(),
-        fallbackFile == null ? new int[0] : readFallback(fallbackFile, powerLimit, ledger),
+        fallbackFile == null
+            ? backup
+                .flatMap(ConfigBackup::fallback)
+                .map(FallbackConfig::hourlyWatts)
+                .orElse(new int[0])
+            : readFallback(fallbackFile, powerLimit, ledger),
         backup.map(ConfigBackup::host));
   }
 
@@ -219,6 +227,13 @@ final class JoinCommand implements Callable<Integer> {
                         + restored.integrationFiles().keySet().stream()
                             .map(Path::toString)
                             .collect(Collectors.joining(" and "))));
+    if (fallbackFile == null
+        && backup
+            .filter(old -> old.fallback().isEmpty() && old.getAgent().number() != agent.number())
+            .isPresent()) {
+      output.println(
+          "The backup is from an earlier release, which kept no --fallback curve. This enrollment has none.");
+    }
     output.printf("Start it with: treeplan host %s%n%n", directories.formatOptions());
     PageAddress.find(config.apiAddress()).printInstructions(output, configDirectory, "");
     output.printf(

@@ -72,7 +72,7 @@ final class HostHealth {
         formatRefusal(refusal),
         agents.size(),
         skew.orElse(null),
-        store.getDamagedFiles().size(),
+        countDamagedFiles(),
         warnings);
   }
 
@@ -120,6 +120,14 @@ final class HostHealth {
       warnings.add(
           "stored plans are damaged; submit the plans again for the dates that the log names");
     }
+    if (homePlans.getMeters().countDamagedFiles() > 0) {
+      warnings.add(
+          "stored readings are damaged; send the whole day again for the dates that the log names");
+    }
+    if (rounds.countDamagedFiles() > 0) {
+      warnings.add(
+          "recorded instructions are damaged, so elapsed slots may differ from what was served; the log names the files");
+    }
     if (devices.hasDamagedFiles()) {
       warnings.add("a home's descriptions are damaged; describe its devices again");
     }
@@ -146,9 +154,15 @@ final class HostHealth {
         .description("Local time minus ledger time")
         .baseUnit("seconds")
         .register(registry);
-    Gauge.builder("treeplan.host.damaged.files", () -> store.getDamagedFiles().size())
-        .description("Plan files that failed validation")
+    Gauge.builder("treeplan.host.damaged.files", this::countDamagedFiles)
+        .description("Files of plans, instructions and readings that failed validation")
         .register(registry);
+  }
+
+  private int countDamagedFiles() {
+    return store.getDamagedFiles().size()
+        + rounds.countDamagedFiles()
+        + homePlans.getMeters().countDamagedFiles();
   }
 
   private Optional<Long> computeClockSkewSeconds() {

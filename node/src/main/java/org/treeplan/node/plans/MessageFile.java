@@ -45,6 +45,11 @@ final class MessageFile {
    * read.
    */
   <T> Optional<T> readMessage(Path file, Codec<T> codec) {
+    return readMessage(file, codec, new DamagedFiles());
+  }
+
+  /** Like {@link #readMessage(Path, Codec)}, and adds a damaged file to {@code damaged}. */
+  <T> Optional<T> readMessage(Path file, Codec<T> codec, DamagedFiles damaged) {
     try {
       if (!DiskErrors.isFile(file)) {
         return Optional.empty();
@@ -54,6 +59,7 @@ final class MessageFile {
           Arrays.copyOfRange(content, Math.min(HEADER_BYTES, content.length), content.length);
       if (!Arrays.equals(content, addHeader(message))) {
         LOG.error("Ignoring {}: truncated, checksum mismatch or unknown format version", file);
+        damaged.addFile(file);
         return Optional.empty();
       }
       return Optional.of(codec.decode(message));

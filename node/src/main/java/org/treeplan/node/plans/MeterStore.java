@@ -16,6 +16,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.ObjIntConsumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.node.storage.DurableFiles;
 import org.treeplan.protocol.member.MeterReadings;
@@ -38,6 +39,7 @@ public final class MeterStore implements MeterSource {
 
   private final Path directory;
   private final PlanStore plans;
+  private final DamagedFiles damagedFiles = new DamagedFiles();
 
   /** Keeps disk reads off the host's scheduler during a delivery run. */
   private final Map<Key, Optional<MeterReadings>> cache = new ConcurrentHashMap<>();
@@ -73,7 +75,12 @@ public final class MeterStore implements MeterSource {
 
   /** Empty also if the file is damaged. Throws a {@link RefusedException} if it is unreadable. */
   public Optional<MeterDay> findDay(int agent, String date) {
-    return MessageFile.FORMAT_6.readMessage(getFile(agent, date), CODEC);
+    return MessageFile.FORMAT_6.readMessage(getFile(agent, date), CODEC, damagedFiles);
+  }
+
+  /** Counts a replaced file until its day has all of its readings again, or they are withdrawn. */
+  public int countDamagedFiles() {
+    return damagedFiles.countFiles();
   }
 
   public boolean hasDay(int agent, String date) {
@@ -108,6 +115,9 @@ public final class MeterStore implements MeterSource {
             "the host has reached the limit of %s dates with stored readings",
             MAX_DATE_COUNT);
         writeDay(file, updated);
+      }
+      if (IntStream.range(0, day.getSlotCount()).allMatch(updated.readings()::hasReading)) {
+        damagedFiles.removeFile(file);
       }
       cache.put(new Key(agent, date), Optional.of(updated.readings()));
       listener.accept(date, agent);

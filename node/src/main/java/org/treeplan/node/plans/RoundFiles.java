@@ -63,6 +63,7 @@ public final class RoundFiles implements RoundStore, AutoCloseable {
   private final HostClock clock;
   private final Map<String, List<UnaryOperator<KnownRounds>>> pendingUpdates =
       new ConcurrentHashMap<>();
+  private final DamagedFiles damagedFiles = new DamagedFiles();
   private volatile Optional<HomeStates> homes = Optional.empty();
 
   public RoundFiles(Path directory) throws IOException {
@@ -77,7 +78,7 @@ public final class RoundFiles implements RoundStore, AutoCloseable {
   public RoundFiles(Path directory, InstantSource localClock, byte[] publicKey) throws IOException {
     this.publicKey = publicKey;
     this.directory = directory;
-    served = new ServedFiles(directory.resolve("served"));
+    served = new ServedFiles(directory.resolve("served"), damagedFiles);
     DurableFiles.createDirectories(directory);
     Path timeFile = directory.resolve(TIME_FILE_NAME);
     clock = new HostClock(timeFile, localClock, write -> enqueueWrite(timeFile, write));
@@ -103,7 +104,7 @@ public final class RoundFiles implements RoundStore, AutoCloseable {
 
   private @Nullable KnownRounds readFile(String date) {
     return MessageFile.FORMAT_6
-        .readMessage(getFile(date), CODEC)
+        .readMessage(getFile(date), CODEC, damagedFiles)
         .orElse(cachedDates.size() < MAX_CACHED_DATE_COUNT ? KnownRounds.NONE : null);
   }
 
@@ -249,6 +250,11 @@ public final class RoundFiles implements RoundStore, AutoCloseable {
     return sync.isBehind() || !pendingUpdates.isEmpty() || served.hasFailedWrite();
   }
 
+  /** Counts the files of rounds and served instructions until they are written again. */
+  public int countDamagedFiles() {
+    return damagedFiles.countFiles();
+  }
+
   public void retryWrites() {
     Stream.concat(unwrittenDates.keySet().stream(), pendingUpdates.keySet().stream())
         .toList()
@@ -297,6 +303,7 @@ public final class RoundFiles implements RoundStore, AutoCloseable {
       try {
         MessageFile.FORMAT_6.writeMessage(
             getFile(change.getKey()), CODEC.encode(change.getValue()));
+        damagedFiles.removeFile(getFile(change.getKey()));
         unwrittenDates.remove(change.getKey(), change.getValue());
       } catch (UncheckedIOException e) {
         hasFailed = true;

@@ -33,21 +33,23 @@ public final class ServedFiles {
     final Path file;
     final Map<Integer, ServedPlan> plans = new ConcurrentHashMap<>();
 
-    Shard(Path file) {
+    Shard(Path file, DamagedFiles damagedFiles) {
       this.file = file;
       MessageFile.FORMAT_6
-          .readMessage(file, CODEC)
+          .readMessage(file, CODEC, damagedFiles)
           .ifPresent(stored -> stored.plans().forEach(plan -> plans.put(plan.agent(), plan)));
     }
   }
 
   private final Path directory;
+  private final DamagedFiles damagedFiles;
   private final Map<String, Map<Integer, Shard>> shardsByDate = new ConcurrentHashMap<>();
   private final Set<Shard> changedShards = ConcurrentHashMap.newKeySet();
   private final Object[] agentLocks = Stream.generate(Object::new).limit(16).toArray();
   private final BoundedSync sync = new BoundedSync(this::writeChanges);
 
-  ServedFiles(Path directory) {
+  ServedFiles(Path directory, DamagedFiles damagedFiles) {
+    this.damagedFiles = damagedFiles;
     this.directory = directory;
   }
 
@@ -70,7 +72,7 @@ public final class ServedFiles {
             : shardsByDate.getOrDefault(date, new HashMap<>());
     return shards.computeIfAbsent(
         agent / AGENTS_PER_SHARD,
-        index -> new Shard(directory.resolve(date).resolve(index.toString())));
+        index -> new Shard(directory.resolve(date).resolve(index.toString()), damagedFiles));
   }
 
   /** A plan whose values have changed must not be served before {@link #syncChanges} returns. */
@@ -119,6 +121,7 @@ public final class ServedFiles {
       try {
         MessageFile.FORMAT_6.writeMessage(
             shard.file, CODEC.encode(new ServedPlans(List.copyOf(shard.plans.values()))));
+        damagedFiles.removeFile(shard.file);
       } catch (UncheckedIOException e) {
         changedShards.add(shard);
         hasFailed = true;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.net.http.HttpRequest;
+import java.nio.file.Files;
 import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.Collections;
@@ -44,6 +45,21 @@ class MeterRoutesTest extends HomeRoutesFixture {
     assertThat(receipt.get("metered_slot_count").asInt()).isEqualTo(12);
     assertThat(receipt.get("gap_slot_count").asInt()).isEqualTo(84);
     assertThat(listHourlyValues(TODAY, 5)).containsExactly(400, null, 700, 800, null);
+  }
+
+  @Test
+  void damagedReadingsDegradeTheHealthUntilTheWholeDayIsSentAgain() throws IOException {
+    setHour(25);
+    putJson(TODAY, 0, "W", 400, 500);
+    Files.write(directory.resolve(TODAY_ROUTE + "/0"), new byte[9]);
+
+    putJson(TODAY, 2, "W", 700);
+    assertThat(server.sendRequest("GET", "/health", "none", "").body())
+        .contains("stored readings are damaged", "\"damaged_file_count\":1");
+
+    putJson(TODAY, 0, "W", Collections.nCopies(24, 400).toArray(Number[]::new));
+    assertThat(server.sendRequest("GET", "/health", "none", "").body())
+        .contains("\"damaged_file_count\":0");
   }
 
   @Test

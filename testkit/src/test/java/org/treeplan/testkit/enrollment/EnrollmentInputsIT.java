@@ -16,7 +16,7 @@ class EnrollmentInputsIT {
   @TempDir private Path root;
 
   @Test
-  void readsAFallbackCurveOnlyInTheZoneOfTheLedger() throws Exception {
+  void readsAFallbackCurveOnlyInTheZoneOfTheLedgerAndRestoresIt() throws Exception {
     try (var deployment = new TestDeployment(root)) {
       deployment.runCommand(
           0,
@@ -37,6 +37,19 @@ class EnrollmentInputsIT {
       assertThat(deployment.runCommand(2, command)).contains("local times in Europe/Amsterdam");
       Files.writeString(root.resolve("fallback.csv"), "time (CET),kW\n" + rows);
       assertThat(deployment.runCommand(0, command)).contains("Enrolled home");
+
+      deployment.runAsOperator("enroll remove home");
+      deployment.joinHome(
+          "again",
+          deployment.runAsOperator("enroll invite home --daily-kwh 5"),
+          " --restore ~/home/config");
+      // A replacement is refused unless the ledger has the same curve.
+      assertThat(
+              deployment.joinHome(
+                  "replaced",
+                  deployment.runAsOperator("enroll replace home"),
+                  " --restore ~/again/config --fallback ~/fallback.csv"))
+          .contains("Enrolled home");
     }
   }
 
