@@ -59,8 +59,7 @@ public final class HostNode implements HostQueries {
   private static final int REMEMBERED_RUN_COUNT = 64;
   private static final long LOAD_RETRY_NANOS = 1_000_000_000;
 
-  /** The ledger's wall clock minus this host's monotonic clock, in milliseconds. */
-  private volatile OptionalLong ledgerClockOffset = OptionalLong.empty();
+  private final LedgerClock ledgerClock = new LedgerClock();
 
   /** Outlasts a restart, and ends when a gateway accepts this host again. */
   private volatile boolean isRevoked;
@@ -285,7 +284,7 @@ public final class HostNode implements HostQueries {
 
   @Override
   public OptionalLong getLedgerTimeMillis() {
-    return ledgerClockOffset.stream().map(offset -> offset + getMonotonicMillis()).findAny();
+    return ledgerClock.getMillis(getMonotonicMillis());
   }
 
   private CompletableFuture<Selections> querySelections(Query.RoundSelector selector) {
@@ -345,7 +344,7 @@ public final class HostNode implements HostQueries {
   private void receiveRunList(Message.RunList list) {
     setRevoked(false);
     initialRunCount = initialRunCount == Integer.MAX_VALUE ? list.runCount() : initialRunCount;
-    ledgerClockOffset = OptionalLong.of(list.ledgerTimeMillis() - getMonotonicMillis());
+    ledgerClock.updateTime(list.ledgerTimeMillis(), getMonotonicMillis());
     long queueingNanos = Timeouts.computeQueueingNanos(list.hostCount());
     uplink.setHostCount(list.hostCount());
     ledger.setQueueingNanos(queueingNanos, uplink::isAttached);
