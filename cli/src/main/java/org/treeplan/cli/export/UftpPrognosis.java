@@ -77,11 +77,12 @@ public record UftpPrognosis(String senderDomain, String recipientDomain, String 
 
   /**
    * The schema requires a number that rises with each revision and is unique for the sender, across
-   * periods and congestion points. Its 15 digits are exact in a double.
+   * periods and congestion points. From a date's 1,000th run it has 16 digits, which are still
+   * exact in a double.
    */
   private static String formatRevision(TotalExport total) {
     int runNumber = total.revision();
-    Arguments.requireRange("the run's number for its date", runNumber, 1, 999);
+    Arguments.requireRange("the run's number for its date", runNumber, 1, 9_999_999);
     Arguments.requireRange("the node's number", total.nodeNumber(), 0, 9999);
     return String.format(
         Locale.ROOT, "%1$tY%1$tm%1$td%2$03d%3$04d", total.date(), runNumber, total.nodeNumber());

@@ -120,15 +120,30 @@ class TotalExportTest {
         .hasMessageContaining("96 slots");
   }
 
+  @ParameterizedTest
+  @CsvSource({"999,202701129990000", "1000,2027011210000000"})
+  void theRevisionRisesPastTheThousandthRun(int revision, String expected) {
+    String xml =
+        new UftpPrognosis("jovale.example", "dso.example", "ean.871234567890123456")
+            .formatMessage(
+                createExport("2027-01-12", "Europe/Amsterdam", 96, revision), Instant.EPOCH);
+
+    assertThat(xml).contains("Revision=\"" + expected + "\"");
+  }
+
   /** Slot {@code i} has {@code i - 2000} W: net production, which must keep its sign. */
   private static TotalExport createExport(String date, String zone, int slotCount) {
+    return createExport(date, zone, slotCount, 3);
+  }
+
+  private static TotalExport createExport(String date, String zone, int slotCount, int revision) {
     var dayStart = LocalDate.parse(date).atStartOfDay(ZoneId.of(zone)).toOffsetDateTime();
     var run =
         Map.of(
             "id",
             date + "-3",
             "revision",
-            3,
+            revision,
             "date",
             date,
             "time_zone",

@@ -92,10 +92,12 @@ final class PlanRoutes {
             .findLatest(agent.number(), day.date().toString())
             .filter(version -> !version.isRestored())
             .orElseThrow(() -> refuseMissingPlans(agent, day));
-    context.json(
-        latest.isOptedOut()
-            ? PlanView.listPlan(latest.getSubmitted(), findKeptIndex(agent, day, latest), day)
-            : PlanView.listPlans(latest.getSubmitted(), day));
+    Requests.sendLargeJson(
+        context,
+        () ->
+            latest.isOptedOut()
+                ? PlanView.listPlan(latest.getSubmitted(), findKeptIndex(agent, day, latest), day)
+                : PlanView.listPlans(latest.getSubmitted(), day));
   }
 
   /** An opt-out keeps the default plan, or the instruction if it has come too late for that. */

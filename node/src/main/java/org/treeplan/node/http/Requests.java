@@ -1,10 +1,13 @@
 package org.treeplan.node.http;
 
+import io.javalin.http.ContentType;
 import io.javalin.http.Context;
 import io.javalin.http.Header;
 import io.javalin.http.HttpResponseException;
 import io.javalin.http.HttpStatus;
 import io.javalin.http.UnauthorizedResponse;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.LocalDate;
 import java.time.format.DateTimeParseException;
 import java.util.Optional;
@@ -12,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.node.runtime.HeapBudget;
 import org.treeplan.protocol.runtime.RefusedException;
@@ -39,6 +43,8 @@ public final class Requests {
   public static final String IDEMPOTENCY_RETRY_HEADER = "Idempotency-Retry";
 
   private static final String BEARER_PREFIX = "Bearer ";
+
+  private static final Object LARGE_RESPONSE_LOCK = new Object();
 
   private Requests() {}
 
@@ -116,6 +122,21 @@ public final class Requests {
   /** Responds with the JSON of {@code result} once it completes, without blocking a thread. */
   public static void sendJson(Context context, CompletableFuture<?> result) {
     sendResult(context, result, context::json);
+  }
+
+  /**
+   * Responds with JSON that can take megabytes. A response counts toward the memory budget only
+   * once it is built, so the process builds one at a time, and without a copy as text.
+   */
+  public static void sendLargeJson(Context context, Supplier<?> createBody) {
+    synchronized (LARGE_RESPONSE_LOCK) {
+      Object body = createBody.get();
+      try {
+        Json.MAPPER.writeValue(context.contentType(ContentType.JSON).outputStream(), body);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
   }
 
   /** Passes {@code result} to {@code respond} on an HTTP thread once it completes. */

@@ -128,6 +128,7 @@ async function pollLedger() {
   pollTimer = setTimeout(pollLedger, isIdle ? IDLE_POLL_MILLIS : ACTIVE_POLL_MILLIS);
   if (overview) {
     if (!isDisplayedRun(overview.run)) destroyCharts();
+    if (overview.run?.date !== session.overview?.run?.date) Object.assign(session, { deliveryOffset: 0, monthOffset: 0 });
     session.overview = overview;
     renderOverview(overview);
   }

@@ -25,7 +25,7 @@ function describeSource(overview) {
     nearest: "The cooperative counted a plan that no longer applies. Of your plans, your host has chosen this one by its price and by what the cooperative expects.",
     recommendation: "The cooperative has not counted your plans. Your host recommends this one at the day's prices.",
     default: ["This is the last plan that your host has recorded.", "This is your only plan."][plans.length]
-      ?? `Your host has ${plans.length} plans. Without a result, ${instruction.default ? "your default plan" : "the one nearest to your default plan"} applies.`,
+      ?? `Your host has ${plans.length} plans. Without a result, ${instruction.default ? "your default plan" : "one that continues what is already planned"} applies.`,
   }[instruction.source];
   return instruction.has_newer_plans ? `${source} Your newer plans are stored for a later planning.` : source;
 }

@@ -24,6 +24,10 @@ function listDeliveryTiles(day) {
 }
 
 function describeMissingDelivery(day, nodeId) {
+  const readableNodes = session.overview.rounds.at(-1)?.nodes;
+  if (!day && nodeId && readableNodes && !readableNodes.some((node) => node.node_id === nodeId)) {
+    return "This credential may not read the load of this node.";
+  }
   if (!day) return nodeId ? "No final result has a total for this node on this day." : "This day has no final result.";
   if (day.delivery_run === null) return "No readings have been collected for this day.";
   return "No readings are counted: too few homes have reported any.";

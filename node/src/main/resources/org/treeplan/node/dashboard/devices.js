@@ -48,7 +48,9 @@ function listDevicePeriods({ description, planned_dispatches: dispatches, power_
   const formatSpan = (start, end) => `${formatMoment(start, status)} until ${Date.parse(end) - Date.parse(start) > HALF_DAY_MILLIS
     ? formatMoment(end, status) : formatClockTime(Date.parse(end), status.time_zone)}`;
   if (description.type !== "heat_pump") {
-    return dispatches.map((run) => `Runs ${formatSpan(run.start, run.end)}, at ${formatRoundedPower(run.watts)}`);
+    const describeSpan = ({ start, end }) =>
+      (Date.parse(start) < Date.parse(status.time) ? `until ${formatMoment(end, status)}` : formatSpan(start, end));
+    return dispatches.map((run) => `Runs ${describeSpan(run)}, at ${formatRoundedPower(run.watts)}`);
   }
   const pauses = dispatches.flatMap((run, index) => {
     const start = dispatches[index - 1]?.end ?? status.time;

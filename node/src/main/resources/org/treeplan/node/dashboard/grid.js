@@ -1,11 +1,22 @@
 // The enforced nodes of one run: a table of their loading, and the load curve of the selected one.
 
-/** Returns the highest ratio of load to limit, in either direction, from `firstSlot` on. */
-function computeLoading({ after, importLimits, exportLimits }, firstSlot) {
+/** Returns the highest ratio of load to limit, in either direction, from `firstSlot` on, with that limit. */
+function findHighestLoading({ after, importLimits, exportLimits }, firstSlot) {
   const divide = (load, limit) => (load > 0 ? load / Math.max(0, limit) : 0);
-  return Math.max(0, ...after.map((watts, slot) => (slot < firstSlot
-    ? 0
-    : Math.max(divide(watts, importLimits[slot]), divide(-watts, exportLimits[slot])))));
+  return after
+    .flatMap((watts, slot) => (slot < firstSlot ? [] : [
+      { loading: divide(watts, importLimits[slot]), limitWatts: importLimits[slot] },
+      { loading: divide(-watts, exportLimits[slot]), limitWatts: exportLimits[slot], isExport: true },
+    ]))
+    .reduce((highest, other) => (other.loading > highest.loading ? other : highest), { loading: 0 });
+}
+
+/** Returns the limit that the node's loading or its largest excess refers to. */
+function describeNodeLimit(node, { formatPower }) {
+  const [worst] = [...node.violations]
+    .sort((first, second) => Math.abs(second.shortfall_watts) - Math.abs(first.shortfall_watts));
+  const isExport = worst ? worst.shortfall_watts < 0 : node.isExport;
+  return formatPower(worst?.limit_watts ?? node.limitWatts ?? node.import_limit_watts) + (isExport ? " export" : "");
 }
 
 /** Returns a node's load, including its other load, and its limits. A missing total has no values. */
@@ -29,8 +40,8 @@ function listNodeRows(run, baseline, latest) {
   run.nodes.forEach((node) => children.get(node.parent_id).push(node));
   const listRows = (parentId, depth) => children.get(parentId).flatMap((node) => {
     const curves = listNodeCurves(node, before.get(node.node_id), after.get(node.node_id));
-    const loading = computeLoading(curves, run.frozen_slot_count);
-    return [{ ...node, ...curves, depth, loading }, ...listRows(node.node_id, depth + 1)];
+    const highest = findHighestLoading(curves, run.frozen_slot_count);
+    return [{ ...node, ...curves, ...highest, depth }, ...listRows(node.node_id, depth + 1)];
   });
   return listRows(null, 0);
 }
@@ -54,7 +65,7 @@ function createNodeRow(node, isSelected, display) {
   const estimated = node.estimated_count > 0 ? ` + ${formatNumber(node.estimated_count)} estimated` : "";
   const foreign = node.foreign_count > 0 ? ` (${formatNumber(node.foreign_count)} from elsewhere)` : "";
   const cells =
-    [button, formatNumber(node.home_count) + foreign + estimated + waiting, display.formatPower(node.import_limit_watts), bar];
+    [button, formatNumber(node.home_count) + foreign + estimated + waiting, describeNodeLimit(node, display), bar];
   return createElement("tr", {}, ...cells.map((cell) => createElement("td", {}, cell)));
 }
 

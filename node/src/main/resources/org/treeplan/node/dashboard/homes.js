@@ -34,6 +34,12 @@ async function refreshHomes() {
   const { run } = owner.overview;
   const query = `${createHomeQuery()}&details=true&limit=${owner.homeLimit + 1}`;
   const path = `${getRunPath(run.id)}/agents?${query}`;
+  if (run.state === "discarded") {
+    renderHomes([], run.time_zone);
+    updateChildren("home-note", ["A discarded run has counted no home."]);
+    owner.pendingHomePath = null;
+    return;
+  }
   if (owner.isReadOnly || owner.pendingHomePath === path) return;
   owner.pendingHomePath = path;
   const [{ value, reason: error }] = await Promise.allSettled([fetchJson(path)]);

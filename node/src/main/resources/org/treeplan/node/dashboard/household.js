@@ -93,7 +93,7 @@ function renderHistory({ history, date }) {
   const movedCount = history.filter((day) => day.default === false || day.moved_earlier).length;
   updateChildren("history-summary", [history.length === 0
     ? "None yet."
-    : `Moved on ${movedCount} of ${formatCount(history.length, "day")}. The burden is 0% for your default plan and 100% for your least comfortable one.`]);
+    : `Moved on ${movedCount} of ${formatCount(history.length, "day")}. The burden is 0% for your default plan and 100% for your least comfortable one, or for any other if all have the same cost.`]);
   getElement("history").hidden = history.length === 0;
   updateChildren("history-rows", history.map((day) => createElement("tr", {}, ...[
     createElement("a", { href: `#${day.date}`, ariaCurrent: String(day.date === date) },

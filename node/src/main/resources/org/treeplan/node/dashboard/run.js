@@ -15,6 +15,11 @@ function describeWaitingHomes(count) {
   return count > 0 ? `, with ${formatCount(count, "home")} waiting` : "";
 }
 
+/** Includes the homes that have revised since the run ended. */
+function countWaitingHomes(run) {
+  return run.offset_count + (run.revised_count ?? 0);
+}
+
 /** Returns the suffix of a bound or a proof. */
 function describeFixedHomes(fixedCount, waitingCount) {
   const waiting = waitingCount > 0 ? `, ${formatNumber(waitingCount)} of them waiting` : "";
@@ -45,13 +50,13 @@ function describeLimits(run, display) {
     const proof = run.infeasible_limits.find((limit) => limit.node_id === null);
     const detail = `by up to ${display.formatPower(Math.max(...distances))}`
       + (proof ? `; at least ${display.formatPower(proof.min_shortfall_watts)} is unavoidable` : "")
-      + (proof ? describeFixedHomes(proof.fixed_count, proof.waiting_count) : describeWaitingHomes(run.offset_count));
+      + (proof ? describeFixedHomes(proof.fixed_count, proof.waiting_count) : describeWaitingHomes(countWaitingHomes(run)));
     return [["Limits not met", formatCount(violations.length, "slot"), detail, "problem"]];
   }
   const limitedSlots = new Set([run.lower_limit_watts, run.upper_limit_watts]
     .flatMap((limits) => limits.flatMap((watts, slot) => (watts === null || slot < run.frozen_slot_count ? [] : [slot]))));
   return limitedSlots.size === 0
-    ? [] : [["Limits met", formatCount(limitedSlots.size, "slot"), `all ${run.frozen_slot_count > 0 ? "unfrozen ones " : ""}that have a limit${describeWaitingHomes(run.offset_count)}`]];
+    ? [] : [["Limits met", formatCount(limitedSlots.size, "slot"), `all ${run.frozen_slot_count > 0 ? "unfrozen ones " : ""}that have a limit${describeWaitingHomes(countWaitingHomes(run))}`]];
 }
 
 /** The ledger cannot count the homes that changed, because every polled home's token changes. */
@@ -108,7 +113,7 @@ function listAmendmentNotes({ amends, state, lifted_limit_slots: slots, reduce, 
     reduce && `Asked for ${formatPower(reduce.watts)} less${reduce.node_id ? ` at node ${reduce.node_id}` : ""}`
       + ` from ${reduce.from.slice(0, 5)} to ${reduce.to.slice(0, 5)}.`,
     amends && isUnfinished && !isDryRun && `Homes and exports follow run ${amends} until this amendment is final.`,
-    slots.length > 0 && `This run's limits replace those of run ${amends}, which were stricter in `
+    slots.length > 0 && !isDryRun && state !== "discarded" && `This run's limits replace those of run ${amends}, which were stricter in `
       + `${formatCount(slots.length, "slot")} between ${formatSlot(slots[0])} and ${formatSlot(slots.at(-1) + 1)}.`,
   ].filter(Boolean);
 }
