@@ -10,12 +10,14 @@ import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.treeplan.core.cost.Objective;
 import org.treeplan.protocol.crypto.SplitMix;
 import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.message.Order;
 import org.treeplan.protocol.privacy.Reserve;
 import org.treeplan.protocol.privacy.UpdateSelection;
 import org.treeplan.protocol.privacy.ZoneUpdate;
+import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.timing.Timeouts;
 
 /**
@@ -201,7 +203,8 @@ final class UpdatePlanner {
   private BitSet selectReserve(BitSet candidates) {
     BitSet reserve = new BitSet();
     long nowMillis = run.environment.wallClockMillis().getAsLong();
-    if (run.spec.getGateClosureMillis() <= Math.max(nowMillis, run.spec.getStartAtMillis())) {
+    if (run.spec.getGateClosureMillis() <= Math.max(nowMillis, run.spec.getStartAtMillis())
+        || rewardsEnergy()) {
       return reserve;
     }
     List<int[]> agentsByZone = groupByZone(candidates);
@@ -216,6 +219,16 @@ final class UpdatePlanner {
       }
     }
     return reserve;
+  }
+
+  /** The extra energy of a profile then lowers the cost, so the reserve's update would not fit. */
+  private boolean rewardsEnergy() {
+    RunRequest request = run.spec.request();
+    Objective objective = request.search().objective();
+    return objective.isPrice()
+        && objective.computeGlobalCost(
+                Arrays.stream(request.profileShape()).asLongStream().toArray())
+            < 0;
   }
 
   private RandomGenerator createRandom(long iteration) {

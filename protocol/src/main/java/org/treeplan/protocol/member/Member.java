@@ -194,7 +194,10 @@ public final class Member {
         novelParts,
         plans.isExposed(),
         novelParts == 0 && isRepeated(poll, parts, next.getPlan()),
-        !plans.isExposed() && !fitsBudget(poll, parts, next, changedParts & ~novelParts));
+        !plans.isExposed() && !fitsBudget(poll, parts, next, changedParts & ~novelParts),
+        counted == null
+            && next.getPlan().localCost() != 0
+            && !poll.request().search().objective().weights().isZero());
   }
 
   /** Slots that have been frozen since are not compared: a total keeps their committed values. */
@@ -273,8 +276,12 @@ public final class Member {
       return true;
     }
     if (poll.poll().historyId() == Poll.INCOMPLETE_HISTORY || history.hasLostRun()) {
-      return ChangeBudget.permitsTotal(
-          masker.getMinMovers(), poll.poll().seenCount() + history.countLostRuns());
+      // No total of a planning run has readings.
+      int totalCount =
+          poll.request().getKind().countsReadings()
+              ? context.getSpec().getOrdinal() - 1
+              : poll.poll().seenCount();
+      return ChangeBudget.permitsTotal(masker.getMinMovers(), totalCount + history.countLostRuns());
     }
     return next.fitsBudget(
         seen,

@@ -12,6 +12,8 @@ package org.treeplan.protocol.privacy;
  * @param isRepeated whether the next plan equals that of the member's newest seen token in the
  *     unfrozen slots
  * @param exceedsBudget whether the member has repeated its changes too often to make this one
+ * @param addsLocalCost whether the run weighs local costs, and the member would leave its standard
+ *     profile, which has none, for a plan that has one
  */
 @SuppressWarnings("EnumOrdinal")
 public record Change(
@@ -19,13 +21,23 @@ public record Change(
     int anonymousParts,
     boolean isExposed,
     boolean isRepeated,
-    boolean exceedsBudget) {
+    boolean exceedsBudget,
+    boolean addsLocalCost) {
   public static final Change NONE = new Change(0, 0, false);
 
   public static final int ALL_PARTS = (1 << Part.values().length) - 1;
 
   public Change(int changedParts, int anonymousParts, boolean isExposed) {
     this(changedParts, anonymousParts, isExposed, false, false);
+  }
+
+  public Change(
+      int changedParts,
+      int anonymousParts,
+      boolean isExposed,
+      boolean isRepeated,
+      boolean exceedsBudget) {
+    this(changedParts, anonymousParts, isExposed, isRepeated, exceedsBudget, false);
   }
 
   public static int getBit(Part part) {

@@ -19,15 +19,16 @@ public final class Reserve {
 
   /**
    * Returns the first {@code candidates} that can be updated by themselves, because they are novel
-   * and change the same parts. Empty unless as many such homes remain for round 0. A random choice
-   * would give the operator a new combination of the same default plans on every date
-   * (journal/1602).
+   * and change the same parts, and whose update fits, because it adds no local cost. Empty unless
+   * as many such homes remain for round 0. A random choice would give the operator a new
+   * combination of the same default plans on every date (journal/1602).
    */
   public static int[] selectAgents(int minMovers, int[] candidates, IntFunction<Change> changes) {
     int size = minMovers + (int) Math.ceil(SPARE_SHARE * minMovers);
     List<Integer> alike =
         Arrays.stream(candidates)
-            .filter(agent -> changes.apply(agent).isNovel())
+            .filter(
+                agent -> changes.apply(agent).isNovel() && !changes.apply(agent).addsLocalCost())
             .boxed()
             .collect(Collectors.groupingBy(agent -> changes.apply(agent).changedParts()))
             .values()

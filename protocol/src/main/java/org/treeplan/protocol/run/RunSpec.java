@@ -89,6 +89,11 @@ public record RunSpec(
     return runGrid.getMinMovers(zone, request.tree());
   }
 
+  /** Returns the number that ends the id, which counts a date's runs of one kind from 1. */
+  public int getOrdinal() {
+    return Integer.parseInt(id.substring(id.lastIndexOf('-') + 1));
+  }
+
   /** Returns an index that does not tell enrolled homes from stand-ins. */
   public RosterIndex createRosterIndex() {
     return new RosterIndex(roster, Integer.MAX_VALUE);

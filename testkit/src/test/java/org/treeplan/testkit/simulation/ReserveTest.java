@@ -9,10 +9,13 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.treeplan.core.cost.Objective;
+import org.treeplan.core.cost.Weights;
 import org.treeplan.core.optimize.SearchSettings;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.message.Message;
@@ -38,6 +41,30 @@ class ReserveTest {
 
     assertThat(date.countWaitingAgents()).isZero();
     assertThat(audit.verifyOpenableSums()).isNotEmpty();
+  }
+
+  /** A profile has no local cost, and more energy than its home. */
+  @ParameterizedTest
+  @CsvSource({"true, 3000000, 1", "true, 0, 0", "false, 0, 1"})
+  void isNotDrawnIfItsUpdateWouldRaiseTheCost(
+      boolean hasWeights, long localCost, int expectedWaitingCount) {
+    List<PlanSet> homes =
+        WorkloadRun.generateHomes(120).stream()
+            .map(plans -> new PlanSet(new int[][] {plans.getWatts(0)}, new long[] {localCost}, 0))
+            .toList();
+    var date = new SimulatedDate(homes, 1);
+    Objective objective =
+        hasWeights
+            ? PEAK.withWeights(new Weights(0, 0.5, 1e6, 1))
+            : Objective.of("price", LongStream.generate(() -> -20_000).limit(96).toArray());
+    RunRequest request = date.createRequest(objective, 60, false);
+
+    date.cluster.openRun(request.withGateClosure(request.startAtMillis() + 20_000), 0);
+    date.simulation.getEvents().runFor(20 * SECOND);
+    date.submitPlans(IntStream.of(0), homes::get);
+    date.cluster.awaitFinalRuns();
+
+    assertThat(date.countWaitingAgents()).isEqualTo(expectedWaitingCount);
   }
 
   /** The run starts at once, so the first statements are about the delivery day only. */

@@ -72,6 +72,11 @@ class ScenarioTest {
   }
 
   @Test
+  void aRestoredDateWithManyTotalsStillCountsItsReadings() {
+    NamedScenarios.createScenario(Name.RANDOM_DATE, 7000012, 46).execute();
+  }
+
+  @Test
   void aDeliveryRunIsolatesNoHome() {
     assertFinalRun(Name.RANDOM_GRID, 930452);
   }
