@@ -221,7 +221,6 @@ record DevicePlanner(
     LocalDate date = draft.tasks().day().date();
     HostQueries host = schedule.host();
     return date.equals(schedule.getToday())
-        && host.isConnected()
         && host.hasReadBackups()
         && host.findOpenRun(date.toString()).isEmpty()
         && schedule.rounds().getRounds(date.toString()).rounds().stream()

@@ -59,6 +59,7 @@ public final class HomePlans implements PlanSource, HomeStates {
   private final RoundFiles rounds;
   private final DeviceStore devices;
   private final MeterStore meters;
+  private final RenewalTimer renewals = new RenewalTimer();
 
   private volatile @Nullable Services services;
   private boolean hasLedgerTime;
@@ -295,13 +296,18 @@ public final class HomePlans implements PlanSource, HomeStates {
             / config.cluster().slotSeconds();
     boolean hasJustReadBackups = !hasReadBackups && schedule.host().hasReadBackups();
     hasReadBackups |= hasJustReadBackups;
-    if (slot != storedSlot || isFirstLedgerTime || hasJustReadBackups) {
-      // A start on an intact disk changes no answer.
-      boolean isNewSlot = storedSlot >= 0 && slot != storedSlot;
+    // A start on an intact disk changes no answer, so its first slot has no renewal.
+    boolean renewsCandidates =
+        renewals.takeRenewal(
+            schedule.getNow(),
+            storedSlot >= 0 && slot != storedSlot,
+            !schedule.host().isConnected()
+                || schedule.host().findOpenRun(schedule.getToday().toString()).isPresent());
+    if (slot != storedSlot || isFirstLedgerTime || hasJustReadBackups || renewsCandidates) {
       storedSlot = slot;
       rounds.getClock().storeTime(ledgerMillis);
       hasCorrectedPlans = hasCorrectedPlans || (hasLedgerTime && correctFastClock(schedule));
-      updateDevicePlans(Optional.empty(), isNewSlot);
+      updateDevicePlans(Optional.empty(), renewsCandidates);
     }
   }
 
