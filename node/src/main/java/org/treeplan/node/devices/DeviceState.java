@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param powerWatts the setpoint now; null while no plan has one
  * @param plannedDispatches those that have not ended, through tomorrow's plans
  * @param session the current one, or the next by the end of tomorrow
+ * @param warnings why its charger may not follow the plan
  */
 public record DeviceState(
     String name,
@@ -18,7 +19,8 @@ public record DeviceState(
     @Nullable String setpoint,
     @Nullable Integer powerWatts,
     List<Dispatch> plannedDispatches,
-    @Nullable SessionState session) {
+    @Nullable SessionState session,
+    List<String> warnings) {
 
   /**
    * The progress of a {@link Session}, by the instruction.

@@ -9,6 +9,10 @@ import java.util.stream.Stream;
 
 /** The time from {@code start} until before {@code end}; empty unless {@code end} is later. */
 public record TimeRange(Instant start, Instant end) {
+  public static TimeRange of(Instant start, Duration duration) {
+    return new TimeRange(start, start.plus(duration));
+  }
+
   public static Instant findEarlier(Instant first, Instant second) {
     return first.isBefore(second) ? first : second;
   }
@@ -18,7 +22,7 @@ public record TimeRange(Instant start, Instant end) {
   }
 
   /** Returns the union of {@code ranges}, as disjoint ranges in ascending order. */
-  static List<TimeRange> mergeRanges(Stream<TimeRange> ranges) {
+  public static List<TimeRange> mergeRanges(Stream<TimeRange> ranges) {
     var merged = new ArrayList<TimeRange>();
     for (TimeRange range :
         ranges
@@ -37,11 +41,11 @@ public record TimeRange(Instant start, Instant end) {
     return List.copyOf(merged);
   }
 
-  long countSeconds() {
+  public long countSeconds() {
     return Math.max(0, Duration.between(start, end).toSeconds());
   }
 
-  boolean contains(Instant time) {
+  public boolean contains(Instant time) {
     return !time.isBefore(start) && time.isBefore(end);
   }
 

@@ -7,6 +7,7 @@ import java.time.ZoneId;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
 import org.treeplan.core.calendar.DeliveryDay;
@@ -19,6 +20,7 @@ import org.treeplan.node.devices.DeviceEvent;
 import org.treeplan.node.devices.DeviceLog.Entry;
 import org.treeplan.node.devices.DeviceNeeds;
 import org.treeplan.node.devices.DeviceState;
+import org.treeplan.node.devices.Dispatch;
 import org.treeplan.node.devices.HeatPump;
 import org.treeplan.node.devices.HomeDevices;
 import org.treeplan.node.devices.TimeRange;
@@ -33,10 +35,15 @@ import org.treeplan.protocol.runtime.RefusedException.Reason;
 public final class DeviceControl {
   private static final int MAX_FORECAST_DAYS_AHEAD = 7;
 
+  /** A host that stays offline must still charge a car that arrives. */
+  private static final long BACKUP_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(2);
+
   private final DevicePlanner planner;
   private final HomeSchedule schedule;
   private final InstructionReader instructions;
+  private final ChargerRegistry chargers = new ChargerRegistry();
   private final Instant startTime;
+  private final long startNanos = System.nanoTime();
 
   /** At most a slot before the previous process ended. A new disk knows no downtime. */
   private final Instant downtimeStart;
@@ -63,7 +70,7 @@ public final class DeviceControl {
     }
     DispatchReader reader = createReader(agent);
     Instant now = schedule.getNow();
-    return devices.stream().map(device -> describeDevice(device, reader, now)).toList();
+    return devices.stream().map(device -> describeDevice(agent, device, reader, now)).toList();
   }
 
   /** Covers the agent's instructions and devices, except the energy that a session still needs. */
@@ -74,7 +81,7 @@ public final class DeviceControl {
 
   public DeviceState getDevice(AgentConfig agent, String name) {
     return describeDevice(
-        requireDevice(getHome(agent), name), createReader(agent), schedule.getNow());
+        agent, requireDevice(getHome(agent), name), createReader(agent), schedule.getNow());
   }
 
   /**
@@ -125,6 +132,27 @@ public final class DeviceControl {
     return schedule.host().hasReadBackups();
   }
 
+  /** Returns whether a backup may yet bring the devices and events that this disk lacks. */
+  public boolean awaitsBackups() {
+    return !hasReadBackups() && System.nanoTime() - startNanos < BACKUP_TIMEOUT_NANOS;
+  }
+
+  public ChargerRegistry getChargers() {
+    return chargers;
+  }
+
+  /** Returns the dispatches of {@code device} on the dates that {@code range} touches. */
+  public List<Dispatch> listDispatches(AgentConfig agent, Device device, TimeRange range) {
+    return createReader(agent).listDispatches(device, range);
+  }
+
+  /** Returns the log's entries for the device {@code name}, oldest first. */
+  public List<Entry> listEntries(AgentConfig agent, String name) {
+    return getHome(agent).log().getEntries().stream()
+        .filter(entry -> entry.device().equals(name))
+        .toList();
+  }
+
   public Optional<Device> findDevice(AgentConfig agent, String name) {
     return getHome(agent).findDevice(name);
   }
@@ -171,7 +199,7 @@ public final class DeviceControl {
         agent,
         home -> {
           HomeDevices changed =
-              withEntry(agent, home, name, (same, now) -> same.createChange(name, description));
+              withEntry(agent, home, name, (same, now) -> same.createChange(name, chargers.fitDescription(agent, name, description)));
           Reason.UNAVAILABLE.require(
               changed.nextNumber() == home.nextNumber() || schedule.host().hasReadBackups(),
               "this host has not reached the ledger since it started, so it may not know all of the home's devices; add %s once it is connected",
@@ -249,7 +277,7 @@ public final class DeviceControl {
     }
   }
 
-  private DeviceState describeDevice(Device device, DispatchReader reader, Instant now) {
+  private DeviceState describeDevice(AgentConfig agent, Device device, DispatchReader reader, Instant now) {
     Instant revisionStart = planner.getRevisionStart();
     return new DeviceState(
         device.name(),
@@ -267,7 +295,8 @@ public final class DeviceControl {
         reader.listPlannedDispatches(device, now),
         new DeviceNeeds(device, revisionStart, getZone(), reader)
             .describeSession(now.truncatedTo(ChronoUnit.SECONDS), getDowntime())
-            .orElse(null));
+            .orElse(null),
+        chargers.listWarnings(agent, device.name()));
   }
 
   /** Throws if a wrong secret hides the instruction. */

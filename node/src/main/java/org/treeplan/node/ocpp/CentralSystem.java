@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import eu.chargetime.ocpp.AuthenticationException;
 import eu.chargetime.ocpp.JSONConfiguration;
-import eu.chargetime.ocpp.JSONServer;
+import eu.chargetime.ocpp.Server;
 import eu.chargetime.ocpp.ServerEvents;
 import eu.chargetime.ocpp.feature.profile.ServerCoreProfile;
 import eu.chargetime.ocpp.feature.profile.ServerRemoteTriggerProfile;
@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.time.Instant;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -32,6 +33,7 @@ import org.slf4j.LoggerFactory;
 import org.treeplan.node.config.AgentConfig;
 import org.treeplan.node.config.OcppConfig;
 import org.treeplan.node.hostapi.DeviceControl;
+import org.treeplan.node.http.Json;
 import org.treeplan.node.storage.DurableFiles;
 
 /**
@@ -49,22 +51,14 @@ public final class CentralSystem implements AutoCloseable, ServerEvents {
   private final Map<String, Station> stationsById = new HashMap<>();
   private final Map<UUID, ChargerSession> sessions = new ConcurrentHashMap<>();
   private final Supplier<Instant> getNow;
-  private final JSONServer server;
+  private final Server server;
+  private volatile String lastRefusal = "";
 
   private CentralSystem(Supplier<Instant> getNow) {
     this.getNow = getNow;
     server =
-        new JSONServer(
-            new ServerCoreProfile(
-                new ChargerRequests(id -> Objects.requireNonNull(sessions.get(id)), getNow)),
-            JSONConfiguration.get()
-                .setParameter(JSONConfiguration.WEBSOCKET_WORKER_COUNT, 1)
-                .setParameter(JSONConfiguration.HTTP_HEALTH_CHECK_ENABLED, false)
-                .setParameter(
-                    JSONConfiguration.OCPPJ_CP_MAX_PASSWORD_LENGTH,
-                    OcppConfig.MAX_PASSWORD_LENGTH));
-    server.addFeatureProfile(new ServerSmartChargingProfile());
-    server.addFeatureProfile(new ServerRemoteTriggerProfile());
+        ServerFactory.createServer(
+            new ChargerRequests(id -> Objects.requireNonNull(sessions.get(id)), getNow));
   }
 
   public static AutoCloseable start(
@@ -88,12 +82,12 @@ public final class CentralSystem implements AutoCloseable, ServerEvents {
     DurableFiles.createDirectories(directory);
     var system = new CentralSystem(getNow);
     for (OcppConfig.Charger charger : config.chargers()) {
-      Path pluggedFile = directory.resolve(charger.id() + ".plugged");
+      Path file = directory.resolve(charger.id() + ".json");
       system.stationsById.put(
           charger.id(),
           new Station(
               charger,
-              new ChargerDriver(charger, findAgent(charger, agents), devices, pluggedFile),
+              new ChargerDriver(charger, findAgent(charger, agents), devices, file),
               Executors.newSingleThreadScheduledExecutor(task -> new Thread(task, "ocpp"))));
     }
     for (Station station : system.stationsById.values()) {
@@ -109,22 +103,35 @@ public final class CentralSystem implements AutoCloseable, ServerEvents {
   public void authenticateSession(
       SessionInformation information, @Nullable String username, byte @Nullable [] password)
       throws AuthenticationException {
-    Station station = stationsById.get(getChargerId(information));
-    if (station == null
-        || !station.charger.id().equals(username)
-        || !MessageDigest.isEqual(password, station.charger.password().getBytes(US_ASCII))) {
-      throw new AuthenticationException(401, "unknown charger or wrong password");
+    String id = getChargerId(information);
+    Station station = stationsById.get(id);
+    if (station != null && id.equals(username) && matchesPassword(station.charger, password)) {
+      return;
     }
+    if (station != null) {
+      station.driver.recordRefusal();
+    }
+    String refusal =
+        "Refused charger %s: %s"
+            .formatted(
+                Json.format(id),
+                station == null ? "its id is not in" : "its user name or password differs from");
+    if (!refusal.equals(lastRefusal)) {
+      lastRefusal = refusal;
+      LOG.warn("{} {}", refusal, OcppConfig.FILE_NAME);
+    }
+    throw new AuthenticationException(401, "unknown charger or wrong password");
   }
 
   @Override
   public void newSession(UUID sessionId, SessionInformation information) {
     Station station = Objects.requireNonNull(stationsById.get(getChargerId(information)));
     var session =
-        new ChargerSession(server, sessionId, station.charger, station.driver, station.thread);
+        new ChargerSession(request -> ChargerSession.sendRequest(server, sessionId, request), station.charger, station.driver, station.thread);
     sessions.put(sessionId, session);
     LOG.info("Charger {} has connected", station.charger.id());
-    session.startSession();
+    lastRefusal = "";
+    session.startSession(getNow.get(), /* isBoot= */ false);
   }
 
   @Override
@@ -148,6 +155,14 @@ public final class CentralSystem implements AutoCloseable, ServerEvents {
     } catch (RuntimeException e) {
       LOG.error("Cannot drive charger {}", station.charger.id(), e);
     }
+  }
+
+  /** A charger that takes its key in hexadecimal digits sends the bytes that they stand for. */
+  private static boolean matchesPassword(OcppConfig.Charger charger, byte @Nullable [] password) {
+    String expected = charger.password();
+    return MessageDigest.isEqual(password, expected.getBytes(US_ASCII))
+        || (expected.matches("(\\p{XDigit}{2})+")
+            && MessageDigest.isEqual(password, HexFormat.of().parseHex(expected)));
   }
 
   /** A charger appends its id to the path of the configured URL. */

@@ -11,9 +11,11 @@ import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.treeplan.node.config.OcppConfig;
 import org.treeplan.node.devices.Dispatch;
+import org.treeplan.node.devices.TimeRange;
 
 /**
  * The charges that a charger stores, so that it follows them without the host. Its profile expires
@@ -21,13 +23,14 @@ import org.treeplan.node.devices.Dispatch;
  */
 record ChargePlan(Instant start, List<Dispatch> dispatches) {
   static final int PROFILE_ID = 7411;
+  static final int NO_LIMIT = Integer.MAX_VALUE;
 
   private static final Duration MIN_DURATION = Duration.ofHours(12);
 
   /** Covers a charger's clock that is behind, which would otherwise have no limit yet. */
   private static final Duration LEAD_TIME = Duration.ofMinutes(10);
 
-  private static final double MIN_AMPERES = 6;
+  private static final int MIN_AMPERES = 6;
 
   static ChargePlan create(Instant now, List<Dispatch> dispatches) {
     return new ChargePlan(now.truncatedTo(ChronoUnit.SECONDS).minus(LEAD_TIME), dispatches);
@@ -40,21 +43,38 @@ record ChargePlan(Instant start, List<Dispatch> dispatches) {
         && clipDispatches(dispatches, now).equals(clipDispatches(current, now));
   }
 
-  ChargingProfile toProfile(OcppConfig.Charger charger) {
-    var wattsBySecond = new TreeMap<Integer, Integer>();
-    wattsBySecond.put(0, 0);
+  /** Returns the lowest limit other than 0 that {@code charger} can apply. */
+  static int computeMinWatts(OcppConfig.Charger charger) {
+    Integer phases = charger.phases();
+    return phases == null ? 0 : MIN_AMPERES * phases * charger.volts();
+  }
+
+  /** Returns the watts from each change on. The last is {@link #NO_LIMIT}, at the expiry. */
+  NavigableMap<Instant, Integer> toLimits() {
+    var limits = new TreeMap<Instant, Integer>();
+    limits.put(start, 0);
     for (Dispatch dispatch : clipDispatches(dispatches, start)) {
-      wattsBySecond.put(toSecond(dispatch.start()), dispatch.watts());
-      wattsBySecond.put(toSecond(dispatch.end()), 0);
+      limits.put(dispatch.start(), dispatch.watts());
+      limits.put(dispatch.end(), 0);
     }
+    limits.put(
+        TimeRange.findLater(start.plus(MIN_DURATION), limits.lastKey().plusSeconds(1)), NO_LIMIT);
+    return limits;
+  }
+
+  /** {@code isWhole} selects whole amperes instead of tenths. */
+  ChargingProfile toProfile(OcppConfig.Charger charger, boolean isWhole) {
+    NavigableMap<Instant, Integer> limits = toLimits();
     var schedule =
         new ChargingSchedule(
             charger.phases() == null ? ChargingRateUnitType.W : ChargingRateUnitType.A,
-            wattsBySecond.entrySet().stream()
-                .map(entry -> createPeriod(entry.getKey(), entry.getValue(), charger))
+            limits.headMap(limits.lastKey()).entrySet().stream()
+                .map(
+                    entry ->
+                        createPeriod(toSecond(entry.getKey()), entry.getValue(), charger, isWhole))
                 .toArray(ChargingSchedulePeriod[]::new));
     schedule.setStartSchedule(start.atZone(ZoneOffset.UTC));
-    schedule.setDuration((int) Math.max(MIN_DURATION.toSeconds(), wattsBySecond.lastKey() + 1));
+    schedule.setDuration(toSecond(limits.lastKey()));
     return new ChargingProfile(
         PROFILE_ID,
         0,
@@ -63,13 +83,15 @@ record ChargePlan(Instant start, List<Dispatch> dispatches) {
         schedule);
   }
 
-  /** A current is rounded up to a tenth, so that rounding costs no energy. */
+  /** A current is rounded up, so that rounding costs no energy. */
   private static ChargingSchedulePeriod createPeriod(
-      int second, int watts, OcppConfig.Charger charger) {
+      int second, int watts, OcppConfig.Charger charger, boolean isWhole) {
     Integer phases = charger.phases();
     double limit = watts;
     if (phases != null && watts > 0) {
-      limit = Math.max(MIN_AMPERES, Math.ceil(10.0 * watts / (phases * charger.volts())) / 10);
+      double stepsPerAmpere = isWhole ? 1 : 10;
+      double stepCount = Math.ceil(stepsPerAmpere * watts / (phases * charger.volts()));
+      limit = Math.max(MIN_AMPERES, stepCount / stepsPerAmpere);
     }
     var period = new ChargingSchedulePeriod(second, limit);
     period.setNumberPhases(phases);

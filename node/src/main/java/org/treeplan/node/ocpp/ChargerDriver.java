@@ -6,252 +6,259 @@ import eu.chargetime.ocpp.model.core.ChargePointStatus;
 import eu.chargetime.ocpp.model.core.RemoteStartTransactionRequest;
 import eu.chargetime.ocpp.model.remotetrigger.TriggerMessageRequest;
 import eu.chargetime.ocpp.model.remotetrigger.TriggerMessageRequestType;
-import eu.chargetime.ocpp.model.smartcharging.ChargingProfileStatus;
-import eu.chargetime.ocpp.model.smartcharging.ClearChargingProfileRequest;
-import eu.chargetime.ocpp.model.smartcharging.SetChargingProfileConfirmation;
-import eu.chargetime.ocpp.model.smartcharging.SetChargingProfileRequest;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.treeplan.node.config.AgentConfig;
 import org.treeplan.node.config.OcppConfig;
 import org.treeplan.node.devices.Car;
-import org.treeplan.node.devices.ChargerReport;
-import org.treeplan.node.devices.Device;
 import org.treeplan.node.devices.DeviceState;
 import org.treeplan.node.devices.Dispatch;
 import org.treeplan.node.hostapi.DeviceControl;
-import org.treeplan.node.storage.DurableFiles;
 import org.treeplan.protocol.runtime.RefusedException;
 
 /**
- * Keeps one charger and its described car in step: the connector's status becomes events, and the
- * car's dispatches become a charging profile. Confined to one thread.
+ * Keeps one charger and its described car in step. Messages only update the {@link ChargerRecord}
+ * of what the charger has confirmed. Each poll compares that with the car's log, its plan and its
+ * need for a transaction, and repeats what differs. What keeps differing becomes a warning.
+ * Confined to one thread. See journal/2380-charger-reconciliation.md.
  */
 final class ChargerDriver {
   static final String ID_TAG = "treeplan";
 
   private static final Logger LOG = LoggerFactory.getLogger(ChargerDriver.class);
-  private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(30);
 
-  /** A host that stays offline must still charge a car that arrives. */
-  private static final long BACKUP_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(2);
+  /** A reboot or a repeated start takes less time. */
+  private static final Duration WARNING_DELAY = Duration.ofMinutes(5);
 
   /** Sends a request to the charger, and waits for its response. */
   interface Connection {
     Confirmation sendRequest(Request request) throws IOException;
   }
 
-  private interface DeviceChange {
-    void storeChange() throws IOException;
-  }
-
   private final OcppConfig.Charger charger;
   private final AgentConfig agent;
   private final DeviceControl devices;
-  private final long startNanos = System.nanoTime();
-
-  /** Exists while a car is plugged in, so that a restart does not take it for a new arrival. */
-  private final Path pluggedFile;
-
+  private final ChargerFile file;
+  private final ChargerRecord state;
+  private final DeliveryHistory history;
+  private final ConnectorTracker tracker;
+  private final ProfileSynchronizer profile;
+  private final CarReporter reporter;
+  private final Backoff reportBackoff = new Backoff();
+  private final Backoff startBackoff = new Backoff();
   private @Nullable Connection connection;
-
-  /** The connector's state by the latest status of this connection that tells it. */
-  private @Nullable Boolean isPlugged;
-
-  /** Whether the car has left at an unknown time, and that event is not yet stored. */
-  private boolean hasMissedDeparture;
-
-  private boolean hasLostPower;
-  private boolean hasSeenCar;
-  private @Nullable ChargePlan storedPlan;
-  private boolean isProfileKnown;
   private boolean needsStatus;
-  private boolean needsStart;
-  private long retryAtNanos = System.nanoTime();
+  private volatile boolean isRefused;
+  private @Nullable String reportFailure;
+  private @Nullable String fileFailure;
+  private @Nullable Instant blockedSince;
+  private List<String> warnings = List.of();
 
-  ChargerDriver(
-      OcppConfig.Charger charger, AgentConfig agent, DeviceControl devices, Path pluggedFile) {
+  ChargerDriver(OcppConfig.Charger charger, AgentConfig agent, DeviceControl devices, Path path) {
     this.charger = charger;
     this.agent = agent;
     this.devices = devices;
-    this.pluggedFile = pluggedFile;
+    file = new ChargerFile(path);
+    state = file.readRecord(devices.getDowntime().start());
+    history = new DeliveryHistory(state);
+    tracker = new ConnectorTracker(state);
+    profile = new ProfileSynchronizer(charger, history, this::storeRecord);
+    reporter = new CarReporter(agent, charger.device(), devices, state);
+    publishWarnings(List.of());
   }
 
-  /** The charger has connected or booted, so it may have lost its profile. */
-  void startSession(Connection newConnection) {
+  void startSession(Connection newConnection, Instant now, boolean isBoot) {
     connection = newConnection;
-    isPlugged = null;
-    isProfileKnown = false;
+    tracker.recordConnection(now, isBoot);
+    profile.recordConnection();
+    startBackoff.resetDelay();
     needsStatus = true;
-    retryAtNanos = System.nanoTime();
+    isRefused = false;
   }
 
   void endSession(Connection lost) {
     if (lost.equals(connection)) {
       connection = null;
+      tracker.recordDisconnection();
     }
   }
 
-  /** {@code isDelayed} says that the charger has queued the status while it had no connection. */
-  void receiveStatus(ChargePointStatus status, boolean isDelayed) {
-    hasMissedDeparture |= status == ChargePointStatus.Available && (isDelayed || isPlugged == null);
-    isPlugged =
-        switch (status) {
-          case Available -> Boolean.FALSE;
-          case Preparing, Charging, SuspendedEV, SuspendedEVSE -> Boolean.TRUE;
-          case Finishing, Reserved, Unavailable, Faulted -> isPlugged;
-        };
-    needsStatus = false;
-    needsStart = status == ChargePointStatus.Preparing && charger.idTags() == null;
-    applyStatus();
+  void receiveMessage(Consumer<ConnectorTracker> message) {
+    message.accept(tracker);
+    storeRecord();
   }
 
-  /** A car whose transaction has ended without a connection may have left and returned. */
-  void receiveDelayedStop() {
-    hasMissedDeparture = true;
-    applyStatus();
+  /** A handshake with this charger's id has failed. Thread-safe. */
+  void recordRefusal() {
+    isRefused = true;
   }
 
-  /** A transaction has ended by a power cut, in which the charger followed no profile. */
-  void receivePowerLoss() {
-    hasLostPower = true;
-    applyStatus();
-  }
-
-  /** Sends what the charger lacks. After a failure it does nothing for half a minute. */
   void synchronizeCharger(Instant now) {
-    if (connection == null || System.nanoTime() - retryAtNanos < 0) {
-      return;
+    Connection target = connection;
+    if (target != null && needsStatus) {
+      needsStatus = false;
+      var trigger = new TriggerMessageRequest(TriggerMessageRequestType.StatusNotification);
+      trigger.setConnectorId(charger.connector());
+      sendOptionalRequest(target, trigger);
     }
+    boolean isSettled = tracker.settleMessages(now);
+    // A new or old disk learns the car from its backup, and whether it was plugged in.
+    if (isSettled && !devices.awaitsBackups() && reportBackoff.isDue(now)) {
+      reportCar(now);
+    }
+    var problems = new ArrayList<String>();
     try {
-      if (needsStatus) {
-        needsStatus = false;
-        requestStatus(connection);
+      Optional<DeviceState> car = findCar();
+      if (target != null) {
+        profile.synchronizeProfile(target, now, findDispatches(car));
       }
-      applyStatus();
-      synchronizeProfile(connection, now);
-    } catch (IOException | RefusedException e) {
-      LOG.warn("Charger {} does not follow its plan: {}", charger.id(), e.getMessage());
-      retryAtNanos = System.nanoTime() + RETRY_NANOS;
+      problems.addAll(listProblems(now, car));
+    } catch (RefusedException e) {
+      problems.add("does not get its plan: " + e.getMessage());
     }
     // Also without a profile: the car must have its energy by its departure.
-    if (needsStart) {
-      needsStart = false;
+    if (target != null && isSettled && mayStart(now) && startBackoff.isDue(now)) {
+      startBackoff.recordAttempt(now);
       var start = new RemoteStartTransactionRequest(ID_TAG);
       start.setConnectorId(charger.connector());
-      sendOptionalRequest(connection, start);
+      sendOptionalRequest(target, start);
+    }
+    storeRecord();
+    publishWarnings(problems);
+  }
+
+  private void reportCar(Instant now) {
+    try {
+      if (tracker.isPresenceKnown()) {
+        reporter.reportPresence(now);
+      }
+      DeviceState car = findCar().orElse(null);
+      if (car != null) {
+        if (car.session() != null) {
+          boolean isDelivering =
+              connection != null
+                  && profile.isConfirmed()
+                  && history.findTransactionState().orElse(true);
+          reporter.reportUndelivered(now, car.session(), isDelivering);
+        }
+        reporter.fitDescription(car.description());
+      }
+      reportFailure = null;
+    } catch (IOException | RefusedException e) {
+      reportFailure = "has reported a change that is not in the plans: " + e.getMessage();
+      reportBackoff.recordAttempt(now);
     }
   }
 
-  private void requestStatus(Connection target) {
-    var trigger = new TriggerMessageRequest(TriggerMessageRequestType.StatusNotification);
-    trigger.setConnectorId(charger.connector());
-    sendOptionalRequest(target, trigger);
+  private Optional<DeviceState> findCar() {
+    return devices.listDevices(agent).stream()
+        .filter(each -> each.name().equals(charger.device()) && each.description() instanceof Car)
+        .findFirst();
+  }
+
+  /** Empty for a car that has never been described or has no plans: it charges without a limit. */
+  private Optional<List<Dispatch>> findDispatches(Optional<DeviceState> car) {
+    return reporter.isDeleted()
+        ? Optional.of(List.of())
+        : car.filter(each -> each.powerWatts() != null).map(DeviceState::plannedDispatches);
+  }
+
+  /** With {@code id_tags} only a card starts a transaction, and a user's stop holds. */
+  private boolean mayStart(Instant now) {
+    return charger.idTags() == null && tracker.needsTransaction(now) && !isStoppedLocally() && !reporter.isDeleted();
+  }
+
+  private boolean isStoppedLocally() {
+    Instant stopTime = state.localStopTime;
+    return stopTime != null && reporter.listRequests(stopTime).isEmpty();
   }
 
   private void sendOptionalRequest(Connection target, Request request) {
     try {
       target.sendRequest(request);
     } catch (IOException e) {
-      LOG.info("Charger {} has not taken an optional request: {}", charger.id(), e.getMessage());
+      LOG.info("Charger {} has not taken a request: {}", charger.id(), e.getMessage());
     }
   }
 
-  /** Turns a change of the status into events. One that is not stored is tried again. */
-  private void applyStatus() {
-    // A new or old disk learns the car from its backup, and whether it was plugged in.
-    if (!devices.hasReadBackups() && System.nanoTime() - startNanos < BACKUP_TIMEOUT_NANOS) {
-      return;
+  private List<String> listProblems(Instant now, Optional<DeviceState> car) {
+    var problems = new ArrayList<String>();
+    Optional<String> blockage = findBlockage(car);
+    Instant since = blockedSince == null ? now : blockedSince;
+    blockedSince = blockage.isPresent() ? since : null;
+    if (connection == null && isRefused) {
+      problems.add(
+          "was refused: its user name or password differs from " + OcppConfig.FILE_NAME);
+    } else if (!since.plus(WARNING_DELAY).isAfter(now)) {
+      blockage.ifPresent(problems::add);
     }
-    Optional<Device> car = devices.findDevice(agent, charger.device());
+    profile.findFailure().ifPresent(problems::add);
+    Optional.ofNullable(reportFailure).ifPresent(problems::add);
+    Optional.ofNullable(fileFailure).ifPresent(problems::add);
+    if (reporter.isDeleted()) {
+      problems.add(
+          "is switched off, because the device %s is deleted; describe it, or edit %s"
+              .formatted(charger.device(), OcppConfig.FILE_NAME));
+    }
+    int minWatts = ChargePlan.computeMinWatts(charger);
+    if (car.filter(each -> each.description().computeMaxWatts() < minWatts).isPresent()) {
+      problems.add(
+          "allows at least %s W, which exceeds the car's max_power_watts; check phases in %s"
+              .formatted(minWatts, OcppConfig.FILE_NAME));
+    }
+    return problems;
+  }
+
+  /** Returns why the car may not get what it is to draw. */
+  private Optional<String> findBlockage(Optional<DeviceState> car) {
+    ChargePointStatus status = state.status;
+    boolean isDue = car.map(DeviceState::powerWatts).orElse(0) > 0;
+    if (connection == null) {
+      return Optional.of("is not connected, so it gets no new plan");
+    } else if (status == ChargePointStatus.Faulted || status == ChargePointStatus.Unavailable) {
+      return Optional.of("has the status " + status);
+    } else if (!isDue || !Boolean.TRUE.equals(state.isPlugged)) {
+      return Optional.empty();
+    } else if (status == ChargePointStatus.SuspendedEVSE) {
+      return Optional.of("suspends a planned charge; check the limits in its own settings");
+    } else if (history.findTransactionState().orElse(true)) {
+      return Optional.empty();
+    } else if (charger.idTags() != null) {
+      return Optional.of("needs a card for the planned charge");
+    }
+    return Optional.of(
+        isStoppedLocally()
+            ? "was stopped by its user; plug in again or send charge_now"
+            : "does not start the planned charge");
+  }
+
+  private void storeRecord() {
     try {
-      if (!hasSeenCar && car.filter(Device::isPlugged).isPresent()) {
-        DurableFiles.writeAtomically(pluggedFile, new byte[0]);
-      } else if (!hasSeenCar && car.isPresent()) {
-        Files.deleteIfExists(pluggedFile);
-      }
-      hasSeenCar |= car.isPresent();
-      if ((hasMissedDeparture || Boolean.FALSE.equals(isPlugged)) && Files.exists(pluggedFile)) {
-        applyReport(hasMissedDeparture ? ChargerReport.MISSED_DEPARTURE : ChargerReport.DEPARTURE);
-        Files.delete(pluggedFile);
-      }
-      hasMissedDeparture = false;
-      if (Boolean.TRUE.equals(isPlugged) && !Files.exists(pluggedFile)) {
-        applyReport(ChargerReport.ARRIVAL);
-        DurableFiles.writeAtomically(pluggedFile, new byte[0]);
-      }
-      if (hasLostPower && Boolean.TRUE.equals(isPlugged)) {
-        applyChange(
-            "power loss",
-            () -> devices.applyUndelivered(agent, charger.device(), devices.getDowntime()));
-      }
-      hasLostPower &= isPlugged == null;
+      file.storeRecord(state);
+      fileFailure = null;
     } catch (IOException e) {
-      LOG.warn("Cannot store the status of charger {}: {}", charger.id(), e.toString());
-      retryAtNanos = System.nanoTime() + RETRY_NANOS;
+      fileFailure = "has a state that could not be synced to disk";
     }
   }
 
-  private void applyReport(ChargerReport report) throws IOException {
-    applyChange(
-        "report " + report, () -> devices.applyChargerReport(agent, charger.device(), report));
-  }
-
-  private void applyChange(String name, DeviceChange change) throws IOException {
-    try {
-      change.storeChange();
-    } catch (RefusedException e) {
-      LOG.info("The {} at charger {} changes no plan: {}", name, charger.id(), e.getMessage());
-    }
-  }
-
-  /** A car without a description or without plans charges as if there were no host. */
-  private void synchronizeProfile(Connection target, Instant now) throws IOException {
-    Optional<List<Dispatch>> dispatches =
-        devices.listDevices(agent).stream()
-            .filter(state -> state.name().equals(charger.device()))
-            .filter(state -> state.description() instanceof Car && state.powerWatts() != null)
-            .findFirst()
-            .map(DeviceState::plannedDispatches);
-    boolean isCurrent =
-        storedPlan == null
-            ? dispatches.isEmpty()
-            : dispatches.isPresent() && storedPlan.isCurrent(now, dispatches.get());
-    if (isProfileKnown && isCurrent) {
-      return;
-    }
-    isProfileKnown = false;
-    storedPlan = dispatches.map(planned -> ChargePlan.create(now, planned)).orElse(null);
-    if (storedPlan == null) {
-      clearProfile(target);
-    } else {
-      var response =
-          (SetChargingProfileConfirmation)
-              target.sendRequest(
-                  new SetChargingProfileRequest(
-                      charger.connector(), storedPlan.toProfile(charger)));
-      if (response.getStatus() != ChargingProfileStatus.Accepted) {
-        // An outdated profile could keep the car from charging.
-        clearProfile(target);
-        throw new IOException(
-            "SetChargingProfile is %s; check phases in %s, which selects amperes or watts"
-                .formatted(response.getStatus(), OcppConfig.FILE_NAME));
-      }
-    }
-    isProfileKnown = true;
-  }
-
-  private static void clearProfile(Connection target) throws IOException {
-    var request = new ClearChargingProfileRequest();
-    request.setId(ChargePlan.PROFILE_ID);
-    target.sendRequest(request);
+  private void publishWarnings(List<String> problems) {
+    List<String> current =
+        problems.stream().map(problem -> "the charger " + charger.id() + " " + problem).toList();
+    current.stream()
+        .filter(warning -> !warnings.contains(warning))
+        .forEach(warning -> LOG.warn("Agent {}: {}", agent.id(), warning));
+    warnings = current;
+    devices
+        .getChargers()
+        .putCharger(agent, charger.device(), ChargePlan.computeMinWatts(charger), current);
   }
 }

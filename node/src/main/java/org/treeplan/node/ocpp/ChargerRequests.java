@@ -40,17 +40,10 @@ record ChargerRequests(Function<UUID, ChargerSession> getSession, Supplier<Insta
     implements ServerCoreEventHandler {
   private static final int HEARTBEAT_SECONDS = 300;
 
-  /** Covers the drift of a charger's clock between two heartbeats. */
-  private static final Duration MAX_LIVE_DELAY = Duration.ofMinutes(2);
-
-  /** These end a transaction while the car stays. */
-  private static final Set<Reason> RESTART_REASONS =
-      EnumSet.of(Reason.Reboot, Reason.HardReset, Reason.SoftReset);
-
   @Override
   public BootNotificationConfirmation handleBootNotificationRequest(
       UUID sessionId, BootNotificationRequest request) {
-    getSession.apply(sessionId).startSession();
+    getSession.apply(sessionId).startSession(getNow.get(), /* isBoot= */ true);
     return new BootNotificationConfirmation(
         getTime(), HEARTBEAT_SECONDS, RegistrationStatus.Accepted);
   }
@@ -60,10 +53,12 @@ record ChargerRequests(Function<UUID, ChargerSession> getSession, Supplier<Insta
       UUID sessionId, StatusNotificationRequest request) {
     ChargerSession session = getSession.apply(sessionId);
     if (session.charger().connector().equals(request.getConnectorId())) {
-      boolean isDelayed = isDelayed(request.getTimestamp());
-      session
-          .thread()
-          .execute(() -> session.driver().receiveStatus(request.getStatus(), isDelayed));
+      Instant now = getNow.get();
+      ZonedDateTime timestamp = request.getTimestamp();
+      session.passMessage(
+          tracker ->
+              tracker.recordStatus(
+                  now, request.getStatus(), timestamp == null ? null : timestamp.toInstant()));
     }
     return new StatusNotificationConfirmation();
   }
@@ -82,10 +77,14 @@ record ChargerRequests(Function<UUID, ChargerSession> getSession, Supplier<Insta
   public StartTransactionConfirmation handleStartTransactionRequest(
       UUID sessionId, StartTransactionRequest request) {
     // A stop names no connector, so the ids of the driven one are odd.
-    boolean isDriven =
-        getSession.apply(sessionId).charger().connector().equals(request.getConnectorId());
+    ChargerSession session = getSession.apply(sessionId);
+    boolean isDriven = session.charger().connector().equals(request.getConnectorId());
+    Instant now = getNow.get();
     int transactionId =
-        2 * (int) (getNow.get().getEpochSecond() % (Integer.MAX_VALUE / 2)) + (isDriven ? 1 : 0);
+        2 * (int) (now.getEpochSecond() % (Integer.MAX_VALUE / 2)) + (isDriven ? 1 : 0);
+    if (isDriven) {
+      session.passMessage(tracker -> tracker.recordStart(now, request.getTimestamp().toInstant()));
+    }
     return new StartTransactionConfirmation(
         authorizeTag(sessionId, request.getIdTag()), transactionId);
   }
@@ -94,13 +93,11 @@ record ChargerRequests(Function<UUID, ChargerSession> getSession, Supplier<Insta
   public StopTransactionConfirmation handleStopTransactionRequest(
       UUID sessionId, StopTransactionRequest request) {
     ChargerSession session = getSession.apply(sessionId);
-    boolean isDriven = request.getTransactionId() % 2 == 1;
-    if (isDriven && request.getReason() == Reason.PowerLoss) {
-      session.thread().execute(() -> session.driver().receivePowerLoss());
-    } else if (isDriven
-        && isDelayed(request.getTimestamp())
-        && !RESTART_REASONS.contains(request.getReason())) {
-      session.thread().execute(() -> session.driver().receiveDelayedStop());
+    if (request.getTransactionId() % 2 == 1) {
+      Instant now = getNow.get();
+      session.passMessage(
+          tracker ->
+              tracker.recordStop(now, request.getTimestamp().toInstant(), request.getReason()));
     }
     return new StopTransactionConfirmation();
   }
@@ -121,10 +118,6 @@ record ChargerRequests(Function<UUID, ChargerSession> getSession, Supplier<Insta
     List<String> idTags = getSession.apply(sessionId).charger().idTags();
     boolean isAccepted = idTags == null || idTags.stream().anyMatch(idTag::equalsIgnoreCase);
     return new IdTagInfo(isAccepted ? AuthorizationStatus.Accepted : AuthorizationStatus.Invalid);
-  }
-
-  private boolean isDelayed(@Nullable ZonedDateTime timestamp) {
-    return timestamp != null && timestamp.toInstant().isBefore(getNow.get().minus(MAX_LIVE_DELAY));
   }
 
   private ZonedDateTime getTime() {

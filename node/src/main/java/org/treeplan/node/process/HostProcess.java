@@ -52,6 +52,17 @@ public final class HostProcess {
                   /* locksDirectory= */ true);
           var hostProcess = new HostProcess(settings, host);
           hostProcess.startMaintenance(process, host.getApi());
+          Optional<OcppConfig> ocpp = OcppConfig.readIfPresent(settings.configDirectory());
+          if (ocpp.isPresent()) {
+            process.addService(
+                CentralSystem.start(
+                    ocpp.get(),
+                    host.getConfig().agents(),
+                    host.getApi().getDeviceControl(),
+                    () -> host.getApi().getInstructions().getCurrentTime().toInstant(),
+                    settings.dataDirectory()));
+          }
+          // After the chargers are registered, because MQTT accounts only for the other devices.
           Optional<MqttConfig> mqtt = MqttConfig.readIfPresent(settings.configDirectory());
           if (mqtt.isPresent()) {
             process.addService(
@@ -64,16 +75,6 @@ public final class HostProcess {
                     host.getApi().getInstructions(),
                     host.getApi().getDeviceControl(),
                     host.getApi().getMeters()));
-          }
-          Optional<OcppConfig> ocpp = OcppConfig.readIfPresent(settings.configDirectory());
-          if (ocpp.isPresent()) {
-            process.addService(
-                CentralSystem.start(
-                    ocpp.get(),
-                    host.getConfig().agents(),
-                    host.getApi().getDeviceControl(),
-                    () -> host.getApi().getInstructions().getCurrentTime().toInstant(),
-                    settings.dataDirectory()));
           }
           hostProcess.startApi(process, host.getApi());
         });

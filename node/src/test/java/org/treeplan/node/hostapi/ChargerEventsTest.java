@@ -14,6 +14,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.treeplan.node.ocpp.ChargerModel;
 import org.treeplan.node.ocpp.TestCharger;
 
 /** A charger's reports become the events of a car that is planned for 18:00 to 21:00. */
@@ -41,11 +42,11 @@ class ChargerEventsTest extends HomeRoutesFixture {
     setHour(22);
     loseDisk();
     TestCharger charger = connectCharger();
-    charger.sendStatus(ChargePointStatus.SuspendedEVSE);
+    sendStatus(charger, ChargePointStatus.SuspendedEVSE);
 
     readBackups();
     api.checkTime();
-    charger.pollDriver();
+    pollDriver(charger);
 
     assertThat(fetchRemainingKwh()).isEqualTo(SESSION_KWH);
   }
@@ -55,39 +56,40 @@ class ChargerEventsTest extends HomeRoutesFixture {
   void aNewDiskTakesACarThatWasPluggedInForAnArrivalOnlyAfterAStop(
       boolean hasStopped, double expectedKwh) throws IOException {
     TestCharger charger = connectCharger();
-    charger.sendStatus(ChargePointStatus.SuspendedEVSE);
-    int transactionId = charger.startTransaction(1);
+    sendStatus(charger, ChargePointStatus.SuspendedEVSE);
+    int transactionId = charger.startTransaction(1, now);
     Instant departure = now.plus(Duration.ofHours(1));
     storeBackups();
     setHour(22);
     loseDisk();
-    Files.delete(directory.resolve("CP-1.plugged"));
+    Files.delete(directory.resolve("CP-1.json"));
     charger = connectCharger();
-    charger.sendStatus(ChargePointStatus.SuspendedEVSE);
+    sendStatus(charger, ChargePointStatus.SuspendedEVSE);
     if (hasStopped) {
       charger.stopTransaction(transactionId, departure, Reason.EVDisconnected);
     }
 
     readBackups();
     api.checkTime();
-    charger.pollDriver();
+    pollDriver(charger);
 
     assertThat(fetchRemainingKwh()).isEqualTo(expectedKwh);
   }
 
   @ParameterizedTest
-  @CsvSource({"1, EVDisconnected, 22.2", "1, PowerLoss, 0", "2, EVDisconnected, 0"})
-  void aQueuedStopOfTheConnectorMakesTheCarANewArrival(
+  @CsvSource({"1, EVDisconnected, 22.2", "1, PowerLoss, 22.2", "2, EVDisconnected, 0"})
+  void aQueuedStopOfTheConnectorMakesTheEnergyDueAgain(
       int connector, Reason reason, double expectedKwh) throws IOException {
     TestCharger charger = connectCharger();
-    charger.sendStatus(ChargePointStatus.SuspendedEVSE);
-    int transactionId = charger.startTransaction(connector);
+    sendStatus(charger, ChargePointStatus.SuspendedEVSE);
+    int transactionId = charger.startTransaction(connector, now);
     Instant departure = now.plus(Duration.ofHours(1));
     setHour(22);
     charger = connectCharger();
 
-    charger.sendStatus(ChargePointStatus.SuspendedEVSE);
+    sendStatus(charger, ChargePointStatus.SuspendedEVSE);
     charger.stopTransaction(transactionId, departure, reason);
+    pollDriver(charger);
 
     assertThat(fetchRemainingKwh()).isEqualTo(expectedKwh);
   }
@@ -97,13 +99,13 @@ class ChargerEventsTest extends HomeRoutesFixture {
   void onlyAShortAbsenceFromAKnownTimeIsResumed(
       boolean wasDisconnected, double returnHour, double expectedKwh) throws IOException {
     TestCharger charger = connectCharger();
-    charger.sendStatus(ChargePointStatus.SuspendedEVSE);
+    sendStatus(charger, ChargePointStatus.SuspendedEVSE);
     setHour(22);
     charger = wasDisconnected ? connectCharger() : charger;
 
-    charger.sendStatus(ChargePointStatus.Available);
+    sendStatus(charger, ChargePointStatus.Available);
     setHour(returnHour);
-    charger.sendStatus(ChargePointStatus.Preparing);
+    sendStatus(charger, ChargePointStatus.Preparing);
 
     assertThat(fetchRemainingKwh()).isEqualTo(expectedKwh);
   }
@@ -112,17 +114,17 @@ class ChargerEventsTest extends HomeRoutesFixture {
   void anOldDiskTakesNoCarThatHasStayedForAnArrival() throws IOException {
     Path oldDisk = copyDisk();
     setHour(17.5);
-    connectCharger().sendStatus(ChargePointStatus.SuspendedEVSE);
+    sendStatus(connectCharger(), ChargePointStatus.SuspendedEVSE);
     storeBackups();
     setHour(22);
     replaceDisk(oldDisk);
-    Files.delete(directory.resolve("CP-1.plugged"));
+    Files.delete(directory.resolve("CP-1.json"));
     TestCharger charger = connectCharger();
-    charger.sendStatus(ChargePointStatus.SuspendedEVSE);
+    sendStatus(charger, ChargePointStatus.SuspendedEVSE);
 
     readBackups();
     api.checkTime();
-    charger.pollDriver();
+    pollDriver(charger);
 
     assertThat(fetchRemainingKwh()).isZero();
   }
@@ -130,20 +132,21 @@ class ChargerEventsTest extends HomeRoutesFixture {
   @Test
   void anOldDiskThatHasMissedADepartureTakesTheCarForAnArrival() throws IOException {
     TestCharger charger = connectCharger();
-    charger.sendStatus(ChargePointStatus.SuspendedEVSE);
+    sendStatus(charger, ChargePointStatus.SuspendedEVSE);
     Path oldDisk = copyDisk();
+    byte[] oldRecord = Files.readAllBytes(directory.resolve("CP-1.json"));
     setHour(8);
-    charger.sendStatus(ChargePointStatus.Available);
+    sendStatus(charger, ChargePointStatus.Available);
     storeBackups();
     setHour(22);
     replaceDisk(oldDisk);
-    Files.createFile(directory.resolve("CP-1.plugged"));
+    Files.write(directory.resolve("CP-1.json"), oldRecord);
     charger = connectCharger();
-    charger.sendStatus(ChargePointStatus.SuspendedEVSE);
+    sendStatus(charger, ChargePointStatus.SuspendedEVSE);
 
     readBackups();
     api.checkTime();
-    charger.pollDriver();
+    pollDriver(charger);
 
     assertThat(fetchRemainingKwh()).isEqualTo(SESSION_KWH);
   }
@@ -153,10 +156,11 @@ class ChargerEventsTest extends HomeRoutesFixture {
   void onlyAPowerLossMakesUpTheEnergyOfTheHostsDowntime(Reason reason, double expectedKwh)
       throws IOException {
     TestCharger charger = connectCharger();
-    charger.sendStatus(ChargePointStatus.SuspendedEVSE);
-    int transactionId = charger.startTransaction(1);
+    sendStatus(charger, ChargePointStatus.SuspendedEVSE);
+    int transactionId = charger.startTransaction(1, now);
     setTime(TODAY.getStart().plus(Duration.ofHours(19)));
     api.checkTime();
+    sendStatus(charger, ChargePointStatus.Charging);
     rounds.close();
     setHour(22);
     restartHost();
@@ -165,14 +169,32 @@ class ChargerEventsTest extends HomeRoutesFixture {
     charger = connectCharger();
 
     charger.stopTransaction(transactionId, now, reason);
-    charger.sendStatus(ChargePointStatus.Preparing);
+    sendStatus(charger, ChargePointStatus.Preparing);
 
     assertThat(fetchRemainingKwh()).isCloseTo(expectedKwh, within(0.01));
   }
 
   private TestCharger connectCharger() {
-    return new TestCharger(
-        AGENT, api.getDeviceControl(), directory.resolve("CP-1.plugged"), () -> now);
+    var charger =
+        new TestCharger(
+            AGENT,
+            api.getDeviceControl(),
+            directory.resolve("CP-1.json"),
+            null,
+            () -> now,
+            new ChargerModel(() -> now));
+    charger.openConnection();
+    return charger;
+  }
+
+  private void sendStatus(TestCharger charger, ChargePointStatus status) {
+    charger.sendStatus(status);
+    pollDriver(charger);
+  }
+
+  private void pollDriver(TestCharger charger) {
+    setTime(now.plusSeconds(2));
+    charger.pollDriver();
   }
 
   private double fetchRemainingKwh() throws IOException {

@@ -20,7 +20,7 @@ class ChargePlanTest {
 
   @Test
   void roundsCurrentsUpAndExpiresAfterTheLastCharge() {
-    ChargingSchedule schedule = PLAN.toProfile(createCharger(1)).getChargingSchedule();
+    ChargingSchedule schedule = PLAN.toProfile(createCharger(1), false).getChargingSchedule();
 
     assertThat(schedule.getChargingSchedulePeriod())
         .extracting(period -> period.getStartPeriod() + " s: " + period.getLimit())
@@ -32,7 +32,7 @@ class ChargePlanTest {
   @Test
   void aChargerWithoutPhasesGetsWatts() {
     assertThat(
-            PLAN.toProfile(createCharger(null)).getChargingSchedule().getChargingSchedulePeriod())
+            PLAN.toProfile(createCharger(null), false).getChargingSchedule().getChargingSchedulePeriod())
         .extracting(period -> period.getLimit())
         .containsExactly(1000.0, 5000.0, 0.0, 3680.0, 0.0);
   }

@@ -1,7 +1,8 @@
 package org.treeplan.node.ocpp;
 
-import eu.chargetime.ocpp.JSONServer;
-import eu.chargetime.ocpp.feature.profile.ServerCoreProfile;
+import eu.chargetime.ocpp.model.Confirmation;
+import eu.chargetime.ocpp.model.Request;
+import eu.chargetime.ocpp.model.core.BootNotificationRequest;
 import eu.chargetime.ocpp.model.core.ChargePointErrorCode;
 import eu.chargetime.ocpp.model.core.ChargePointStatus;
 import eu.chargetime.ocpp.model.core.Reason;
@@ -12,7 +13,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.ZoneOffset;
-import java.util.Objects;
+import java.util.List;
 import java.util.UUID;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -20,51 +21,64 @@ import org.treeplan.node.config.AgentConfig;
 import org.treeplan.node.config.OcppConfig;
 import org.treeplan.node.hostapi.DeviceControl;
 
-/** Passes a newly connected charger's requests to a new driver of "car", without a network. */
+/** Connects a three-phase charger to a new driver of "car", without a network or threads. */
 public final class TestCharger {
-  private final UUID sessionId = new UUID(0, 1);
+  private static final UUID SESSION_ID = new UUID(0, 1);
+
+  /** Answers the central system's requests. */
+  public interface Responder {
+    Confirmation answerRequest(Request request) throws IOException;
+  }
+
   private final Supplier<Instant> getNow;
   private final ChargerDriver driver;
+  private final ChargerSession session;
   private final ChargerRequests requests;
-  private @Nullable ChargerSession session;
 
   public TestCharger(
-      AgentConfig agent, DeviceControl devices, Path pluggedFile, Supplier<Instant> getNow) {
+      AgentConfig agent,
+      DeviceControl devices,
+      Path file,
+      @Nullable List<String> idTags,
+      Supplier<Instant> getNow,
+      Responder responder) {
     this.getNow = getNow;
-    var charger = new OcppConfig.Charger("CP-1", "0".repeat(16), null, "car", 1, 3, 230, null);
-    driver = new ChargerDriver(charger, agent, devices, pluggedFile);
-    requests = new ChargerRequests(unused -> Objects.requireNonNull(session), getNow);
-    session =
-        new ChargerSession(
-            new JSONServer(new ServerCoreProfile(requests)),
-            sessionId,
-            charger,
-            driver,
-            Runnable::run);
-    driver.startSession(
-        request -> {
-          throw new IOException("the test's charger takes no requests");
-        });
+    var charger = new OcppConfig.Charger("CP-1", "0".repeat(16), null, "car", 1, 3, 230, idTags);
+    driver = new ChargerDriver(charger, agent, devices, file);
+    session = new ChargerSession(responder::answerRequest, charger, driver, Runnable::run);
+    requests = new ChargerRequests(unused -> session, getNow);
+  }
+
+  public void openConnection() {
+    session.startSession(getNow.get(), /* isBoot= */ false);
+  }
+
+  public void closeConnection() {
+    session.endSession();
+  }
+
+  public void sendBoot() {
+    requests.handleBootNotificationRequest(SESSION_ID, new BootNotificationRequest("a", "b"));
   }
 
   public void sendStatus(ChargePointStatus status) {
     requests.handleStatusNotificationRequest(
-        sessionId, new StatusNotificationRequest(1, ChargePointErrorCode.NoError, status));
+        SESSION_ID, new StatusNotificationRequest(1, ChargePointErrorCode.NoError, status));
   }
 
   /** Returns the id of the transaction. */
-  public int startTransaction(int connector) {
+  public int startTransaction(int connector, Instant time) {
     return requests
         .handleStartTransactionRequest(
-            sessionId,
-            new StartTransactionRequest(connector, "tag", 0, getNow.get().atZone(ZoneOffset.UTC)))
+            SESSION_ID,
+            new StartTransactionRequest(connector, "tag", 0, time.atZone(ZoneOffset.UTC)))
         .getTransactionId();
   }
 
   public void stopTransaction(int transactionId, Instant time, Reason reason) {
     var request = new StopTransactionRequest(0, time.atZone(ZoneOffset.UTC), transactionId);
     request.setReason(reason);
-    requests.handleStopTransactionRequest(sessionId, request);
+    requests.handleStopTransactionRequest(SESSION_ID, request);
   }
 
   public void pollDriver() {

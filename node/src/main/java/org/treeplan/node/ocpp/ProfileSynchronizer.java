@@ -1,0 +1,143 @@
+package org.treeplan.node.ocpp;
+
+import eu.chargetime.ocpp.model.core.ChargingProfilePurposeType;
+import eu.chargetime.ocpp.model.smartcharging.ChargingProfileStatus;
+import eu.chargetime.ocpp.model.smartcharging.ClearChargingProfileRequest;
+import eu.chargetime.ocpp.model.smartcharging.SetChargingProfileConfirmation;
+import eu.chargetime.ocpp.model.smartcharging.SetChargingProfileRequest;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.treeplan.node.config.OcppConfig;
+import org.treeplan.node.devices.Dispatch;
+import org.treeplan.node.ocpp.ChargerDriver.Connection;
+
+/** Sends a charger's profile until it is the only one that decides a transaction's limit. */
+final class ProfileSynchronizer {
+  private final OcppConfig.Charger charger;
+  private final DeliveryHistory history;
+  private final Runnable storeHistory;
+  private final Backoff setBackoff = new Backoff();
+  private final Backoff clearBackoff = new Backoff();
+  private @Nullable ChargePlan confirmedPlan;
+  private boolean isConfirmed;
+  private boolean mayHaveForeignProfiles;
+  private @Nullable String setFailure;
+  private @Nullable String clearFailure;
+
+  ProfileSynchronizer(OcppConfig.Charger charger, DeliveryHistory history, Runnable storeHistory) {
+    this.charger = charger;
+    this.history = history;
+    this.storeHistory = storeHistory;
+  }
+
+  /** Meanwhile the charger may have lost its profile, or got another central system's. */
+  void recordConnection() {
+    isConfirmed = false;
+    mayHaveForeignProfiles = true;
+    setBackoff.resetDelay();
+    clearBackoff.resetDelay();
+  }
+
+  boolean isConfirmed() {
+    return isConfirmed;
+  }
+
+  Optional<String> findFailure() {
+    return Optional.ofNullable(setFailure == null ? clearFailure : setFailure);
+  }
+
+  /** Without {@code dispatches}, the charger is to have no limit. */
+  void synchronizeProfile(Connection target, Instant now, Optional<List<Dispatch>> dispatches) {
+    isConfirmed &=
+        confirmedPlan == null
+            ? dispatches.isEmpty()
+            : dispatches.isPresent() && confirmedPlan.isCurrent(now, dispatches.get());
+    if (mayHaveForeignProfiles && dispatches.isPresent() && clearBackoff.isDue(now)) {
+      clearForeignProfiles(target, now);
+    }
+    if (isConfirmed || !setBackoff.isDue(now)) {
+      return;
+    }
+    confirmedPlan = dispatches.map(planned -> ChargePlan.create(now, planned)).orElse(null);
+    try {
+      if (confirmedPlan == null) {
+        clearProfile(target, now);
+      } else {
+        replaceProfile(target, now, confirmedPlan);
+      }
+      isConfirmed = true;
+      setFailure = null;
+    } catch (IOException e) {
+      setFailure = "does not follow its plan: " + e.getMessage();
+      setBackoff.recordAttempt(now);
+    }
+  }
+
+  /**
+   * A profile of either purpose can override the plan. A {@code ChargePointMaxProfile} may protect
+   * the home's fuse, and stays.
+   */
+  private void clearForeignProfiles(Connection target, Instant now) {
+    try {
+      clearPurpose(target, charger.connector(), ChargingProfilePurposeType.TxProfile);
+      clearPurpose(target, 0, ChargingProfilePurposeType.TxDefaultProfile);
+      isConfirmed = false;
+      clearPurpose(target, charger.connector(), ChargingProfilePurposeType.TxDefaultProfile);
+      mayHaveForeignProfiles = false;
+      clearFailure = null;
+    } catch (IOException e) {
+      clearFailure = "may follow an earlier central system's profile: " + e.getMessage();
+      clearBackoff.recordAttempt(now);
+    }
+  }
+
+  /** Some chargers take only whole amperes. An outdated profile could block the car, so it goes. */
+  private void replaceProfile(Connection target, Instant now, ChargePlan plan) throws IOException {
+    history.recordUnconfirmedLimits(now, plan.toLimits());
+    storeHistory.run();
+    Optional<String> error = sendProfile(target, plan, /* isWhole= */ false);
+    if (error.isPresent() && charger.phases() != null) {
+      error = sendProfile(target, plan, /* isWhole= */ true);
+    }
+    if (error.isPresent()) {
+      clearProfile(target, now);
+      throw new IOException(error.get());
+    }
+    history.recordLimits(now, plan.toLimits());
+  }
+
+  /** Returns the error, if the charger has not accepted {@code plan}. */
+  private Optional<String> sendProfile(Connection target, ChargePlan plan, boolean isWhole) {
+    var request = new SetChargingProfileRequest(charger.connector(), plan.toProfile(charger, isWhole));
+    try {
+      ChargingProfileStatus status =
+          ((SetChargingProfileConfirmation) target.sendRequest(request)).getStatus();
+      return status == ChargingProfileStatus.Accepted
+          ? Optional.empty()
+          : Optional.of(
+              "SetChargingProfile is %s; check phases in %s, which selects amperes or watts"
+                  .formatted(status, OcppConfig.FILE_NAME));
+    } catch (IOException e) {
+      return Optional.of(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private void clearProfile(Connection target, Instant now) throws IOException {
+    var request = new ClearChargingProfileRequest();
+    request.setId(ChargePlan.PROFILE_ID);
+    target.sendRequest(request);
+    history.recordLimits(now, new TreeMap<>());
+  }
+
+  private static void clearPurpose(
+      Connection target, int connector, ChargingProfilePurposeType purpose) throws IOException {
+    var request = new ClearChargingProfileRequest();
+    request.setConnectorId(connector);
+    request.setChargingProfilePurpose(purpose);
+    target.sendRequest(request);
+  }
+}
