@@ -44,7 +44,7 @@ final class CommandQueue {
   private final boolean acceptsCommands;
   private final BlockingQueue<Message> commands = new ArrayBlockingQueue<>(MAX_COMMAND_COUNT);
   private final AtomicReference<@Nullable String> overflowTopic = new AtomicReference<>();
-  private @Nullable Result lastResult;
+  private volatile @Nullable Result lastResult;
 
   CommandQueue(AgentConfig agent, DeviceControl devices, boolean acceptsCommands) {
     this.agent = agent;
@@ -90,7 +90,7 @@ final class CommandQueue {
     return batch.stream().filter(Message::isRetained).map(Message::topic).toList();
   }
 
-  /** Empty until the first command since the host started. */
+  /** Empty until the first command since the host started. Thread-safe. */
   Optional<Result> findLastResult() {
     return Optional.ofNullable(lastResult);
   }

@@ -2,6 +2,7 @@ package org.treeplan.node.mqtt;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -51,6 +52,14 @@ public final class MqttPublisher implements AutoCloseable {
   private final Map<String, String> publishedPayloads = new HashMap<>();
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(task -> new Thread(task, "mqtt-publisher"));
+
+  /** Makes the disk writes, so that a slow disk delays no state. */
+  private final ScheduledExecutorService writer =
+      Executors.newSingleThreadScheduledExecutor(task -> new Thread(task, "mqtt-writer"));
+
+  private final MissedRuns missedRuns;
+  private boolean hasStorageFailed;
+  private boolean hasSwitchedDevice;
   private int pollsUntilRepeat;
   private boolean hasRetainedDocuments;
   private boolean wasConnected;
@@ -71,13 +80,18 @@ public final class MqttPublisher implements AutoCloseable {
     this.devices = devices;
     acceptsCommands = config.acceptsCommands();
     availabilityTopic = "treeplan/host-" + hostConfig.number() + "/" + Entity.AVAILABILITY;
+    var runs = new MissedRuns(devices, dataDirectory);
+    missedRuns = runs;
     broker =
         new BrokerConnection(
             config,
             configDirectory,
             "treeplan-" + hostConfig.number(),
             availabilityTopic,
-            () -> needsDiscovery.set(true));
+            () -> {
+              runs.recordInterruption();
+              needsDiscovery.set(true);
+            });
     discovery = new Discovery(broker, config, availabilityTopic, dataDirectory);
     for (AgentConfig agent : agents) {
       var commands = new CommandQueue(agent, devices, acceptsCommands);
@@ -122,12 +136,16 @@ public final class MqttPublisher implements AutoCloseable {
     var unused =
         publisher.timer.scheduleWithFixedDelay(
             publisher::pollInstructions, POLL_SECONDS, POLL_SECONDS, TimeUnit.SECONDS);
+    var unusedWrites =
+        publisher.writer.scheduleWithFixedDelay(
+            publisher::storeInputs, POLL_SECONDS / 2, POLL_SECONDS, TimeUnit.SECONDS);
     return publisher;
   }
 
   @Override
   public synchronized void close() {
     timer.shutdown();
+    writer.shutdown();
     broker.close();
   }
 
@@ -149,13 +167,29 @@ public final class MqttPublisher implements AutoCloseable {
   private synchronized void pollInstructions() {
     try {
       updateConnection();
-      listEnrolledAgents().forEach(this::applyCommands);
-      meterFeeds.forEach(MeterFeed::storeReadings);
       if (broker.isConnected()) {
         publishEntities();
+      } else {
+        missedRuns.recordInterruption();
       }
     } catch (RuntimeException e) {
       LOG.error("Cannot serve the MQTT broker; report this stack trace as a bug", e);
+    }
+  }
+
+  private void storeInputs() {
+    try {
+      listEnrolledAgents().forEach(this::applyCommands);
+      meterFeeds.forEach(MeterFeed::storeReadings);
+      missedRuns.storeProgress(listEnrolledAgents());
+      hasStorageFailed = false;
+    } catch (IOException e) {
+      if (!hasStorageFailed) {
+        LOG.warn("Cannot store which runs MQTT has published; retrying: {}", e.toString());
+      }
+      hasStorageFailed = true;
+    } catch (RuntimeException e) {
+      LOG.error("Cannot store MQTT messages; report this stack trace as a bug", e);
     }
   }
 
@@ -189,6 +223,8 @@ public final class MqttPublisher implements AutoCloseable {
       pollsUntilRepeat = POLLS_PER_REPEAT;
     }
     boolean isConnected = host.isConnected();
+    Instant now = instructions.getCurrentTime().toInstant();
+    hasSwitchedDevice = false;
     for (AgentConfig agent : listEnrolledAgents()) {
       if (updateStamp(agent) || includesUnchanged || isConnected != wasConnected) {
         publishChanges(EntityStates.readPayloads(agent, instructions, isConnected));
@@ -199,6 +235,7 @@ public final class MqttPublisher implements AutoCloseable {
           .ifPresent(result -> publishChanges(EntityStates.formatCommand(agent, result)));
     }
     wasConnected = isConnected;
+    missedRuns.recordPublication(now, hasSwitchedDevice);
   }
 
   /** Returns whether the agent's states may have changed since the previous call. */
@@ -220,10 +257,15 @@ public final class MqttPublisher implements AutoCloseable {
       // A subscriber that ignores discovery must not keep a removed device's last setpoint.
       for (DeviceState earlier : devicesByAgent.getOrDefault(agent.number(), List.of())) {
         if (current.stream().noneMatch(device -> device.name().equals(earlier.name()))) {
-          publishChanges(EntityStates.formatDevice(agent, earlier, acceptsCommands, false));
+          var off =
+              new DeviceState(
+                  earlier.name(), earlier.description(), null, 0, List.of(), null, List.of());
+          publishChanges(EntityStates.formatDevice(agent, off, acceptsCommands, true));
+          publishChanges(EntityStates.formatDevice(agent, off, acceptsCommands, false));
         }
       }
-      devicesByAgent.put(agent.number(), current);
+      List<DeviceState> previous = devicesByAgent.put(agent.number(), current);
+      hasSwitchedDevice |= previous == null || !listWatts(previous).equals(listWatts(current));
       if (discovery.updateDevices(agent, current)) {
         repeatStatesNext();
       }
@@ -233,6 +275,10 @@ public final class MqttPublisher implements AutoCloseable {
     for (DeviceState device : devicesByAgent.getOrDefault(agent.number(), List.of())) {
       publishChanges(EntityStates.formatDevice(agent, device, acceptsCommands, isKnown));
     }
+  }
+
+  private static List<Integer> listWatts(List<DeviceState> states) {
+    return states.stream().map(state -> Objects.requireNonNullElse(state.powerWatts(), 0)).toList();
   }
 
   /** Home Assistant subscribes to an entity's topics only after it has discovered the entity. */

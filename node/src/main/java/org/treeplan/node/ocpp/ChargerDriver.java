@@ -22,6 +22,7 @@ import org.treeplan.node.config.OcppConfig;
 import org.treeplan.node.devices.Car;
 import org.treeplan.node.devices.DeviceState;
 import org.treeplan.node.devices.Dispatch;
+import org.treeplan.node.hostapi.ChangeStamp;
 import org.treeplan.node.hostapi.DeviceControl;
 import org.treeplan.protocol.runtime.RefusedException;
 
@@ -56,6 +57,8 @@ final class ChargerDriver {
   private final Backoff reportBackoff = new Backoff();
   private final Backoff startBackoff = new Backoff();
   private @Nullable Connection connection;
+  private @Nullable ChangeStamp carStamp;
+  private Optional<DeviceState> cachedCar = Optional.empty();
   private boolean needsStatus;
   private volatile boolean isRefused;
   private @Nullable String reportFailure;
@@ -159,10 +162,18 @@ final class ChargerDriver {
     }
   }
 
+  /** Derives the car's state only after a change, and once a minute. */
   private Optional<DeviceState> findCar() {
-    return devices.listDevices(agent).stream()
-        .filter(each -> each.name().equals(charger.device()) && each.description() instanceof Car)
-        .findFirst();
+    ChangeStamp stamp = devices.createChangeStamp(agent);
+    if (!stamp.equals(carStamp)) {
+      cachedCar =
+          devices.listDevices(agent).stream()
+              .filter(each -> each.name().equals(charger.device()))
+              .filter(each -> each.description() instanceof Car)
+              .findFirst();
+      carStamp = stamp;
+    }
+    return cachedCar;
   }
 
   /** Empty for a car that has never been described or has no plans: it charges without a limit. */

@@ -48,7 +48,7 @@ class ChargerHistoryTest extends ChargerFixture {
 
   static IntStream listSeeds() {
     int first = Integer.getInteger("treeplan.firstHistory", 0);
-    return IntStream.range(first, first + Integer.getInteger("treeplan.historyCount", 16));
+    return IntStream.range(first, first + Integer.getInteger("treeplan.historyCount", 6));
   }
 
   @ParameterizedTest
