@@ -1,5 +1,5 @@
 // A charge point for OcppIT, on the ocpp-rpc library, which validates every message against the OCPP 1.6 schemas.
-// Usage: node charger.js URL ID PASSWORD. Each input line is a connector status, and each output line a JSON event.
+// Usage: node charger.js URL ID PASSWORD. Each input line is a connector status or a key of COMMANDS, and each output line a JSON event.
 const readline = require('node:readline');
 const { RPCClient } = require('ocpp-rpc');
 
@@ -8,6 +8,8 @@ const client = new RPCClient({
   endpoint, identity, password, protocols: ['ocpp1.6'], strictMode: true, backoff: { initialDelay: 200, maxDelay: 1000 },
 });
 let status = 'Available';
+let transactionId;
+let rejectsNextStart = false;
 
 const printEvent = (event, details = {}) => console.log(JSON.stringify({ event, ...details }));
 const printFailure = (error) => printEvent('failure', { message: error.message });
@@ -16,24 +18,55 @@ const sendStatus = () => client.call('StatusNotification', { connectorId: 1, err
 async function startTransaction(idTag) {
   const timestamp = new Date().toISOString();
   await client.call('Authorize', { idTag });
-  printEvent('started', await client.call('StartTransaction', { connectorId: 1, idTag, meterStart: 0, timestamp }));
+  ({ transactionId } = await client.call('StartTransaction', { connectorId: 1, idTag, meterStart: 0, timestamp }));
+  printEvent('started');
   status = 'SuspendedEVSE';
   await sendStatus();
   await client.call('MeterValues', { connectorId: 1, meterValue: [{ timestamp, sampledValue: [{ value: '0' }] }] });
 }
 
+async function bootCharger() {
+  await client.connect();
+  await client.call('BootNotification', { chargePointVendor: 'test', chargePointModel: 'test' });
+  await client.call('Heartbeat', {});
+  printEvent('booted');
+}
+
+/** The charger ends the interrupted transaction, and finds the cable only after its first status. */
+async function restartCharger(reason) {
+  status = 'Available';
+  await bootCharger();
+  await sendStatus();
+  await client.call('StopTransaction', { transactionId, meterStop: 0, reason, timestamp: new Date().toISOString() });
+  await new Promise((resolve) => { setTimeout(resolve, 3000); });
+  status = 'Preparing';
+  await sendStatus();
+}
+
+const COMMANDS = {
+  reboot: () => client.close({ force: true }).then(() => restartCharger('Reboot')),
+  'cut-power': () => client.close({ force: true }).then(() => printEvent('off')),
+  'restore-power': () => restartCharger('PowerLoss'),
+  'reject-next-start': async () => { rejectsNextStart = true; },
+};
+
 client.on('strictValidationFailure', (failure) => printEvent('invalid', { message: failure.error.message }));
 client.handle(({ method, params }) => {
   printEvent(method, params);
   if (method === 'TriggerMessage') setImmediate(() => sendStatus().then(() => printEvent('reported'), printFailure));
+  if (method === 'RemoteStartTransaction' && rejectsNextStart) {
+    rejectsNextStart = false;
+    printEvent('rejected');
+    return { status: 'Rejected' };
+  }
   if (method === 'RemoteStartTransaction') setImmediate(() => startTransaction(params.idTag).catch(printFailure));
   return { status: 'Accepted' };
 });
 readline.createInterface({ input: process.stdin })
-  .on('line', (line) => { status = line; sendStatus().catch(printFailure); })
+  .on('line', (line) => {
+    status = line in COMMANDS ? status : line;
+    (COMMANDS[line] ?? sendStatus)().catch(printFailure);
+  })
   .on('close', () => process.exit());
 
-client.connect()
-  .then(() => client.call('BootNotification', { chargePointVendor: 'test', chargePointModel: 'test' }))
-  .then(() => client.call('Heartbeat', {}))
-  .then(() => printEvent('booted'), printFailure);
+bootCharger().catch(printFailure);

@@ -698,6 +698,7 @@ components:
               start: {type: string, format: date-time}
               end: {type: string, format: date-time}
               watts: {type: integer}
+        warnings: {type: array, items: {type: string}, description: Why its OCPP charger may not follow the plan.}
         session:
           type: object
           nullable: true

@@ -63,7 +63,7 @@ class ChargerFaultsTest extends ChargerFixture {
     setTime(toTime(23));
     charger.restorePower(Reason.PowerLoss);
     startHostAgain();
-    runUntil(25.5);
+    runUntil(28);
 
     // The host stores the time of its last contact every 15 minutes, up to 3 minutes late.
     assertThat(charger.chargedKwh).isBetween(SESSION_KWH - TOLERANCE_KWH, SESSION_KWH + 2.3);

@@ -9,6 +9,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.treeplan.node.devices.Dispatch;
 import org.treeplan.node.mqtt.TestPublications;
 
 /** A boiler that follows MQTT is planned for 10:00 to 12:00, and may run until 22:00. */
@@ -53,9 +54,10 @@ class MissedRunsTest extends HomeRoutesFixture {
     startPublisher();
     setHour(13);
     TestPublications publications = startPublisher();
-    setHour(13.1);
+    Dispatch run = api.getDeviceControl().getDevice(AGENT, "boiler").plannedDispatches().get(0);
+    setTime(run.start());
     publications.publishStates(now, true);
-    setHour(16);
+    setTime(run.end().plusSeconds(600));
 
     startPublisher();
 

@@ -2,7 +2,6 @@ package org.treeplan.testkit.enrollment;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -24,7 +23,7 @@ import org.treeplan.testkit.household.Mosquitto;
 import org.treeplan.testkit.household.OcppCharger;
 
 /**
- * A night elapses on a host process that drives a charger and Mosquitto. The test advances the
+ * Two nights elapse on a host process that drives a charger and Mosquitto. The test advances the
  * host's clock, so the ledger is down. The car takes what the charger's stored profile allows.
  */
 @Timeout(600)
@@ -35,7 +34,7 @@ class DeviceNightIT {
   private static final double ONE_MINUTE_KWH = MAX_WATTS / 60_000.0;
 
   private final ExitCleanup cleanup = new ExitCleanup();
-  private final LocalDate date = LocalDate.now(ZoneOffset.UTC).plusDays(1);
+  private LocalDate date = LocalDate.now(ZoneOffset.UTC).plusDays(1);
   private TestDeployment deployment;
   private Mosquitto broker;
   private OcppCharger charger;
@@ -50,11 +49,48 @@ class DeviceNightIT {
     cleanup.close();
   }
 
+  /** The nights share a host, because one without a ledger first waits 2 minutes for backups. */
   @Test
-  void aCarGetsItsEnergyAfterALatePlugInARestartAndChargeNow(@TempDir Path root) throws Exception {
+  void aCarGetsItsEnergyEachNight(@TempDir Path root) throws Exception {
     OcppCharger.assumeInstalled();
     startHome(root);
+    runNightWithARejectedStartARebootAndAnOutage();
 
+    charger.sendStatus("Available");
+    deployment.waitUntil(() -> !readCarEvent().equals("plugged_in"));
+    date = date.plusDays(1);
+    meteredKwh = 0;
+    skipTime("21:00");
+    runNightWithALatePlugInARestartAndChargeNow();
+    charger.assertNoFailure();
+  }
+
+  private void runNightWithARejectedStartARebootAndAnOutage() throws Exception {
+    charger.sendCommand("reject-next-start");
+    charger.sendStatus("Preparing");
+    charger.waitForEvent("rejected");
+    charger.waitForEvent("started");
+    waitForProfileUntil("07:00", 44);
+    advanceClock("22:00", MAX_WATTS);
+
+    charger.sendCommand("reboot");
+    charger.waitForEvent("started");
+    waitForProfileUntil("07:00", 44 - meteredKwh);
+    advanceClock("23:00", MAX_WATTS);
+
+    charger.sendCommand("cut-power");
+    charger.waitForEvent("off");
+    skipTime("01:30");
+    charger.sendCommand("restore-power");
+    charger.waitForEvent("started");
+    waitForProfileUntil("07:00", 44 - meteredKwh);
+    advanceClock("06:30", 0);
+
+    // The host dates each of the two interruptions up to 3 minutes early, and rounds up.
+    assertThat(meteredKwh).isBetween(44.0, 44 + 9 * ONE_MINUTE_KWH);
+  }
+
+  private void runNightWithALatePlugInARestartAndChargeNow() throws Exception {
     charger.sendStatus("Preparing");
     charger.waitForEvent("started");
     waitForProfileUntil("07:00", 44);
@@ -76,7 +112,6 @@ class DeviceNightIT {
     advanceClock("07:00", 0);
 
     assertThat(meteredKwh).isBetween(49.0, 49 + 2 * ONE_MINUTE_KWH);
-    charger.assertNoFailure();
   }
 
   /** Describes a car that usually arrives at 12:00, and sets the clock to 21:00. */
@@ -121,19 +156,25 @@ class DeviceNightIT {
             expectedKwh + " kWh by " + time, plan -> sumKwh(plan, toInstant(time)) >= expectedKwh);
   }
 
+  private String readCarEvent() throws Exception {
+    return host.getJson("/v1/agents/home/devices/car").at("/session/event").asText();
+  }
+
+  /** Sets the clock to {@code time} without metering the car. */
+  private void skipTime(String time) throws Exception {
+    meteredUntil = toInstant(time);
+    deployment.setWallClock(meteredUntil.plusSeconds(2));
+    deployment.waitUntil(
+        () -> !Instant.parse(host.getJson("/v1/status").get("time").asText()).isBefore(meteredUntil));
+  }
+
   /** Meters the car until {@code time}, when the charger and MQTT must have the same power. */
   private void advanceClock(String time, int expectedWatts) throws Exception {
     Instant now = toInstant(time);
     meteredKwh += sumKwh(profile, now);
-    meteredUntil = now;
-    deployment.setWallClock(now.plusSeconds(2));
+    skipTime(time);
     deployment.waitUntil(
-        () -> {
-          JsonNode status = host.getJson("/v1/status");
-          return !Instant.parse(status.get("time").asText()).isBefore(now)
-              && Integer.toString(expectedWatts)
-                  .equals(broker.readPayloads().get(carTopic + "power/state"));
-        });
+        () -> Integer.toString(expectedWatts).equals(broker.readPayloads().get(carTopic + "power/state")));
     assertThat(Dispatch.sumWattMinutes(profile, now, now.plusSeconds(60)))
         .as(time)
         .isEqualTo(expectedWatts);

@@ -91,6 +91,7 @@ class MqttDevicesIT {
     assertThat(readDispatches().get(0).end()).isEqualTo(immediateEnd);
 
     String targetAvailability = readDiscovery(TARGET).at("/availability/1/topic").asText();
+    String powerTopic = readDiscovery("sensor/-heating/power").get("state_topic").asText();
     cluster.sendRequest("DELETE", "devices/car", null);
     Polling.waitUntil(
         "the car's entities are deleted",
@@ -103,6 +104,11 @@ class MqttDevicesIT {
         .containsExactlyInAnyOrder(
             getDiscoveryTopic("binary_sensor/-heating/dispatching"),
             getDiscoveryTopic("sensor/-heating/power"));
+
+    waitForState("sensor/-heating/power", "900");
+    cluster.sendRequest("DELETE", "devices/heating", null);
+    Polling.waitUntil(
+        "the deleted device has 0 W", () -> "0".equals(broker.readPayloads().get(powerTopic)));
   }
 
   private JsonNode readSession() throws Exception {

@@ -53,8 +53,13 @@ public final class OcppCharger implements Closeable {
   }
 
   public void sendStatus(String status) throws IOException {
+    sendCommand(status);
+  }
+
+  /** Skips the earlier events, and passes a line to the script. */
+  public void sendCommand(String line) throws IOException {
     skipEvents();
-    process.getOutputStream().write((status + "\n").getBytes(UTF_8));
+    process.getOutputStream().write((line + "\n").getBytes(UTF_8));
     process.getOutputStream().flush();
   }
 

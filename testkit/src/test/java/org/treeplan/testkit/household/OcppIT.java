@@ -96,7 +96,7 @@ class OcppIT {
     charger.sendStatus("Available");
     charger.waitForProfile("the departure", plan -> computeKwh(plan, departure) < 0.3);
     cluster.sendRequest("DELETE", "devices/car", null);
-    charger.waitForEvent("ClearChargingProfile");
+    charger.waitForProfile("no charge at all", List::isEmpty);
     charger.assertNoFailure();
   }
 
