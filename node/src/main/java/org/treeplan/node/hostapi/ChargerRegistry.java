@@ -41,7 +41,9 @@ public final class ChargerRegistry {
   List<String> listWarnings(List<AgentConfig> agents) {
     return entries.entrySet().stream()
         .filter(entry -> !entry.getValue().warnings().isEmpty())
-        .filter(entry -> agents.stream().anyMatch(each -> each.number() == entry.getKey().agentNumber()))
+        .filter(
+            entry ->
+                agents.stream().anyMatch(each -> each.number() == entry.getKey().agentNumber()))
         .flatMap(entry -> entry.getValue().warnings().stream())
         .sorted()
         .toList();

@@ -41,14 +41,15 @@ public final class DeviceControl {
   private final DevicePlanner planner;
   private final HomeSchedule schedule;
   private final InstructionReader instructions;
-  private final ChargerRegistry chargers = new ChargerRegistry();
+  private final ChargerRegistry chargers;
   private final Instant startTime;
   private final long startNanos = System.nanoTime();
 
   /** At most a slot before the previous process ended. A new disk knows no downtime. */
   private final Instant downtimeStart;
 
-  DeviceControl(DevicePlanner planner, InstructionReader instructions) {
+  DeviceControl(DevicePlanner planner, InstructionReader instructions, ChargerRegistry chargers) {
+    this.chargers = chargers;
     this.planner = planner;
     this.instructions = instructions;
     schedule = planner.schedule();
@@ -199,7 +200,12 @@ public final class DeviceControl {
         agent,
         home -> {
           HomeDevices changed =
-              withEntry(agent, home, name, (same, now) -> same.createChange(name, chargers.fitDescription(agent, name, description)));
+              withEntry(
+                  agent,
+                  home,
+                  name,
+                  (same, now) ->
+                      same.createChange(name, chargers.fitDescription(agent, name, description)));
           Reason.UNAVAILABLE.require(
               changed.nextNumber() == home.nextNumber() || schedule.host().hasReadBackups(),
               "this host has not reached the ledger since it started, so it may not know all of the home's devices; add %s once it is connected",
@@ -277,7 +283,8 @@ public final class DeviceControl {
     }
   }
 
-  private DeviceState describeDevice(AgentConfig agent, Device device, DispatchReader reader, Instant now) {
+  private DeviceState describeDevice(
+      AgentConfig agent, Device device, DispatchReader reader, Instant now) {
     Instant revisionStart = planner.getRevisionStart();
     return new DeviceState(
         device.name(),

@@ -64,7 +64,8 @@ public final class HostApi implements HttpApi {
     rounds = homePlans.getRounds();
     access = new HostAccess(config);
     PlanEditor editor = homePlans.connectHost(host);
-    health = new HostHealth(config.agents(), host, homePlans);
+    var chargers = new ChargerRegistry();
+    health = new HostHealth(config.agents(), host, homePlans, chargers);
     HomeSchedule schedule = editor.schedule();
     var writes = new PlanWrites(schedule);
     var parser = new SubmissionParser(host);
@@ -74,7 +75,7 @@ public final class HostApi implements HttpApi {
     instructions = new InstructionReader(schedule);
     devices =
         new DeviceRoutes(
-            new DeviceControl(homePlans.getDevicePlanner(), instructions),
+            new DeviceControl(homePlans.getDevicePlanner(), instructions, chargers),
             schedule,
             writes,
             parser);

@@ -46,8 +46,11 @@ final class HostHealth {
   private final PlanStore store;
   private final RoundFiles rounds;
   private final DeviceStore devices;
+  private final ChargerRegistry chargers;
 
-  HostHealth(List<AgentConfig> agents, HostQueries host, HomePlans homePlans) {
+  HostHealth(
+      List<AgentConfig> agents, HostQueries host, HomePlans homePlans, ChargerRegistry chargers) {
+    this.chargers = chargers;
     this.agents = agents;
     this.host = host;
     this.homePlans = homePlans;
@@ -59,6 +62,10 @@ final class HostHealth {
   Health describeHealth() {
     Optional<Long> skew = computeClockSkewSeconds();
     List<String> warnings = listWarnings();
+    // This route needs no token, and the details tell whether a car is at home.
+    if (!chargers.listWarnings(agents).isEmpty()) {
+      warnings.add("a charger may not follow its plan; see the warnings of its car, or the log");
+    }
     Optional<HostRefusal> refusal = host.findRefusal();
     if (refusal.isPresent()) {
       warnings.add(0, refusal.get().getMessage());
@@ -77,6 +84,8 @@ final class HostHealth {
   }
 
   Status describeStatus(List<AgentConfig> visibleAgents, ZonedDateTime now) {
+    List<String> warnings = listWarnings();
+    warnings.addAll(chargers.listWarnings(visibleAgents));
     return new Status(
         visibleAgents.stream().map(AgentConfig::id).toList(),
         host.isConnected(),
@@ -84,7 +93,7 @@ final class HostHealth {
             visibleAgents.size() == 1 ? findRefusal(visibleAgents.get(0)) : host.findRefusal()),
         now.toOffsetDateTime(),
         now.getZone(),
-        listWarnings());
+        warnings);
   }
 
   private Optional<HostRefusal> findRefusal(AgentConfig agent) {

@@ -25,8 +25,8 @@ import org.treeplan.protocol.runtime.RefusedException;
 
 /**
  * Has the runs planned again whose start the host could not publish, because it or the broker was
- * down. A run that had begun counts as delivered, because its device may have stayed on. A car at an
- * OCPP charger does not depend on MQTT. See journal/2390-runs-missed-over-mqtt.md.
+ * down. A run that had begun counts as delivered, because its device may have stayed on. A car at
+ * an OCPP charger does not depend on MQTT. See journal/2390-runs-missed-over-mqtt.md.
  *
  * <p>One thread records the publications, and another calls {@link #storeProgress}.
  */
@@ -73,7 +73,8 @@ final class MissedRuns {
       Instant start = unreportedGap == null ? publishedUntil : unreportedGap.start();
       unreportedGap =
           new TimeRange(
-              TimeRange.findLater(start, time.minus(MAX_GAP)), time.truncatedTo(ChronoUnit.SECONDS));
+              TimeRange.findLater(start, time.minus(MAX_GAP)),
+              time.truncatedTo(ChronoUnit.SECONDS));
     }
     unstoredTime = hasSwitched || isInterrupted ? time : unstoredTime;
     isInterrupted = false;

@@ -3,12 +3,8 @@ package org.treeplan.node.ocpp;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import eu.chargetime.ocpp.AuthenticationException;
-import eu.chargetime.ocpp.JSONConfiguration;
 import eu.chargetime.ocpp.Server;
 import eu.chargetime.ocpp.ServerEvents;
-import eu.chargetime.ocpp.feature.profile.ServerCoreProfile;
-import eu.chargetime.ocpp.feature.profile.ServerRemoteTriggerProfile;
-import eu.chargetime.ocpp.feature.profile.ServerSmartChargingProfile;
 import eu.chargetime.ocpp.model.SessionInformation;
 import java.io.IOException;
 import java.net.BindException;
@@ -127,7 +123,11 @@ public final class CentralSystem implements AutoCloseable, ServerEvents {
   public void newSession(UUID sessionId, SessionInformation information) {
     Station station = Objects.requireNonNull(stationsById.get(getChargerId(information)));
     var session =
-        new ChargerSession(request -> ChargerSession.sendRequest(server, sessionId, request), station.charger, station.driver, station.thread);
+        new ChargerSession(
+            request -> ChargerSession.sendRequest(server, sessionId, request),
+            station.charger,
+            station.driver,
+            station.thread);
     sessions.put(sessionId, session);
     LOG.info("Charger {} has connected", station.charger.id());
     lastRefusal = "";

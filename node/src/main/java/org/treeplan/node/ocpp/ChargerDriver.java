@@ -185,7 +185,10 @@ final class ChargerDriver {
 
   /** With {@code id_tags} only a card starts a transaction, and a user's stop holds. */
   private boolean mayStart(Instant now) {
-    return charger.idTags() == null && tracker.needsTransaction(now) && !isStoppedLocally() && !reporter.isDeleted();
+    return charger.idTags() == null
+        && tracker.needsTransaction(now)
+        && !isStoppedLocally()
+        && !reporter.isDeleted();
   }
 
   private boolean isStoppedLocally() {
@@ -207,8 +210,7 @@ final class ChargerDriver {
     Instant since = blockedSince == null ? now : blockedSince;
     blockedSince = blockage.isPresent() ? since : null;
     if (connection == null && isRefused) {
-      problems.add(
-          "was refused: its user name or password differs from " + OcppConfig.FILE_NAME);
+      problems.add("was refused: its user name or password differs from " + OcppConfig.FILE_NAME);
     } else if (!since.plus(WARNING_DELAY).isAfter(now)) {
       blockage.ifPresent(problems::add);
     }

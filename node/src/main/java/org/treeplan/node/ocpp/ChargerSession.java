@@ -1,9 +1,9 @@
 package org.treeplan.node.ocpp;
 
 import eu.chargetime.ocpp.CallErrorException;
-import eu.chargetime.ocpp.Server;
 import eu.chargetime.ocpp.NotConnectedException;
 import eu.chargetime.ocpp.OccurenceConstraintException;
+import eu.chargetime.ocpp.Server;
 import eu.chargetime.ocpp.UnsupportedFeatureException;
 import eu.chargetime.ocpp.model.Confirmation;
 import eu.chargetime.ocpp.model.Request;
@@ -20,7 +20,10 @@ import org.treeplan.node.http.Json;
 
 /** One authenticated connection of a charger, whose {@code driver} runs on {@code thread}. */
 record ChargerSession(
-    ChargerDriver.Connection connection, OcppConfig.Charger charger, ChargerDriver driver, Executor thread) {
+    ChargerDriver.Connection connection,
+    OcppConfig.Charger charger,
+    ChargerDriver driver,
+    Executor thread) {
   private static final int RESPONSE_TIMEOUT_SECONDS = 15;
 
   void startSession(Instant now, boolean isBoot) {
@@ -38,10 +41,7 @@ record ChargerSession(
   /** Waits for the response of the session {@code id}. */
   static Confirmation sendRequest(Server server, UUID id, Request request) throws IOException {
     try {
-      return server
-          .send(id, request)
-          .orTimeout(RESPONSE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
-          .join();
+      return server.send(id, request).orTimeout(RESPONSE_TIMEOUT_SECONDS, TimeUnit.SECONDS).join();
     } catch (CompletionException
         | NotConnectedException
         | OccurenceConstraintException

@@ -65,7 +65,8 @@ record DeliveryHistory(ChargerRecord state) {
    * @param creditStart from then on, what an outdated profile has allowed beyond the instruction is
    *     deducted
    */
-  List<TimeRange> listUndelivered(List<Dispatch> instruction, TimeRange range, Instant creditStart) {
+  List<TimeRange> listUndelivered(
+      List<Dispatch> instruction, TimeRange range, Instant creditStart) {
     var times = new TreeSet<>(List.of(range.start(), range.end(), creditStart));
     times.addAll(state.limits.keySet());
     times.addAll(state.transactions.keySet());
@@ -77,7 +78,8 @@ record DeliveryHistory(ChargerRecord state) {
     for (Instant start : times.stream().filter(range::contains).toList()) {
       long seconds = new TimeRange(start, times.tailSet(start, false).first()).countSeconds();
       int instructedWatts = getCountedWatts(instruction, start);
-      int allowedWatts = findValue(state.transactions, start).orElse(true) ? getLimitWatts(start) : 0;
+      int allowedWatts =
+          findValue(state.transactions, start).orElse(true) ? getLimitWatts(start) : 0;
       long wattSeconds =
           allowedWatts == ChargePlan.NO_LIMIT ? 0 : seconds * (instructedWatts - allowedWatts);
       if (wattSeconds > 0) {

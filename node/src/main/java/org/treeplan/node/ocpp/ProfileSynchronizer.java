@@ -112,7 +112,8 @@ final class ProfileSynchronizer {
 
   /** Returns the error, if the charger has not accepted {@code plan}. */
   private Optional<String> sendProfile(Connection target, ChargePlan plan, boolean isWhole) {
-    var request = new SetChargingProfileRequest(charger.connector(), plan.toProfile(charger, isWhole));
+    var request =
+        new SetChargingProfileRequest(charger.connector(), plan.toProfile(charger, isWhole));
     try {
       ChargingProfileStatus status =
           ((SetChargingProfileConfirmation) target.sendRequest(request)).getStatus();

@@ -108,6 +108,11 @@ abstract class ChargerFixture extends HomeRoutesFixture {
     api.checkTime();
     link =
         new TestCharger(
-            AGENT, api.getDeviceControl(), directory.resolve("CP-1.json"), idTags, () -> now, charger);
+            AGENT,
+            api.getDeviceControl(),
+            directory.resolve("CP-1.json"),
+            idTags,
+            () -> now,
+            charger);
   }
 }

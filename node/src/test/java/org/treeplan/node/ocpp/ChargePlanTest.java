@@ -32,7 +32,9 @@ class ChargePlanTest {
   @Test
   void aChargerWithoutPhasesGetsWatts() {
     assertThat(
-            PLAN.toProfile(createCharger(null), false).getChargingSchedule().getChargingSchedulePeriod())
+            PLAN.toProfile(createCharger(null), false)
+                .getChargingSchedule()
+                .getChargingSchedulePeriod())
         .extracting(period -> period.getLimit())
         .containsExactly(1000.0, 5000.0, 0.0, 3680.0, 0.0);
   }

@@ -2,6 +2,7 @@ package org.treeplan.testkit.enrollment;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -156,7 +157,7 @@ class DeviceNightIT {
             expectedKwh + " kWh by " + time, plan -> sumKwh(plan, toInstant(time)) >= expectedKwh);
   }
 
-  private String readCarEvent() throws Exception {
+  private String readCarEvent() throws IOException, InterruptedException {
     return host.getJson("/v1/agents/home/devices/car").at("/session/event").asText();
   }
 
@@ -165,7 +166,8 @@ class DeviceNightIT {
     meteredUntil = toInstant(time);
     deployment.setWallClock(meteredUntil.plusSeconds(2));
     deployment.waitUntil(
-        () -> !Instant.parse(host.getJson("/v1/status").get("time").asText()).isBefore(meteredUntil));
+        () ->
+            !Instant.parse(host.getJson("/v1/status").get("time").asText()).isBefore(meteredUntil));
   }
 
   /** Meters the car until {@code time}, when the charger and MQTT must have the same power. */
@@ -174,7 +176,9 @@ class DeviceNightIT {
     meteredKwh += sumKwh(profile, now);
     skipTime(time);
     deployment.waitUntil(
-        () -> Integer.toString(expectedWatts).equals(broker.readPayloads().get(carTopic + "power/state")));
+        () ->
+            Integer.toString(expectedWatts)
+                .equals(broker.readPayloads().get(carTopic + "power/state")));
     assertThat(Dispatch.sumWattMinutes(profile, now, now.plusSeconds(60)))
         .as(time)
         .isEqualTo(expectedWatts);
