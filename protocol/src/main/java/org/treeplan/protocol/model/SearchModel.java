@@ -79,7 +79,6 @@ public final class SearchModel {
   private IntPredicate isAbsent = agent -> false;
   private IntUnaryOperator replyDelays = agent -> 0;
 
-  private SearchProblem problem;
   private boolean hasUnpublishedBest;
   private boolean hasLateReplies;
   private boolean awaitsAllHomes;
@@ -307,7 +306,7 @@ public final class SearchModel {
     hasUnpublishedBest |= isBest;
     if (!loop.isSearching() || (loop.hasEndedPhase() && hasUnpublishedBest)) {
       hasUnpublishedBest = false;
-      if (!isBest && !problem.computeCost(committedTotals).meetsLimits()) {
+      if (!isBest && !createProblem().computeCost(committedTotals).meetsLimits()) {
         returnToCommitted();
       }
     }
@@ -510,15 +509,17 @@ public final class SearchModel {
   }
 
   private SearchLoop createLoop(Optional<SearchState> saved) {
-    problem =
-        new SearchProblem(
-            search,
-            grid,
-            cohorts.getZoneSizes(),
-            cohorts.getCohortCounts(),
-            cohorts.getMinMovers(),
-            isAmendment,
-            /* frozenLookaheadCount= */ 0);
-    return new SearchLoop(problem, totals, saved);
+    return new SearchLoop(createProblem(), totals, saved);
+  }
+
+  private SearchProblem createProblem() {
+    return new SearchProblem(
+        search,
+        grid,
+        cohorts.getZoneSizes(),
+        cohorts.getCohortCounts(),
+        cohorts.getMinMovers(),
+        isAmendment,
+        /* frozenLookaheadCount= */ 0);
   }
 }
