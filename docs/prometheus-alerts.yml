@@ -55,6 +55,7 @@ groups:
           (max by (run) (treeplan_current_run_round and on (instance) treeplan:current_replica) == 0
           or max by (run) (treeplan_current_run_certified_gap_ratio and on (instance) treeplan:current_replica) > 0.01)
           and max by (run) (treeplan_current_run_final and on (instance) treeplan:current_replica) == 0
+          unless max by (run) (treeplan_current_run_gate_closure_timestamp_seconds and on (instance) treeplan:current_replica) > time()
         for: 5m
         labels: {severity: warning}
         annotations:

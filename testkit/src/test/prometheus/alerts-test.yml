@@ -31,6 +31,17 @@ tests:
           - *converging
           - &leader {labels: '{alertname="TreeplanNoLeader"}', value: 1}
       - {expr: *firing, eval_time: 22m, exp_samples: [*leader]}
+  - name: A run waits at round 0 until its gate closes after 15 minutes, and then stalls
+    interval: 1m
+    input_series:
+      - {series: 'treeplan_ledger_leader{instance="current"}', values: 1x30}
+      - {series: 'treeplan_current_run_final{instance="current",run="2027-01-12-1"}', values: 0x30}
+      - {series: 'treeplan_current_run_round{instance="current",run="2027-01-12-1"}', values: 0x30}
+      - {series: 'treeplan_current_run_gate_closure_timestamp_seconds{instance="current",run="2027-01-12-1"}', values: 900x30}
+      - {series: 'treeplan_current_run_cutoff_timestamp_seconds{instance="current",run="2027-01-12-1"}', values: 1800x30}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 19m, exp_samples: []}
+      - {expr: *firing, eval_time: 21m, exp_samples: [*converging]}
   - name: A disconnected replica has missed the final round
     interval: 1m
     input_series:

@@ -31,6 +31,7 @@ import org.treeplan.node.http.Json;
 import org.treeplan.node.http.Requests;
 import org.treeplan.protocol.attendance.AgentCondition;
 import org.treeplan.protocol.attendance.AgentStatus;
+import org.treeplan.protocol.attendance.Deviation;
 import org.treeplan.protocol.attendance.RunAttendance;
 import org.treeplan.protocol.attendance.SoftwareInventory;
 import org.treeplan.protocol.ledger.Ledger;
@@ -41,6 +42,8 @@ import org.treeplan.protocol.runtime.SoftwareReport;
 
 /** Lists the homes of a run, as JSON or CSV. */
 record AgentRoutes(Ledger ledger, InstantSource clock) {
+  private static final String FROZEN_REASON =
+      "its plan differs from the total in frozen slots, which no run can change";
   private static final String WAITING_REASON =
       "its late or revised plans are not counted; the total has its earlier plan or its standard profile";
 
@@ -162,10 +165,12 @@ record AgentRoutes(Ledger ledger, InstantSource clock) {
   private static String describeReason(RunAttendance run, int agent) {
     AgentCondition condition = run.getCondition(agent);
     boolean isJoined = run.isJoined(agent);
-    if (isJoined
-        && run.getStatus(agent) == AgentStatus.WAITING
-        && condition != AgentCondition.TOO_FEW_ENROLLED) {
-      return (condition.isInContact() ? "" : "contact lost; ") + WAITING_REASON;
+    if (run.getStatus(agent) == AgentStatus.WAITING
+        && condition != AgentCondition.TOO_FEW_ENROLLED
+        && condition != AgentCondition.LOST_PLANS
+        && (isJoined || condition != AgentCondition.HAS_PLANS)) {
+      return (condition.isInContact() ? "" : "contact lost; ")
+          + (run.getDeviation(agent) == Deviation.UNCOUNTABLE ? FROZEN_REASON : WAITING_REASON);
     }
     return switch (condition) {
       case UNREPORTED -> isJoined ? "" : "no answer in this run";

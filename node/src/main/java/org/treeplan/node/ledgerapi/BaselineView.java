@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param run the run whose round 0 holds the date's default plans
  * @param previousRun the previous day's result, whose moved load is taken out; null if there is
  *     none with a lookahead
+ * @param revisedHomeCount the homes that revised that night after its first result. If there are
+ *     any, the moved load that remains is an estimate
  * @param lookaheadWatts round 0 of {@code run} after the delivery day; empty without a lookahead
  * @param nodes those that {@code run} and the queried run both enforce, with the subtrees of the
  *     latter
@@ -17,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 public record BaselineView(
     String run,
     @Nullable String previousRun,
+    int revisedHomeCount,
     long[] totalWatts,
     long[] lookaheadWatts,
     long peakWatts,

@@ -17,6 +17,7 @@ import org.treeplan.protocol.run.Conversion;
 import org.treeplan.protocol.run.RunGrid;
 import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.run.RunRequest;
+import org.treeplan.protocol.run.RunStart;
 import org.treeplan.protocol.run.RunStatus;
 
 /**
@@ -24,7 +25,7 @@ import org.treeplan.protocol.run.RunStatus;
  * moves, and a day's plans include the load that the previous day's result moved past midnight.
  *
  * <p>The ledger gets no sum of an update, so it cannot tell plans that changed after round 0 from
- * moves. Both count as the difference between a run's result and its round 0.
+ * moves. Both count as the difference between a run's result and its start.
  */
 record Baselines(LedgerState state, NodeAccess access) {
   /** Stands for all homes among the ids of nodes, none of which is empty. */
@@ -44,21 +45,16 @@ record Baselines(LedgerState state, NodeAccess access) {
     RunStatus first = findFirstRun(run);
     Optional<RunStatus> previous = findPreviousResult(first);
     Map<String, long[]> wattsById = sumByNode(first, listRoundZeroTotals(first), tree);
-    previous
-        .map(result -> computeCarriedWatts(listAmendedRuns(result), tree))
-        .orElse(Map.of())
-        .forEach(
-            (id, carried) -> {
-              long[] watts = wattsById.getOrDefault(id, new long[0]);
-              for (int slot = 0; slot < Math.min(carried.length, watts.length); slot++) {
-                watts[slot] -= carried[slot];
-              }
-            });
+    RunStart start = state.getStart(first.id());
+    int revisedCount = previous.isPresent() ? start.revisedNightCount() : 0;
+    long maxCancelledWatts = revisedCount * (start.limitWatts() / Math.max(1, first.joinedCount()));
+    previous.ifPresent(result -> subtractCarriedLoad(wattsById, result, tree, maxCancelledWatts));
     RunRequest request = first.request();
     long[] total = Objects.requireNonNull(wattsById.remove(ALL_HOMES));
     return new BaselineView(
         first.id(),
         previous.map(RunStatus::id).orElse(null),
+        revisedCount,
         Arrays.copyOf(total, request.getDaySlotCount()),
         access.selectLookahead(request, total),
         request.computeDayPeakWatts(total),
@@ -71,6 +67,27 @@ record Baselines(LedgerState state, NodeAccess access) {
                         request,
                         access))
             .toList());
+  }
+
+  /** Subtracts what {@code previous} has moved into the date's round 0, {@code wattsById}. */
+  private void subtractCarriedLoad(
+      Map<String, long[]> wattsById, RunStatus previous, RunGrid tree, long maxCancelledWatts) {
+    Map<String, long[]> plannedById =
+        sumByNode(previous, previous.latestRound().orElseThrow().listZoneTotals(), tree);
+    int daySlotCount = previous.request().getDaySlotCount();
+    computeCarriedWatts(listAmendedRuns(previous), tree)
+        .forEach(
+            (id, carried) -> {
+              long[] watts = wattsById.getOrDefault(id, new long[0]);
+              long[] planned = plannedById.get(id);
+              for (int slot = 0; slot < Math.min(carried.length, watts.length); slot++) {
+                long missingWatts =
+                    planned == null ? 0 : planned[daySlotCount + slot] - watts[slot];
+                watts[slot] -=
+                    CarriedLoad.subtractCancelledWatts(
+                        carried[slot], Math.min(missingWatts, maxCancelledWatts));
+              }
+            });
   }
 
   /**
@@ -140,11 +157,11 @@ record Baselines(LedgerState state, NodeAccess access) {
     return wattsById;
   }
 
-  /** Sums each run's result minus its round 0, which already has the profiles of new homes. */
+  /** Sums each run's result minus its start, which already has the profiles of new homes. */
   private Map<String, long[]> sumMovedWatts(List<RunStatus> runs, RunGrid tree) {
     Map<String, long[]> sums = new HashMap<>();
     for (RunStatus run : runs) {
-      Map<String, long[]> before = sumByNode(run, listRoundZeroTotals(run), tree);
+      Map<String, long[]> before = sumByNode(run, state.getStart(run.id()).zoneTotals(), tree);
       sumByNode(run, run.latestRound().orElseThrow().listZoneTotals(), tree)
           .forEach(
               (id, after) -> {

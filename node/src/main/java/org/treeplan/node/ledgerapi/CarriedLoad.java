@@ -32,4 +32,12 @@ final class CarriedLoad {
             slot -> movedWatts[slot] - Math.round(repeatedShare * movedWatts[daySlots[slot]]))
         .toArray();
   }
+
+  /**
+   * Returns the part of {@code carriedWatts} that is still planned. Load that homes have cancelled
+   * since, {@code cancelledWatts}, is taken to be moved load first.
+   */
+  static long subtractCancelledWatts(long carriedWatts, long cancelledWatts) {
+    return carriedWatts - Math.max(0, Math.min(carriedWatts, cancelledWatts));
+  }
 }

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.treeplan.core.grid.Grid;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.core.plan.Flexibility;
+import org.treeplan.protocol.attendance.DeliveryCounts;
 import org.treeplan.protocol.ledger.LedgerState;
 import org.treeplan.protocol.run.Round;
 import org.treeplan.protocol.run.RunGrid;
@@ -27,9 +28,7 @@ import org.treeplan.protocol.run.RunStatus;
  * @param nodeId null for all homes
  * @param meteredHomeCount the homes whose readings are in {@link Slot#actualWatts}
  * @param gapSlotCount the slots without a reading, summed over those homes
- * @param waitingHomeCount homes with new readings that the disclosure rule has left out; null for a
- *     node
- * @param unreachedHomeCount homes that were offline at the end of the delivery run; null for a node
+ * @param waitingHomeCount see {@link DeliveryCounts}, like the next two; null for a node
  * @param orderedWattHours the energy by which the plan is below the baseline; null without one
  * @param deliveredWattHours the part of it that was delivered; null also without a metered home
  */
@@ -44,6 +43,7 @@ public record DeliveryView(
     long gapSlotCount,
     @Nullable Integer waitingHomeCount,
     @Nullable Integer unreachedHomeCount,
+    @Nullable Integer withoutReadingsHomeCount,
     @Nullable Long orderedWattHours,
     @Nullable Long deliveredWattHours,
     List<Slot> slots) {
@@ -91,6 +91,8 @@ public record DeliveryView(
     int meteredCount = Math.toIntExact(metered.map(Aggregate::getMovedCount).orElse(0L));
     Optional<long[]> baseline = findBaseline(state, result, nodeId, access);
     Optional<long[]> actual = metered.filter(total -> meteredCount > 0);
+    DeliveryCounts counts =
+        delivery.map(run -> state.getDeliveryCounts(run.number())).orElse(DeliveryCounts.NONE);
     long[] planned = selectTotal(result, node);
     List<Slot> slots =
         IntStream.range(0, request.getDaySlotCount())
@@ -113,10 +115,9 @@ public record DeliveryView(
             nodeId == null ? result.agentCount() : grid.countNodeAgents()[node],
             meteredCount,
             metered.map(Aggregate::getLocalCost).orElse(0L),
-            nodeId == null ? delivery.map(RunStatus::waitingCount).orElse(0) : null,
-            nodeId == null
-                ? delivery.map(run -> state.countUnreachedAgents(run.number())).orElse(0)
-                : null,
+            nodeId == null ? counts.waitingCount() : null,
+            nodeId == null ? counts.unreachedCount() : null,
+            nodeId == null ? counts.withoutReadingsCount() : null,
             sumReductions(slots, slot -> Optional.ofNullable(slot.orderedFlexWatts), request),
             sumReductions(slots, slot -> Optional.ofNullable(slot.deliveredFlexWatts), request),
             slots));

@@ -35,6 +35,10 @@ final class LedgerMetrics {
       List.of(
           new RunGauge("final", "1 if it is final", run -> run.isFinal() ? 1 : 0),
           new RunGauge("cutoff.timestamp.seconds", "cutoff", run -> run.cutoff().toEpochSecond()),
+          new RunGauge(
+              "gate.closure.timestamp.seconds",
+              "gate closure, before which it does not search",
+              run -> run.gateClosure() == null ? null : run.gateClosure().toEpochSecond()),
           new RunGauge("round", "latest committed round", RunView::latestRound),
           new RunGauge("certified.gap.ratio", "certified gap", RunView::certifiedGap),
           new RunGauge("limit.unmet", "1 if a limit is not met", run -> run.meetsLimits() ? 0 : 1),

@@ -9,9 +9,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.treeplan.core.grid.Grid;
+import org.treeplan.core.search.StopReason;
+import org.treeplan.core.search.StopReport;
 import org.treeplan.node.config.ClusterConfig;
+import org.treeplan.protocol.attendance.UpdateDemand;
 import org.treeplan.protocol.ledger.Ledger;
 import org.treeplan.protocol.ledger.LedgerState;
 import org.treeplan.protocol.run.Amendment;
@@ -97,9 +101,16 @@ final class RollingAmendments {
                 Optional.of(
                         new RequestFactory(state, cluster, now)
                             .createRequest(body, nonce, RunTerms.SCHEDULE))
-                    .filter(
-                        request ->
-                            hasWaitingZone(state, result) || exceedsLimit(state, result, request)));
+                    .filter(request -> needsAmendment(state, result, request)));
+  }
+
+  private static boolean needsAmendment(LedgerState state, RunStatus result, RunRequest request) {
+    UpdateDemand demand = state.getUpdateDemand(result.id());
+    Map<String, Long> shortfallWatts = new HashMap<>(state.computeInheritedShortfalls(request));
+    if (!demand.hasReturnedAgents()) {
+      findSearchedShortfalls(result).forEach(shortfallWatts::remove);
+    }
+    return hasWaitingZone(result, demand) || !shortfallWatts.isEmpty();
   }
 
   /** A classic result, or one without a calendar, is an experiment. */
@@ -113,30 +124,42 @@ final class RollingAmendments {
         && cutoff.toEpochMilli() + LEAD_MILLIS <= lastSlotMillis;
   }
 
-  /** Homes that a rolling amendment has left waiting need another one beside them. */
-  private static boolean hasWaitingZone(LedgerState state, RunStatus result) {
-    int[] waitingCounts = state.getAttendance(result.id()).countWaitingAgents(result.runGrid());
-    int[] revisedCounts = state.countRevisedAgents(result.id());
+  /**
+   * Homes that a rolling amendment has left waiting need a revision or a reconnection. A
+   * conditional one opens no update.
+   */
+  private static boolean hasWaitingZone(RunStatus result, UpdateDemand demand) {
+    RunTerms terms = result.request().terms();
+    boolean wasAttempt = terms.isRolling() && !terms.isConditional();
     int[] minMovers = result.runGrid().zoneMinMovers();
-    return IntStream.range(0, revisedCounts.length)
-        .filter(zone -> revisedCounts[zone] > 0 || !result.request().terms().isRolling())
+    return IntStream.range(0, demand.agentCounts().length)
+        .filter(zone -> demand.changedZones().get(zone) || !wasAttempt)
         .anyMatch(
             zone ->
-                waitingCounts[zone] + revisedCounts[zone]
+                demand.agentCounts()[zone]
                     >= (minMovers.length == 0
                         ? result.request().tree().minMovers()
                         : minMovers[zone]));
   }
 
-  /** Ignores a limit that {@code result} has proved infeasible, until its shortfall changes. */
-  private static boolean exceedsLimit(LedgerState state, RunStatus result, RunRequest request) {
+  /**
+   * Returns, by node id, the shortfalls that another search would leave: those that {@code result}
+   * has proved, and all of a rolling amendment whose search has ended by itself.
+   */
+  private static Map<String, Long> findSearchedShortfalls(RunStatus result) {
     Grid grid = result.runGrid().grid();
-    Map<String, Long> knownWatts = Shortfall.indexByNodeId(grid, result.listShortfalls());
-    Map<String, Long> shortfallWatts = new HashMap<>(state.computeInheritedShortfalls(request));
-    result.findStopReport().stream()
-        .flatMap(report -> report.proofs().stream())
-        .map(proof -> Shortfall.getNodeId(grid, proof.nodeIndex()))
-        .forEach(id -> shortfallWatts.remove(id, knownWatts.get(id)));
-    return !shortfallWatts.isEmpty();
+    Map<String, Long> watts = new HashMap<>(Shortfall.indexByNodeId(grid, result.listShortfalls()));
+    Optional<StopReport> report = result.findStopReport();
+    if (!result.request().terms().isRolling()
+        || report.filter(stop -> stop.reason() != StopReason.DEADLINE).isEmpty()) {
+      watts
+          .keySet()
+          .retainAll(
+              report.stream()
+                  .flatMap(stop -> stop.proofs().stream())
+                  .map(proof -> Shortfall.getNodeId(grid, proof.nodeIndex()))
+                  .collect(Collectors.toSet()));
+    }
+    return watts;
   }
 }

@@ -86,13 +86,18 @@ final class RunLogger {
     }
   }
 
-  private void warnIfStalled(RunStatus run, Instant now) {
-    if (run.latestRound().filter(round -> round.number() == 0).isPresent()
+  /** A run does not search before its gate closes. */
+  static boolean isStalled(RunStatus run, Instant now) {
+    long searchStartMillis = Math.max(run.startedAtMillis(), run.gateClosureMillis());
+    return run.latestRound().filter(round -> round.number() == 0).isPresent()
         && run.health().iterationCount() == 0
-        && now.toEpochMilli() - run.startedAtMillis() > FIRST_ITERATION_TIMEOUT.toMillis()
-        && stalledRuns.add(run.id())) {
+        && now.toEpochMilli() - searchStartMillis > FIRST_ITERATION_TIMEOUT.toMillis();
+  }
+
+  private void warnIfStalled(RunStatus run, Instant now) {
+    if (isStalled(run, now) && stalledRuns.add(run.id())) {
       LOG.warn(
-          "Run {} has completed no iteration, so round 0 will become final at the cutoff. 'treeplan homes' lists the homes that are offline or faulty",
+          "Run {} has completed no iteration since its gate closure was due. Unless it does, round 0 will become final at the cutoff. 'treeplan homes' lists the homes that are offline or faulty",
           run.id());
     }
   }

@@ -211,7 +211,7 @@ final class RunViews {
                 replacement,
                 Stream.concat(
                         Caps.listWarnings(state, run, access).stream(),
-                        listPeakWarnings(run, defaults, baseline).stream())
+                        listPeakWarnings(run, defaults, state).stream())
                     .toList(),
                 nodes.stream().filter(node -> access.canList(node.nodeId())).toList(),
                 offsetCount,
@@ -234,15 +234,15 @@ final class RunViews {
         reduction.nodeId().orElse(null));
   }
 
-  /** The baseline ends at midnight, so round 0 stands for the default plans in the lookahead. */
+  /** In the lookahead, round 0 of the date's first run stands for the default plans. */
   private static List<Warning> listPeakWarnings(
-      RunStatus run, Optional<BaselineView> defaults, Optional<Round> roundZero) {
+      RunStatus run, Optional<BaselineView> defaults, LedgerState state) {
     if (defaults.isEmpty()) {
       return List.of();
     }
     long[] latestTotal = run.latestRound().orElseThrow().total();
     int slotCount = run.request().getSlotCount();
-    long[] before = Arrays.copyOf(roundZero.map(Round::total).orElse(latestTotal), slotCount);
+    long[] before = Arrays.copyOf(state.getRounds(defaults.get().run()).get(0).total(), slotCount);
     System.arraycopy(defaults.get().totalWatts(), 0, before, 0, run.request().getDaySlotCount());
     return PeakWarnings.listWarnings(
         before, Arrays.copyOf(latestTotal, slotCount), run.request().search().objective().limits());

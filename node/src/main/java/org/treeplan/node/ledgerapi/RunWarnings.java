@@ -275,7 +275,7 @@ final class RunWarnings {
         AgentStatus.WAITING,
         waitingCount,
         "waiting with late or revised plans, which the total, the limits and the bound leave out",
-        "These homes follow their own plans. An update needs at least %s with new plans in a zone%s. If that many %s, %s."
+        "These homes follow their own plans, and no run counts a change in frozen slots. An update needs at least %s with new plans in a zone%s. If that many %s, %s."
             .formatted(
                 formatCount(run.request().tree().minMovers(), "waiting home"),
                 Arrays.stream(run.runGrid().zoneMinMovers()).min().stream()

@@ -972,7 +972,7 @@ components:
         agent_count: {type: integer}
         joined_count: {type: integer}
         waiting_count: {type: integer, description: Connected homes whose late or revised plans await an update. 0 before round 0.}
-        offset_count: {type: integer, description: "The waiting homes, connected or not. Their latest plans lack the plan at which the latest round counts them. The peak and the limit violations refer to the counted plans."}
+        offset_count: {type: integer, description: "The waiting homes, also offline and faulty ones. They follow another plan than the one at which the latest round counts them, in a slot that has not elapsed. The peak and the limit violations refer to the counted plans."}
         latest_round: {type: [integer, "null"]}
         baseline_peak_watts: {type: [integer, "null"], format: int64, description: Of round 0.}
         peak_before_watts: {type: [integer, "null"], format: int64, description: "Of the date without optimization, as in `baseline`."}
@@ -1046,6 +1046,7 @@ components:
       properties:
         run: {type: string, description: "The run whose round 0 holds the default plans: the first final run of the date that homes joined."}
         previous_run: {type: [string, "null"], description: "The previous day's result. The load that it moved past midnight is subtracted."}
+        revised_home_count: {type: integer, description: "The homes that revised that night after its first result. If there are any, the subtracted load is an estimate."}
         total_watts: {$ref: "#/components/schemas/Watts"}
         lookahead_watts: {$ref: "#/components/schemas/Watts"}
         peak_watts: {type: integer, format: int64}
@@ -1120,7 +1121,8 @@ components:
         metered_home_count: {type: integer}
         gap_slot_count: {type: integer, description: "The slots without a reading, summed over the metered homes."}
         waiting_home_count: {type: [integer, "null"], description: Homes whose new readings the disclosure rule has left out. Null for a node.}
-        unreached_home_count: {type: [integer, "null"], description: Homes that were offline at the end of the delivery run. Null for a node.}
+        unreached_home_count: {type: [integer, "null"], description: "Homes without a valid answer in the delivery run. Like waiting ones, they are also metered if an earlier run has counted them. Null for a node."}
+        without_readings_home_count: {type: [integer, "null"], description: Homes that have answered without readings. Null for a node.}
         ordered_watt_hours: {type: [integer, "null"], description: The energy by which the plan is below the baseline.}
         delivered_watt_hours: {type: [integer, "null"], description: The part of it that was delivered.}
         slots:

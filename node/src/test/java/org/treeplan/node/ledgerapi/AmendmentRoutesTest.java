@@ -21,9 +21,13 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.treeplan.core.cost.Objective;
+import org.treeplan.core.search.StopReason;
+import org.treeplan.core.search.StopReport;
 import org.treeplan.node.http.Json;
 import org.treeplan.protocol.attendance.AgentCondition;
 import org.treeplan.protocol.attendance.AttendanceUpdate;
+import org.treeplan.protocol.attendance.Deviation;
+import org.treeplan.protocol.attendance.Statement;
 import org.treeplan.protocol.crypto.Keys;
 import org.treeplan.protocol.ledger.LedgerFormat;
 import org.treeplan.protocol.message.Command;
@@ -302,6 +306,76 @@ class AmendmentRoutesTest {
     assertThat(run.get("opened_by").asText()).isEqualTo("(schedule)");
     assertThat(run.get("frozen_slot_count").asInt()).isEqualTo(70);
     assertThat(run.get("stop_reason").asText()).isEqualTo("limits_met");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"HAS_PLANS, 2", "UNREACHABLE, 1"})
+  void amendsAgainForWaitingHomesOnceOneHasRevisedOrReconnected(
+      AgentCondition condition, int expectedStatementCount) {
+    setSchedule();
+    readSuccess(openRun("17:02", "'rolling': true"));
+    replica.recordAttendance(
+        new AttendanceUpdate.Change(
+            condition, "", IntStream.range(0, 40).toArray(), Deviation.COUNTABLE));
+    setClock("17:02");
+    for (int count = 1; count < expectedStatementCount; count++) {
+      replica.reportRevisions(DATE + "-2", 40);
+    }
+    setClock("17:08");
+    assertThat(replica.listRunIds("?date=" + DATE)).hasSize(2);
+
+    replica.reportRevisions(DATE + "-2", 1);
+    setClock("17:23");
+
+    assertThat(replica.listRunIds("?date=" + DATE)).hasSize(3);
+  }
+
+  @Test
+  void anAmendmentKeepsTheRevisionsThatWereStatedBeforeAndAfterItOpened() throws IOException {
+    replica.reportRevisions(FIRST, 5);
+    readSuccess(openRun("17:02", "'rolling': true"));
+    replica.reportRevisions(FIRST, 8);
+    replica.recordAttendance(
+        new AttendanceUpdate.Change(AgentCondition.FAULTY, "", new int[] {0}, Deviation.COUNTABLE));
+    replica.restartFromSnapshot();
+    setClock("17:02");
+
+    JsonNode run = replica.getJson("/v1/runs/" + DATE + "-2");
+    assertThat(run.get("offset_count").asInt()).isEqualTo(8);
+    assertThat(run.get("revised_count").asInt()).isZero();
+    assertThat(run.at("/status_counts/waiting").asInt()).isEqualTo(7);
+  }
+
+  @Test
+  void retentionKeepsTheRollingAmendmentThatAReductionHasAmended() {
+    amendUntil("17:02", "'rolling': true");
+    amendUntil("17:04", "'reduce': {'watts': 5000, " + EVENING + "}");
+    amendUntil("17:06", "'rolling': true");
+    amendUntil("17:08", "'rolling': true");
+
+    for (int day = 13; day <= 21; day++) {
+      replica.advanceClock("2027-01-" + day + "T20:00:00Z");
+      replica.append(LedgerFormat.encodeCommand(new Command.EraseRemovedAgents())).join();
+    }
+
+    assertThat(replica.getJson("/v1/runs/" + DATE + "-3").get("amends").asText())
+        .isEqualTo(DATE + "-2");
+  }
+
+  @Test
+  void searchesForAnUnchangedShortfallOnlyOnceUntilAHomeReturns() {
+    setSchedule();
+    setFeederLimit(1);
+    setClock("17:08");
+    replica.commitLatestTotal(
+        Optional.empty(), Optional.of(new StopReport(StopReason.BUDGET, List.of())));
+    List.of("17:10", "17:23").forEach(this::setClock);
+    assertThat(replica.listRunIds("?date=" + DATE)).hasSize(2);
+
+    replica.reportStatements(DATE + "-2", 1, new Statement(Deviation.NONE, false));
+    setClock("17:38");
+
+    assertThat(replica.listRunIds("?date=" + DATE)).hasSize(3);
   }
 
   @Test

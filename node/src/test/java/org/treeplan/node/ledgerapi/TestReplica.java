@@ -28,6 +28,8 @@ import org.treeplan.node.http.TestServer;
 import org.treeplan.node.raft.ReplicaHealth;
 import org.treeplan.node.tls.CertificateAuthority;
 import org.treeplan.protocol.attendance.AttendanceUpdate;
+import org.treeplan.protocol.attendance.Deviation;
+import org.treeplan.protocol.attendance.Statement;
 import org.treeplan.protocol.authority.DropCounter;
 import org.treeplan.protocol.crypto.Keys;
 import org.treeplan.protocol.ledger.Ledger;
@@ -46,7 +48,9 @@ import org.treeplan.protocol.registry.RegistryCommand;
 import org.treeplan.protocol.run.Assessment;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunSpec;
+import org.treeplan.protocol.run.RunStatus;
 import org.treeplan.protocol.run.TreeHealth;
+import org.treeplan.protocol.run.ZoneTotals;
 import org.treeplan.protocol.runtime.ReplicatedLog;
 import org.treeplan.protocol.runtime.SoftwareReport;
 import org.treeplan.protocol.token.LinearChecksum;
@@ -78,6 +82,7 @@ final class TestReplica implements ReplicatedLog, AutoCloseable {
   TestServer server;
   private volatile Instant now = Instant.parse("2027-01-11T09:00:00+01:00");
   private final Map<String, Long> runKeys = new HashMap<>();
+  private long lastBackupNumber;
   private Ledger ledger;
   private LedgerApi api;
 
@@ -119,6 +124,10 @@ final class TestReplica implements ReplicatedLog, AutoCloseable {
 
   Objective getObjective(String runId) {
     return getRequest(runId).search().objective();
+  }
+
+  RunStatus getRun(String runId) {
+    return ledger.getLocalState().getRun(runId);
   }
 
   RunRequest getRequest(String runId) {
@@ -219,6 +228,39 @@ final class TestReplica implements ReplicatedLog, AutoCloseable {
     commitLatestTotal(Optional.of(bound), Optional.of(report));
   }
 
+  /** Commits an update of agent 0 in the oldest unfinished run, which must have no grid. */
+  void commitUpdate(Map<Integer, Long> addedWattsBySlot) {
+    long run = createNode().checkRuns().get(0).key();
+    RunHead head = ledger.getLocalState().getHead(run);
+    long[] total = head.baseline().round().total().clone();
+    long[] added = new long[total.length];
+    addedWattsBySlot.forEach((slot, watts) -> added[slot] = watts);
+    Aggregate.add(total, added);
+    TokenTable tokens = head.tokens().copy();
+    tokens.set(0, new Token(tokens.get(0).nonce() + 1, 7, 0).withBlindedChecksum(0));
+    long id = head.roundId() + 1;
+    long blinding = head.baseline().round().blinding() - LinearChecksum.compute(added);
+    List<TokenUpdate> updates = tokens.computeUpdates(head.tokens());
+    ledger
+        .execute(new Command.RecordTokens(run, 0, id, id - 1, updates, false, Optional.empty()))
+        .join();
+    var content = new Command.RoundContent(total, blinding, 100_000, ZoneTotals.NONE, new long[0]);
+    ledger
+        .execute(
+            new Command.CommitRound(
+                run,
+                0,
+                id,
+                id - 1,
+                content,
+                1,
+                Optional.empty(),
+                new byte[0],
+                Optional.empty(),
+                BitSet.valueOf(new long[] {1})))
+        .join();
+  }
+
   /** Commits the latest total of the oldest unfinished run as a round. */
   void commitLatestTotal(Optional<Certificate> bound, Optional<StopReport> report) {
     long run = createNode().checkRuns().get(0).key();
@@ -245,10 +287,17 @@ final class TestReplica implements ReplicatedLog, AutoCloseable {
 
   /** Stores backups in the run {@code runId} which say that the first {@code count} agents wait. */
   void reportRevisions(String runId, int count) {
+    reportStatements(runId, count, new Statement(Deviation.COUNTABLE, false));
+  }
+
+  /** Stores new backups of the first {@code count} agents, with {@code statement}. */
+  void reportStatements(String runId, int count, Statement statement) {
+    long number = ++lastBackupNumber;
     long key = runKeys.get(runId);
     List<Command.Backup> backups =
         IntStream.range(0, count)
-            .mapToObj(agent -> new Command.Backup(agent, count, new byte[1], true))
+            .mapToObj(
+                agent -> new Command.Backup(agent, number, new byte[1], Optional.of(statement)))
             .toList();
     ledger
         .execute(new Command.StoreBackups(runId.substring(0, runId.lastIndexOf('-')), key, backups))

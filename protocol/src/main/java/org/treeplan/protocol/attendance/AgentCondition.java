@@ -17,24 +17,23 @@ public enum AgentCondition {
   FAULTY,
   /** Its host dials a gateway with another wire version. */
   WRONG_WIRE_VERSION,
-  /** Its latest plans lack the plan at which the latest round counts it. */
+  /** Ledger format 7 stored this for {@link #HAS_PLANS} with {@link Deviation#COUNTABLE}. */
   HAS_REVISION,
-  /** Both {@link #UNREACHABLE} and {@link #HAS_REVISION}. */
+  /** Ledger format 7 stored this for {@link #UNREACHABLE} with {@link Deviation#COUNTABLE}. */
   UNREACHABLE_WITH_REVISION;
 
-  /** Returns the condition of an agent that has lost contact while in this one. */
-  public AgentCondition toUnreachable() {
-    return this == HAS_REVISION || this == UNREACHABLE_WITH_REVISION
-        ? UNREACHABLE_WITH_REVISION
-        : UNREACHABLE;
-  }
-
-  AgentCondition withoutRevision() {
+  /** Returns the condition without the deviation that ledger format 7 stored in it. */
+  public AgentCondition withoutRevision() {
     return switch (this) {
       case HAS_REVISION -> HAS_PLANS;
       case UNREACHABLE_WITH_REVISION -> UNREACHABLE;
       default -> this;
     };
+  }
+
+  /** Returns whether the agent stays out of the run for its privacy. */
+  public boolean isRefusing() {
+    return this == REFUSING || this == TOO_FEW_ENROLLED;
   }
 
   public boolean isUnreachable() {

@@ -11,6 +11,11 @@ public enum AgentStatus {
   FAULTY,
   INCOMPATIBLE;
 
+  /** Returns whether no run can count the agent until its host or its settings change. */
+  public boolean needsRepair() {
+    return this == FAULTY || this == INCOMPATIBLE;
+  }
+
   /** Returns the name in the HTTP API. */
   public String getName() {
     return name().toLowerCase(Locale.ROOT);

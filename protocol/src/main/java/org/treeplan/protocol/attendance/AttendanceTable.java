@@ -10,11 +10,12 @@ import org.treeplan.protocol.token.TokenTable;
 import org.treeplan.protocol.topology.Roster;
 
 /**
- * The replicated condition of each agent of a run, by roster index. Immutable. The arrays are empty
- * for a run that release 0.1.0 stored.
+ * The replicated condition and deviation of each agent of a run, by roster index. Immutable. The
+ * arrays are empty for a run that release 0.1.0 stored.
  *
  * @param lastSeenSeconds unsigned epoch seconds at which contact was lost; 0 if unknown
  * @param versionNumbers 1-based indexes into {@code versions}; 0 if unknown
+ * @param deviations from the latest round, or from the amended result; never modified
  * @param counts present once the agents are discarded, unless all of them were selected
  */
 public record AttendanceTable(
@@ -24,10 +25,18 @@ public record AttendanceTable(
     byte[] versionNumbers,
     List<String> versions,
     Optional<TreeHealth> health,
-    Optional<AttendanceCounts> counts) {
+    Optional<AttendanceCounts> counts,
+    Deviations deviations) {
   public static final AttendanceTable EMPTY =
       new AttendanceTable(
-          0, new byte[0], new int[0], new byte[0], List.of(), Optional.empty(), Optional.empty());
+          0,
+          new byte[0],
+          new int[0],
+          new byte[0],
+          List.of(),
+          Optional.empty(),
+          Optional.empty(),
+          new Deviations());
 
   private static final List<AgentCondition> CONDITIONS = List.of(AgentCondition.values());
 
@@ -50,24 +59,41 @@ public record AttendanceTable(
         versionNumbers,
         versions,
         Optional.empty(),
-        Optional.empty());
+        Optional.empty(),
+        new Deviations());
   }
 
   /**
-   * Returns the table of a new run that has inherited {@code tokens} from the run of {@code base}.
-   * They prove no contact, so their agents are unreachable until they answer.
+   * Returns the table of a new amendment that has inherited {@code tokens}. They prove no contact,
+   * so their agents are unreachable until they answer.
    */
-  public AttendanceTable withInheritedAgents(Roster roster, TokenTable tokens, RunAttendance base) {
-    int[] baseIndexes = roster.streamAgents().map(base::findIndex).toArray();
-    byte[] inherited = new byte[baseIndexes.length];
-    for (int agent = 0; agent < inherited.length; agent++) {
-      if (tokens.isJoined(agent)) {
-        inherited[agent] =
-            (byte) CONDITIONS.indexOf(base.getCondition(baseIndexes[agent]).toUnreachable());
-      }
-    }
+  public AttendanceTable withInheritedAgents(TokenTable tokens, Deviations inheritedDeviations) {
+    byte[] inherited = new byte[tokens.getSize()];
+    tokens.selectJoined().stream()
+        .forEach(agent -> inherited[agent] = (byte) CONDITIONS.indexOf(AgentCondition.UNREACHABLE));
     return new AttendanceTable(
-        revision, inherited, lastSeenSeconds, versionNumbers, versions, health, counts);
+        revision,
+        inherited,
+        lastSeenSeconds,
+        versionNumbers,
+        versions,
+        health,
+        counts,
+        inheritedDeviations);
+  }
+
+  /**
+   * Returns the next revision, in which each agent that has one in {@code added} has that
+   * deviation.
+   */
+  public AttendanceTable addDeviations(Deviations added) {
+    if (added.agents().isEmpty()) {
+      return this;
+    }
+    Deviations next = deviations.copy();
+    added.agents().stream().forEach(agent -> next.set(agent, added.get(agent)));
+    return new AttendanceTable(
+        revision + 1, conditions, lastSeenSeconds, versionNumbers, versions, health, counts, next);
   }
 
   public AttendanceTable withCounts(AttendanceCounts finalCounts) {
@@ -78,7 +104,8 @@ public record AttendanceTable(
         versionNumbers,
         versions,
         health,
-        Optional.of(finalCounts));
+        Optional.of(finalCounts),
+        deviations);
   }
 
   /** Returns the next revision, or this one if {@code update} has another base. */
@@ -94,7 +121,8 @@ public record AttendanceTable(
           versionNumbers,
           versions,
           Optional.of(update.health()),
-          counts);
+          counts,
+          deviations);
     }
     AttendanceTable next =
         new AttendanceTable(
@@ -104,7 +132,8 @@ public record AttendanceTable(
             Arrays.copyOf(versionNumbers, agentCount),
             new ArrayList<>(versions),
             Optional.of(update.health()),
-            counts);
+            counts,
+            deviations.copy());
     update.changes().forEach(change -> next.applyChange(change, nowMillis));
     return next;
   }
@@ -122,14 +151,21 @@ public record AttendanceTable(
         .forEach(
             agent ->
                 next[agent] = (byte) CONDITIONS.indexOf(getCondition(agent).withoutRevision()));
+    Deviations remaining = deviations.copy();
+    agents.stream().forEach(agent -> remaining.set(agent, Deviation.NONE));
     return new AttendanceTable(
-        revision + 1, next, lastSeenSeconds, versionNumbers, versions, health, counts);
+        revision + 1, next, lastSeenSeconds, versionNumbers, versions, health, counts, remaining);
   }
 
   public AgentCondition getCondition(int agent) {
     return agent < conditions.length
         ? CONDITIONS.get(conditions[agent])
         : AgentCondition.UNREPORTED;
+  }
+
+  public Deviation getDeviation(int agent) {
+    AgentCondition condition = getCondition(agent);
+    return condition == condition.withoutRevision() ? deviations.get(agent) : Deviation.COUNTABLE;
   }
 
   /** Returns the software version of the agent's host, or an empty string. */
@@ -153,7 +189,14 @@ public record AttendanceTable(
 
   public AttendanceTable withoutAgents() {
     return new AttendanceTable(
-        revision, new byte[0], new int[0], new byte[0], List.of(), health, counts);
+        revision,
+        new byte[0],
+        new int[0],
+        new byte[0],
+        List.of(),
+        health,
+        counts,
+        new Deviations());
   }
 
   long getLastSeenSeconds(int agent) {
@@ -165,6 +208,7 @@ public record AttendanceTable(
     byte condition = (byte) CONDITIONS.indexOf(change.condition());
     for (int agent : change.agents()) {
       conditions[agent] = condition;
+      deviations.set(agent, change.deviation());
       lastSeenSeconds[agent] = (int) (nowMillis / 1000);
       versionNumbers[agent] = versionNumber == 0 ? versionNumbers[agent] : versionNumber;
     }

@@ -10,5 +10,11 @@ public record AttendanceUpdate(int baseRevision, List<Change> changes, TreeHealt
    *
    * @param version empty to keep each agent's software version
    */
-  public record Change(AgentCondition condition, String version, int[] agents) {}
+  public record Change(
+      AgentCondition condition, String version, int[] agents, Deviation deviation) {
+    /** Creates a change of agents that follow their counted plans. */
+    public Change(AgentCondition condition, String version, int[] agents) {
+      this(condition, version, agents, Deviation.NONE);
+    }
+  }
 }

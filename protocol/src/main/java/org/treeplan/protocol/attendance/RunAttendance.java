@@ -19,6 +19,7 @@ public final class RunAttendance {
   private final long finalizedAtMillis;
   private final int[] conditionCounts = new int[2 * AgentCondition.values().length];
   private final int[] statusCounts = new int[AgentStatus.values().length];
+  private boolean hasDeviations;
 
   /** {@code finalizedAtMillis} is 0 for an unfinished run. */
   public RunAttendance(
@@ -29,10 +30,8 @@ public final class RunAttendance {
     joinedAgents = tokens.selectJoined();
     for (int agent = 0; agent < getSize(); agent++) {
       conditionCounts[getCountIndex(getCondition(agent), tokens.isJoined(agent))]++;
-    }
-    for (AgentCondition condition : AgentCondition.values()) {
-      statusCounts[getStatus(condition, false).ordinal()] += countAgents(condition, false);
-      statusCounts[getStatus(condition, true).ordinal()] += countAgents(condition, true);
+      statusCounts[getStatus(agent).ordinal()]++;
+      hasDeviations |= getDeviation(agent) != Deviation.NONE;
     }
     if (table.counts().isPresent()) {
       AttendanceCounts stored = table.counts().get();
@@ -77,22 +76,35 @@ public final class RunAttendance {
     return table.getCondition(agent);
   }
 
-  /** A committed token outranks the coordinator's report, which can be older. */
-  public AgentStatus getStatus(int agent) {
-    return getStatus(getCondition(agent), isJoined(agent));
+  /**
+   * Returns how the agent deviates from the latest round. One that refuses the run has a status of
+   * its own.
+   */
+  public Deviation getDeviation(int agent) {
+    AgentCondition condition = getCondition(agent);
+    if (condition == AgentCondition.HAS_PLANS && !isJoined(agent)) {
+      return Deviation.COUNTABLE;
+    }
+    return condition.isRefusing() ? Deviation.NONE : table.getDeviation(agent);
   }
 
-  private static AgentStatus getStatus(AgentCondition condition, boolean isJoined) {
-    return switch (condition) {
-      case UNREPORTED -> isJoined ? AgentStatus.SELECTED : AgentStatus.OFFLINE;
-      case UNREACHABLE -> AgentStatus.OFFLINE;
-      case HAS_PLANS -> isJoined ? AgentStatus.SELECTED : AgentStatus.WAITING;
-      case NO_PLANS -> isJoined ? AgentStatus.SELECTED : AgentStatus.NO_PLANS;
-      case LOST_PLANS -> AgentStatus.NO_PLANS;
-      case TOO_FEW_ENROLLED, HAS_REVISION, UNREACHABLE_WITH_REVISION -> AgentStatus.WAITING;
-      case FAULTY -> AgentStatus.FAULTY;
-      case REFUSING, WRONG_WIRE_VERSION -> AgentStatus.INCOMPATIBLE;
-    };
+  /** A committed token outranks the coordinator's report, which can be older. */
+  public AgentStatus getStatus(int agent) {
+    boolean isJoined = isJoined(agent);
+    AgentStatus status =
+        switch (getCondition(agent)) {
+          case UNREPORTED -> isJoined ? AgentStatus.SELECTED : AgentStatus.OFFLINE;
+          case UNREACHABLE, UNREACHABLE_WITH_REVISION -> AgentStatus.OFFLINE;
+          case HAS_PLANS, HAS_REVISION -> AgentStatus.SELECTED;
+          case NO_PLANS -> isJoined ? AgentStatus.SELECTED : AgentStatus.NO_PLANS;
+          case LOST_PLANS -> AgentStatus.NO_PLANS;
+          case TOO_FEW_ENROLLED -> AgentStatus.WAITING;
+          case FAULTY -> AgentStatus.FAULTY;
+          case REFUSING, WRONG_WIRE_VERSION -> AgentStatus.INCOMPATIBLE;
+        };
+    return status.needsRepair() || getDeviation(agent) == Deviation.NONE
+        ? status
+        : AgentStatus.WAITING;
   }
 
   /** Returns the software version of the agent's host, or an empty string. */
@@ -102,7 +114,8 @@ public final class RunAttendance {
 
   /** Returns the epoch second of the last contact in this run or an earlier one, or 0. */
   public long getLastSeenSeconds(int agent, long nowMillis) {
-    return getStatus(agent) == AgentStatus.OFFLINE || getCondition(agent).isUnreachable()
+    return getCondition(agent).isUnreachable()
+            || (getCondition(agent) == AgentCondition.UNREPORTED && !isJoined(agent))
         ? table.getLastSeenSeconds(agent)
         : (finalizedAtMillis > 0 ? finalizedAtMillis : nowMillis) / 1000;
   }
@@ -127,12 +140,11 @@ public final class RunAttendance {
         : 0;
   }
 
-  /** Counts, by zone of {@code grid}, the agents whose latest plans lack their counted plan. */
+  /** Counts, by zone of {@code grid}, the agents with a deviation, whatever their status. */
   public int[] countWaitingAgents(RunGrid grid) {
     int[] zoneCounts = new int[grid.grid().getZoneCount()];
-    for (int agent = 0; agent < getSize() && countAgents(AgentStatus.WAITING) > 0; agent++) {
-      if (getStatus(agent) == AgentStatus.WAITING
-          && getCondition(agent) != AgentCondition.TOO_FEW_ENROLLED) {
+    for (int agent = 0; agent < getSize() && hasDeviations; agent++) {
+      if (getDeviation(agent) != Deviation.NONE) {
         zoneCounts[grid.getZone(agent)]++;
       }
     }

@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 import org.treeplan.protocol.attendance.AgentCondition;
 import org.treeplan.protocol.attendance.AttendanceTable;
 import org.treeplan.protocol.attendance.AttendanceUpdate;
+import org.treeplan.protocol.attendance.Deviation;
 import org.treeplan.protocol.attendance.SoftwareInventory;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.CommittedTokens;
@@ -39,7 +40,7 @@ final class AttendanceRecorder {
 
   private static final Codec<TreeHealth> HEALTH = Codec.of(TreeHealth.class);
 
-  private record Observation(AgentCondition condition, String version) {}
+  private record Observation(AgentCondition condition, String version, Deviation deviation) {}
 
   private final CoordinatedRun run;
   private final Supplier<TreeHealth> health;
@@ -108,12 +109,21 @@ final class AttendanceRecorder {
                 run.spec.key(), new AttendanceUpdate(stored.revision(), changes, latest)));
   }
 
-  private void commitChanges(boolean includesAll) {
+  /** An update in flight would void the last one, which therefore follows it. */
+  private void commitChanges(boolean isLast) {
     start();
-    if (lastCommit.isDone()) {
-      (includesAll ? createCommand() : createSliceCommand())
-          .ifPresent(command -> lastCommit = run.environment.ledger().execute(command));
+    if (isLast) {
+      lastCommit =
+          lastCommit.whenComplete(
+              (reply, failure) ->
+                  run.scheduler.execute(() -> createCommand().ifPresent(this::commit)));
+    } else if (lastCommit.isDone()) {
+      createSliceCommand().ifPresent(this::commit);
     }
+  }
+
+  private void commit(Command command) {
+    lastCommit = run.environment.ledger().execute(command);
   }
 
   private List<AttendanceUpdate.Change> listChanges(AttendanceTable stored, int start, int end) {
@@ -138,17 +148,22 @@ final class AttendanceRecorder {
       }
       AgentCondition condition =
           group == null || group.isCompatible()
-              ? observeCondition(agent, previous, committed.tokens(), nowNanos)
+              ? observeCondition(agent, previous.withoutRevision(), nowNanos)
               : AgentCondition.WRONG_WIRE_VERSION;
+      Deviation deviation =
+          committed.hasTotal(run.spec.request())
+              ? observeDeviation(agent, stored.getDeviation(agent), condition, committed.tokens())
+              : Deviation.NONE;
       String version = group == null ? "" : group.version();
       boolean hasNewVersion =
           condition.isInContact()
               && !version.isEmpty()
               && !version.equals(stored.getVersion(agent))
               && stored.canStoreVersion(version);
-      if (condition != previous || hasNewVersion) {
+      if (condition != previous || deviation != stored.getDeviation(agent) || hasNewVersion) {
         changedAgents
-            .computeIfAbsent(new Observation(condition, version), unused -> IntStream.builder())
+            .computeIfAbsent(
+                new Observation(condition, version, deviation), unused -> IntStream.builder())
             .add(agent);
       }
     }
@@ -157,7 +172,10 @@ final class AttendanceRecorder {
         (observed, agents) ->
             changes.add(
                 new AttendanceUpdate.Change(
-                    observed.condition(), observed.version(), agents.build().toArray())));
+                    observed.condition(),
+                    observed.version(),
+                    agents.build().toArray(),
+                    observed.deviation())));
     return changes;
   }
 
@@ -168,19 +186,35 @@ final class AttendanceRecorder {
         && !run.routes.isActiveSince(run.getHost(agent), sinceNanos);
   }
 
-  /** An agent that has not yet answered this coordinator keeps what the previous one recorded. */
-  private AgentCondition observeCondition(
-      int agent, AgentCondition previous, TokenTable committedTokens, long nowNanos) {
+  /**
+   * Only an answer ends a deviation. An agent that has been offline since before round 0 has never
+   * waited for an update.
+   */
+  private Deviation observeDeviation(
+      int agent, Deviation previous, AgentCondition condition, TokenTable committed) {
+    return switch (run.attendance.getStatus(agent)) {
+      case UNKNOWN, FAULTY -> previous;
+      case NO_PLANS, UNRESOLVED, REFUSING -> Deviation.NONE;
+      case WAITING, OPTED_OUT, ACTIVE -> {
+        if (committed.isJoined(agent)) {
+          yield run.waitingMembers.getDeviation(committed, agent);
+        }
+        yield condition.isInContact() ? Deviation.COUNTABLE : previous;
+      }
+    };
+  }
+
+  /**
+   * An agent that has not yet answered this coordinator keeps what the previous one recorded. A
+   * delivery run has reached every agent that has answered once.
+   */
+  private AgentCondition observeCondition(int agent, AgentCondition previous, long nowNanos) {
     MemberStatus status = run.attendance.getStatus(agent);
     AgentCondition answered =
         switch (status) {
           case UNKNOWN -> previous;
           case NO_PLANS -> AgentCondition.NO_PLANS;
-          case WAITING, OPTED_OUT, ACTIVE ->
-              committedTokens.isJoined(agent)
-                      && run.waitingMembers.isWaitingIn(committedTokens, agent)
-                  ? AgentCondition.HAS_REVISION
-                  : AgentCondition.HAS_PLANS;
+          case WAITING, OPTED_OUT, ACTIVE -> AgentCondition.HAS_PLANS;
           case UNRESOLVED -> AgentCondition.LOST_PLANS;
           case REFUSING ->
               run.rosterPolicy.protectsAgent(agent)
@@ -190,8 +224,9 @@ final class AttendanceRecorder {
         };
     boolean hasLostContact =
         status != MemberStatus.FAULTY
+            && !run.spec.request().getKind().countsReadings()
             && answered.isInContact()
             && (!run.attendance.wasReachableAtLastReply(agent) || isHostSilent(agent, nowNanos));
-    return hasLostContact ? answered.toUnreachable() : answered;
+    return hasLostContact ? AgentCondition.UNREACHABLE : answered;
   }
 }

@@ -215,7 +215,9 @@ final class PollStep {
         agents,
         context.tokens().select(agents),
         context.getZoneSignal(cohort),
-        committed.round() < 0 ? Optional.empty() : Optional.of(committed.select(agents)),
+        committed.hasTotal(run.spec.request())
+            ? Optional.of(committed.select(agents))
+            : Optional.empty(),
         context.getLookaheadMode(cohort),
         run.seenTotals.selectTokens(agents));
   }

@@ -2,6 +2,8 @@ package org.treeplan.protocol.coordinator;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import org.treeplan.protocol.attendance.Deviation;
+import org.treeplan.protocol.attendance.Deviations;
 import org.treeplan.protocol.message.MemberReport;
 import org.treeplan.protocol.message.MemberStatus;
 import org.treeplan.protocol.message.Message;
@@ -21,7 +23,7 @@ final class WaitingMembers {
 
   private final Change[] changes;
   private final long[] committedNonces;
-  private final BitSet waitingInCommittedRound = new BitSet();
+  private final Deviations deviations = new Deviations();
 
   /** The members whose plans have changed since the last round, and so may lack a kept plan. */
   private final BitSet revisedAgents = new BitSet();
@@ -39,7 +41,7 @@ final class WaitingMembers {
   void recordReports(Message.AnswerGroup group, TokenTable working, TokenTable committed) {
     MemberReport report = group.report();
     boolean canUpdate = report.status().canUpdate();
-    if (!canUpdate && !report.waitsInCommittedRound()) {
+    if (!canUpdate && report.deviation() == Deviation.NONE) {
       if (!reportedAgents.isEmpty()) {
         Arrays.stream(group.agents()).forEach(reportedAgents::clear);
       }
@@ -51,10 +53,11 @@ final class WaitingMembers {
       reportedAgents.set(agent);
       changes[agent] = canUpdate ? report.update() : changes[agent];
       committedNonces[agent] = base.nonces()[agent];
-      waitingInCommittedRound.set(
+      deviations.set(
           agent,
-          (committedNonces[agent] == working.nonces()[agent] && canUpdate)
-              || report.waitsInCommittedRound());
+          committedNonces[agent] == working.nonces()[agent] && canUpdate
+              ? Deviation.COUNTABLE
+              : report.deviation());
     }
   }
 
@@ -107,11 +110,12 @@ final class WaitingMembers {
         : change;
   }
 
-  /** Returns whether the latest plans of {@code agent} lack the plan of its committed token. */
-  boolean isWaitingIn(TokenTable committed, int agent) {
-    return hasReportOn(committed, agent)
-        ? waitingInCommittedRound.get(agent)
-        : run.attendance.getStatus(agent).canUpdate();
+  /** Returns how {@code agent} deviates from the plan of its committed token. */
+  Deviation getDeviation(TokenTable committed, int agent) {
+    if (hasReportOn(committed, agent)) {
+      return deviations.get(agent);
+    }
+    return run.attendance.getStatus(agent).canUpdate() ? Deviation.COUNTABLE : Deviation.NONE;
   }
 
   /** Records that the working tokens have the update of {@code agent}. */
@@ -133,7 +137,8 @@ final class WaitingMembers {
   /** Records that some working tokens have returned to earlier ones. */
   void recordReset(TokenTable working) {
     reportedAgents.stream()
-        .filter(agent -> hasReportOn(working, agent) && waitingInCommittedRound.get(agent))
+        .filter(
+            agent -> hasReportOn(working, agent) && deviations.get(agent) == Deviation.COUNTABLE)
         .filter(agent -> run.attendance.getStatus(agent) == MemberStatus.ACTIVE)
         .forEach(agent -> run.attendance.assumeStatus(agent, MemberStatus.WAITING));
     run.attendance.unsettleAgents(reportedAgents);

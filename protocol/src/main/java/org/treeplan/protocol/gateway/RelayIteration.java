@@ -245,7 +245,7 @@ final class RelayIteration {
                 answer.hasLongPlans(),
                 answer.update(),
                 Math.min(answer.seenCount(), poll.seenCount()),
-                answer.waitsInCommittedRound())
+                answer.deviation())
             : MemberReport.STALE;
     return isCurrent;
   }

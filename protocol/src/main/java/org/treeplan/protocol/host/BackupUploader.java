@@ -22,6 +22,7 @@ import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.treeplan.protocol.agent.LedgerClient;
+import org.treeplan.protocol.attendance.Statement;
 import org.treeplan.protocol.member.AgentIdentity;
 import org.treeplan.protocol.member.BackupCipher;
 import org.treeplan.protocol.member.BackupContent;
@@ -372,12 +373,10 @@ final class BackupUploader {
     if (date.equals(DEVICES) && Arrays.equals(nonce, deviceNonces.put(agent, nonce))) {
       return Optional.empty();
     }
-    boolean isWaiting =
-        hasState
-            && roundReader
-                .flatMap(found -> found.findInstruction(identity))
-                .filter(Instruction::isWaiting)
-                .isPresent();
-    return Optional.of(new Command.Backup(agent, lastNumber, ciphertext, isWaiting));
+    Optional<Statement> statement =
+        roundReader
+            .filter(unused -> hasState)
+            .flatMap(found -> found.createStatement(identity, ledgerTimeMillis.getAsLong()));
+    return Optional.of(new Command.Backup(agent, lastNumber, ciphertext, statement));
   }
 }

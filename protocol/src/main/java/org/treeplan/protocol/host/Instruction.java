@@ -1,5 +1,6 @@
 package org.treeplan.protocol.host;
 
+import org.treeplan.protocol.attendance.Deviation;
 import org.treeplan.protocol.member.Selection;
 
 /**
@@ -37,5 +38,13 @@ public record Instruction(
   /** Like {@link #isWaiting}, but also compares the frozen slots from {@code firstSlot} on. */
   public boolean differsFromCountedPlan(int firstSlot) {
     return isWaiting() || deviationEndSlot > Math.max(0, firstSlot);
+  }
+
+  /** Returns the kind of {@link #differsFromCountedPlan}. */
+  Deviation getDeviation(int firstSlot) {
+    if (isWaiting() && countedAs != Selection.Kind.UNRESOLVED) {
+      return Deviation.COUNTABLE;
+    }
+    return differsFromCountedPlan(firstSlot) ? Deviation.UNCOUNTABLE : Deviation.NONE;
   }
 }

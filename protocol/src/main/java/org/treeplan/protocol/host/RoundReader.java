@@ -1,8 +1,10 @@
 package org.treeplan.protocol.host;
 
+import java.util.Arrays;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.treeplan.core.plan.PlanSet;
+import org.treeplan.protocol.attendance.Statement;
 import org.treeplan.protocol.member.AgentIdentity;
 import org.treeplan.protocol.member.ArchivedToken;
 import org.treeplan.protocol.member.Candidates;
@@ -127,6 +129,31 @@ public final class RoundReader {
             : classifyWaiting(candidates, counted.isPresent());
     int deviationEndSlot = counted.map(plan -> rule.findDeviationEndSlot(plan, index)).orElse(0);
     return createInstruction(origin, agent, candidates, index, kind, deviationEndSlot);
+  }
+
+  /** Returns how the agent deviates from the round at {@code nowMillis}; empty without a plan. */
+  Optional<Statement> createStatement(AgentIdentity identity, long nowMillis) {
+    return findInstruction(identity)
+        .map(
+            instruction ->
+                new Statement(
+                    instruction.getDeviation(slots.countElapsedSlots(nowMillis)),
+                    instruction.isWaiting()
+                        && hasOtherNight(identity, instruction.plan().watts())));
+  }
+
+  private boolean hasOtherNight(AgentIdentity identity, int[] watts) {
+    int start = round.request().getDaySlotCount();
+    return findNamedPlan(identity)
+        .map(Named::counted)
+        .filter(counted -> counted.ownSlotCount() > start)
+        .filter(
+            counted -> {
+              int end = counted.ownSlotCount();
+              return watts.length < end
+                  || !Arrays.equals(watts, start, end, counted.watts(), start, end);
+            })
+        .isPresent();
   }
 
   private Optional<Named> findNamedPlan(AgentIdentity identity) {

@@ -15,7 +15,6 @@ import java.util.stream.Stream;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.optimize.SearchSettings;
 import org.treeplan.core.plan.Aggregate;
-import org.treeplan.protocol.attendance.AgentCondition;
 import org.treeplan.protocol.attendance.AttendanceTable;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.registry.Registry;
@@ -106,15 +105,7 @@ record Deliveries(RunCatalog runs) {
         .toArray();
   }
 
-  /** Counts the agents that were out of contact at the end of the delivery run {@code number}. */
-  int countUnreachedAgents(int number) {
-    return Stream.of(AgentCondition.values())
-        .filter(condition -> !condition.isInContact())
-        .mapToInt(getRun(number).getAttendance()::countAgents)
-        .sum();
-  }
-
-  private RunRecord getRun(int number) {
+  RunRecord getRun(int number) {
     return runs.streamByKind(RunKind.DELIVERY)
         .filter(run -> run.getSpec().number() == number)
         .findAny()

@@ -4,6 +4,7 @@ import static org.treeplan.protocol.runtime.RefusedException.Reason.CONFLICT;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -19,7 +20,9 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.treeplan.protocol.attendance.AttendanceTable;
+import org.treeplan.protocol.attendance.DeliveryCounts;
 import org.treeplan.protocol.attendance.RunAttendance;
+import org.treeplan.protocol.attendance.UpdateDemand;
 import org.treeplan.protocol.grid.GridDefinition;
 import org.treeplan.protocol.grid.GridPlanner;
 import org.treeplan.protocol.message.Command;
@@ -35,6 +38,7 @@ import org.treeplan.protocol.run.RunKind;
 import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunSpec;
+import org.treeplan.protocol.run.RunStart;
 import org.treeplan.protocol.run.RunStatus;
 import org.treeplan.protocol.run.TreeHealth;
 import org.treeplan.protocol.run.TreeSettings;
@@ -177,9 +181,9 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
     return new Deliveries(runs).listUnmeteredAgents(number);
   }
 
-  /** Returns {@link Deliveries#countUnreachedAgents} of the delivery run {@code number}. */
-  public synchronized int countUnreachedAgents(int number) {
-    return new Deliveries(runs).countUnreachedAgents(number);
+  /** Returns the counts of the delivery run {@code number}. */
+  public synchronized DeliveryCounts getDeliveryCounts(int number) {
+    return DeliveryCounts.create(new Deliveries(runs).getRun(number).getAttendance());
   }
 
   /** Returns whether the ledger would accept {@code command} now. */
@@ -367,6 +371,15 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
   /** Returns {@link RevisedAgents#countByZone} of run {@code id}. */
   public synchronized int[] countRevisedAgents(String id) {
     return runs.getById(id).countRevisedAgents();
+  }
+
+  public synchronized UpdateDemand getUpdateDemand(String id) {
+    return runs.getById(id).computeUpdateDemand();
+  }
+
+  /** Requires that the run {@code id} has a round. */
+  public synchronized RunStart getStart(String id) {
+    return runs.getById(id).getStart();
   }
 
   public synchronized Optional<Assessment> findAssessment(String id) {
@@ -652,6 +665,8 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
     } else if (command instanceof Command.SetHorizon horizon) {
       run.setHorizon(horizon.lookaheadZones());
     } else if (command instanceof Command.CommitJoins commit) {
+      runs.findResult(LocalDate.parse(run.getRequest().date()).minusDays(1).toString())
+          .ifPresent(run::recordPreviousNight);
       run.commitJoins(commit, nowMillis);
     } else if (command instanceof Command.CloseRun) {
       lifecycle.closeRun(run);

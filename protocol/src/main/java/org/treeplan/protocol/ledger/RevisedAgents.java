@@ -1,38 +1,112 @@
 package org.treeplan.protocol.ledger;
 
 import java.util.BitSet;
-import java.util.EnumSet;
-import java.util.List;
-import java.util.Set;
-import java.util.function.Supplier;
-import org.treeplan.protocol.attendance.AgentStatus;
+import org.treeplan.protocol.attendance.AttendanceTable;
+import org.treeplan.protocol.attendance.Deviation;
+import org.treeplan.protocol.attendance.Deviations;
 import org.treeplan.protocol.attendance.RunAttendance;
-import org.treeplan.protocol.message.Command;
+import org.treeplan.protocol.attendance.Statement;
+import org.treeplan.protocol.attendance.UpdateDemand;
 import org.treeplan.protocol.run.RunSpec;
-import org.treeplan.protocol.topology.RosterIndex;
 
-/** The roster {@code indexes} of a run whose latest backups say that they wait. Mutable. */
-record RevisedAgents(BitSet indexes) {
-  /** The run has reported these agents already, or no amendment can count them. */
-  private static final Set<AgentStatus> KNOWN_STATUSES =
-      EnumSet.of(AgentStatus.WAITING, AgentStatus.INCOMPATIBLE, AgentStatus.FAULTY);
-
-  void recordBackups(List<Command.Backup> backups, Supplier<RosterIndex> roster) {
-    for (Command.Backup backup : backups) {
-      int index =
-          backup.isWaiting() || !indexes.isEmpty() ? roster.get().findIndex(backup.agent()) : -1;
-      if (index >= 0) {
-        indexes.set(index, backup.isWaiting());
-      }
-    }
+/**
+ * The latest {@link Statement}s about a run's committed tokens, by roster index. They are newer
+ * than the run's attendance, which polls write. Mutable. See journal/2350-waiting-table.md.
+ *
+ * @param statedAgents those with a statement, which may be {@link Deviation#NONE}
+ * @param changedAgents those that have revised or reconnected since the run last polled them
+ * @param nightAgents those that have revised their night in this run or in one that it amends
+ */
+record RevisedAgents(
+    Deviations deviations, BitSet statedAgents, BitSet changedAgents, BitSet nightAgents) {
+  RevisedAgents() {
+    this(new Deviations(), new BitSet(), new BitSet(), new BitSet());
   }
 
-  /** Counts, by zone, the agents that have begun to wait since {@code recorded}. */
-  int[] countByZone(RunSpec spec, RunAttendance recorded) {
+  /** Converts the {@code agents} whose backups in ledger format 7 said that they wait. */
+  static RevisedAgents convertAgents(BitSet agents) {
+    return new RevisedAgents(
+        new Deviations(agents, new BitSet()), (BitSet) agents.clone(), new BitSet(), new BitSet());
+  }
+
+  RevisedAgents copy() {
+    return new RevisedAgents(
+        deviations.copy(),
+        (BitSet) statedAgents.clone(),
+        (BitSet) changedAgents.clone(),
+        (BitSet) nightAgents.clone());
+  }
+
+  /** Each home makes one statement when a run closes, so that one alone shows no change. */
+  void recordStatement(int agent, Statement statement, AttendanceTable polled) {
+    if (statedAgents.get(agent)
+        || !polled.getCondition(agent).isInContact()
+        || polled.getDeviation(agent) != statement.deviation()) {
+      changedAgents.set(agent);
+    }
+    if (statement.hasRevisedNight()) {
+      nightAgents.set(agent);
+    }
+    statedAgents.set(agent);
+    deviations.set(agent, statement.deviation());
+  }
+
+  /** Forgets the statements of {@code agents}, whose tokens a round has replaced. */
+  void clearStatements(BitSet agents) {
+    deviations.agents().andNot(agents);
+    deviations.uncountableAgents().andNot(agents);
+    statedAgents.andNot(agents);
+    changedAgents.andNot(agents);
+  }
+
+  /**
+   * Passes the revised nights on to a new amendment's {@code inherited}.
+   *
+   * @param baseIndexes by roster index of the amendment, that in this run or -1
+   * @return the deviations with which the amendment starts
+   */
+  Deviations copyTo(RevisedAgents inherited, int[] baseIndexes, RunAttendance polled) {
+    var latest = new Deviations();
+    for (int agent = 0; agent < baseIndexes.length; agent++) {
+      if (baseIndexes[agent] >= 0) {
+        latest.set(agent, getLatestDeviation(baseIndexes[agent], polled));
+        inherited.nightAgents.set(agent, nightAgents.get(baseIndexes[agent]));
+      }
+    }
+    return latest;
+  }
+
+  /** Counts, by zone, the agents that have begun to deviate since {@code polled}. */
+  int[] countByZone(RunSpec spec, RunAttendance polled) {
     int[] counts = new int[spec.getGrid().getZoneCount()];
-    indexes.stream()
-        .filter(index -> !KNOWN_STATUSES.contains(recorded.getStatus(index)))
-        .forEach(index -> counts[spec.getZone(index)]++);
+    deviations.agents().stream()
+        .filter(agent -> polled.getDeviation(agent) == Deviation.NONE)
+        .filter(agent -> getLatestDeviation(agent, polled) != Deviation.NONE)
+        .forEach(agent -> counts[spec.getZone(agent)]++);
     return counts;
+  }
+
+  UpdateDemand computeDemand(RunSpec spec, RunAttendance polled) {
+    var demand =
+        new UpdateDemand(
+            new int[spec.getGrid().getZoneCount()],
+            new BitSet(),
+            statedAgents.stream().anyMatch(agent -> !polled.getCondition(agent).isInContact()));
+    for (int agent = 0; agent < polled.getSize(); agent++) {
+      if (getLatestDeviation(agent, polled) == Deviation.COUNTABLE
+          && !polled.getStatus(agent).needsRepair()) {
+        demand.agentCounts()[spec.getZone(agent)]++;
+        if (changedAgents.get(agent)) {
+          demand.changedZones().set(spec.getZone(agent));
+        }
+      }
+    }
+    return demand;
+  }
+
+  private Deviation getLatestDeviation(int agent, RunAttendance polled) {
+    return statedAgents.get(agent) && !polled.getCondition(agent).isRefusing()
+        ? deviations.get(agent)
+        : polled.getDeviation(agent);
   }
 }

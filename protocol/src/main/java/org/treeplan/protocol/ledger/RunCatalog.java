@@ -292,8 +292,17 @@ final class RunCatalog {
       List<Command.Backup> stored = backups.storeBackups(command);
       accepting.stream()
           .filter(run -> run.getSpec().key() == command.run())
-          .forEach(run -> run.recordBackups(stored));
+          .forEach(run -> recordStatements(run, stored));
     }
+  }
+
+  /** An amendment has copied the earlier statements, and may never reach these agents. */
+  private void recordStatements(RunRecord run, List<Command.Backup> stored) {
+    run.recordStatements(stored, run);
+    listUnfinished().stream()
+        .filter(other -> other.getKind().selectsPlans())
+        .filter(other -> other.getRequest().findBase().equals(Optional.of(run.getSpec().key())))
+        .forEach(amendment -> amendment.recordStatements(stored, run));
   }
 
   void deleteExpiredBackups(long nowMillis) {
@@ -335,7 +344,12 @@ final class RunCatalog {
     }
     // An amendment names its base.
     Set<Long> baseKeys = new HashSet<>(amendedKeys);
-    results.forEach(run -> run.getRequest().findBase().ifPresent(baseKeys::add));
+    getAll().stream()
+        .filter(
+            run ->
+                results.contains(run)
+                    || (run.getPhase() == RunPhase.FINAL && !run.getRequest().terms().isRolling()))
+        .forEach(run -> run.getRequest().findBase().ifPresent(baseKeys::add));
     // Results come first, so that the many amendments of one date displace no other date.
     Comparator<RunRecord> priority =
         Comparator.<RunRecord, Boolean>comparing(results::contains)

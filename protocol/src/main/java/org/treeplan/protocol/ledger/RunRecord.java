@@ -22,6 +22,7 @@ import org.treeplan.protocol.attendance.AgentStatus;
 import org.treeplan.protocol.attendance.AttendanceTable;
 import org.treeplan.protocol.attendance.AttendanceUpdate;
 import org.treeplan.protocol.attendance.RunAttendance;
+import org.treeplan.protocol.attendance.UpdateDemand;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.RoleTask;
 import org.treeplan.protocol.message.RoundProposal;
@@ -33,6 +34,7 @@ import org.treeplan.protocol.run.RunKind;
 import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunSpec;
+import org.treeplan.protocol.run.RunStart;
 import org.treeplan.protocol.run.RunState;
 import org.treeplan.protocol.run.RunStatus;
 import org.treeplan.protocol.run.TreeHealth;
@@ -51,7 +53,11 @@ final class RunRecord {
   /** The current root: its epoch, its agent number and the nonce of its claim. */
   record Claim(int epoch, int agent, long nonce) {}
 
-  /** The stored form, whose components are the fields of this class. */
+  /**
+   * The stored form, whose components are the fields of this class.
+   *
+   * @param revisedAgents what ledger format 7 has instead of {@code statements}
+   */
   record Snapshot(
       RunSpec spec,
       RunState state,
@@ -74,6 +80,8 @@ final class RunRecord {
       Optional<Conversion> conversion,
       Optional<Assessment> assessment,
       BitSet revisedAgents,
+      Optional<RevisedAgents> statements,
+      int revisedNightCount,
       long[] deletedKeys) {}
 
   /** The runs of a date have mostly the same curves, which can take megabytes. */
@@ -94,7 +102,7 @@ final class RunRecord {
 
   private AttendanceTable attendance;
 
-  /** While {@code INHERITING}, each zone's total of the amended result. */
+  /** Each zone's total of the amended result, unless round 0 has it or no baseline needs it. */
   private ZoneTotals inheritedTotals = ZoneTotals.NONE;
 
   /** The tokens of the round that the root may reveal next. */
@@ -115,7 +123,10 @@ final class RunRecord {
   private Optional<Conversion> conversion = Optional.empty();
   private Optional<Assessment> assessment = Optional.empty();
 
-  private RevisedAgents revisedAgents = new RevisedAgents(new BitSet());
+  private RevisedAgents revisedAgents = new RevisedAgents();
+
+  /** The agents that had revised the previous date's night by round 0 of this first run. */
+  private int revisedNightCount;
 
   /** Of earlier runs of the date that are deleted. Hosts must not take those as lost. */
   private long[] deletedKeys = {};
@@ -157,7 +168,11 @@ final class RunRecord {
     isCancelled = snapshot.isCancelled();
     conversion = snapshot.conversion();
     assessment = snapshot.assessment();
-    revisedAgents = new RevisedAgents(snapshot.revisedAgents());
+    revisedAgents =
+        snapshot
+            .statements()
+            .orElseGet(() -> RevisedAgents.convertAgents(snapshot.revisedAgents()));
+    revisedNightCount = snapshot.revisedNightCount();
     deletedKeys = snapshot.deletedKeys();
     if (state == RunState.ABANDONED) {
       discardCurves();
@@ -186,7 +201,9 @@ final class RunRecord {
         isCancelled,
         conversion,
         assessment,
-        (BitSet) revisedAgents.indexes().clone(),
+        new BitSet(),
+        Optional.of(revisedAgents.copy()),
+        revisedNightCount,
         deletedKeys);
   }
 
@@ -195,9 +212,13 @@ final class RunRecord {
     state = RunState.INHERITING;
     tokens = inheritance.mapTokens();
     inheritedTotals = ZoneTotals.of(inheritance.addPlanTotals(profiles.sumUnjoined(spec, tokens)));
-    limitWatts = inheritance.base().limitWatts;
+    RunRecord base = inheritance.base();
+    limitWatts = base.limitWatts;
     attendance =
-        attendance.withInheritedAgents(spec.roster(), tokens, inheritance.base().getAttendance());
+        attendance.withInheritedAgents(
+            tokens,
+            base.revisedAgents.copyTo(
+                revisedAgents, inheritance.baseIndexes(), base.getAttendance()));
   }
 
   /** Makes this newly opened delivery run start from the tokens of {@code base}. */
@@ -477,8 +498,12 @@ final class RunRecord {
       RoundLog.Commit commit, List<long[]> totals, TokenChange change, long nowMillis) {
     transitionTo(RunState.OPTIMIZING);
     tokens = change.after();
+    revisedAgents.clearStatements(change.agents());
     recorded = Optional.empty();
-    inheritedTotals = ZoneTotals.NONE;
+    boolean keepsStart = getKind().selectsPlans() && !getRequest().terms().isRolling();
+    if (rounds.entries().isEmpty() && (change.agents().isEmpty() || !keepsStart)) {
+      inheritedTotals = ZoneTotals.NONE;
+    }
     startedAtMillis = rounds.entries().isEmpty() ? nowMillis : startedAtMillis;
     rounds.appendRound(spec, commit, totals, change, nowMillis - startedAtMillis);
   }
@@ -507,6 +532,7 @@ final class RunRecord {
     closeRun(nowMillis);
     transitionTo(RunState.FINAL);
     rounds.finalizeLatest();
+    attendance = attendance.addDeviations(revisedAgents.deviations());
     checkpoint = new byte[0];
     tokens = tokens.withoutTags();
     finalizedAtMillis = nowMillis;
@@ -576,8 +602,44 @@ final class RunRecord {
         unused -> new RunAttendance(spec.roster(), attendance, tokens, finalizedAtMillis));
   }
 
-  void recordBackups(List<Command.Backup> added) {
-    revisedAgents.recordBackups(added, this::getRosterIndex);
+  /**
+   * Records the statements of {@code backups} about the tokens of {@code stated}, which is this run
+   * or its base. A statement about a token that this run has replaced is ignored.
+   */
+  void recordStatements(List<Command.Backup> backups, RunRecord stated) {
+    for (Command.Backup backup : backups) {
+      int index = backup.statement().isEmpty() ? -1 : getRosterIndex().findIndex(backup.agent());
+      if (index >= 0 && findNonce(backup.agent()) == stated.findNonce(backup.agent())) {
+        revisedAgents.recordStatement(index, backup.statement().orElseThrow(), attendance);
+      }
+    }
+  }
+
+  private long findNonce(int agentNumber) {
+    int index = getRosterIndex().findIndex(agentNumber);
+    return (index < 0 ? Token.STANDARD_PROFILE : tokens.get(index)).nonce();
+  }
+
+  UpdateDemand computeUpdateDemand() {
+    return revisedAgents.computeDemand(spec, getAttendance());
+  }
+
+  /** Records how many agents have revised the night of {@code previous}, until round 0 exists. */
+  void recordPreviousNight(RunRecord previous) {
+    if (state == RunState.JOINING) {
+      revisedNightCount = previous.revisedAgents.nightAgents().cardinality();
+    }
+  }
+
+  /** Requires a round. */
+  RunStart getStart() {
+    Round first = rounds.entries().get(0).round();
+    return new RunStart(
+        inheritedTotals.words().length == 0
+            ? first.listZoneTotals()
+            : inheritedTotals.splitTotal(first.total()),
+        revisedNightCount,
+        limitWatts);
   }
 
   int[] countRevisedAgents() {
@@ -744,7 +806,10 @@ final class RunRecord {
   }
 
   long estimateBytes() {
-    return rounds.estimateBytes() + 2L * Long.BYTES * tokens.getSize() + attendance.estimateBytes();
+    return rounds.estimateBytes()
+        + 2L * Long.BYTES * tokens.getSize()
+        + attendance.estimateBytes()
+        + (long) Long.BYTES * inheritedTotals.words().length;
   }
 
   /**
@@ -752,13 +817,14 @@ final class RunRecord {
    */
   void storeAttendanceCounts() {
     RunAttendance view = getAttendance();
-    if (view.countAgents(AgentStatus.SELECTED) < view.getSize()) {
+    if (view.countAgents(AgentStatus.SELECTED) < view.getSize()
+        || (getKind().countsReadings() && hasSelections())) {
       attendance = attendance.withCounts(view.createCounts(spec.runGrid()));
     }
   }
 
   void discardSelections() {
-    revisedAgents = new RevisedAgents(new BitSet());
+    revisedAgents = new RevisedAgents();
     tokens = TokenTable.create(0);
     claim = new Claim(claim.epoch(), -1, 0);
     homeSeedShare = 0;

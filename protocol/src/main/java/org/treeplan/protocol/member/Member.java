@@ -8,6 +8,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.treeplan.core.optimize.PlanChooser;
 import org.treeplan.protocol.agent.AgentContext;
+import org.treeplan.protocol.attendance.Deviation;
 import org.treeplan.protocol.authority.DropReason;
 import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.message.MaskedReply;
@@ -120,7 +121,7 @@ public final class Member {
             plans.hasLongPlans(),
             update,
             seen.getTotalCount(),
-            plans.waitsInCommittedRound()));
+            plans.getDeviation()));
   }
 
   /** Returns the answer of an agent whose secret is not the enrolled one. */
@@ -138,7 +139,7 @@ public final class Member {
         false,
         Change.NONE,
         seen.getTotalCount(),
-        false);
+        Deviation.NONE);
   }
 
   /** Added candidates leave the status as it is, but they void the root's bounds and proofs. */

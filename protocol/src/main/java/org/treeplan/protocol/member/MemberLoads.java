@@ -15,6 +15,7 @@ import org.slf4j.LoggerFactory;
 import org.treeplan.core.optimize.MemberSignal;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.agent.AgentContext;
+import org.treeplan.protocol.attendance.Deviation;
 import org.treeplan.protocol.message.MemberStatus;
 import org.treeplan.protocol.privacy.RosterPolicy;
 import org.treeplan.protocol.token.Token;
@@ -35,7 +36,9 @@ abstract sealed class MemberLoads permits MemberPlans, MeteredLoads {
 
   MemberStatus status = MemberStatus.UNKNOWN;
   @Nullable NamedPlan counted;
-  boolean waitsInCommittedRound;
+
+  /** From the plan of the committed token. */
+  Deviation deviation = Deviation.NONE;
 
   /** The latest result of {@link #loadPlans}. */
   CompletableFuture<?> storage = STORED;
@@ -120,8 +123,8 @@ abstract sealed class MemberLoads permits MemberPlans, MeteredLoads {
     return status;
   }
 
-  final boolean waitsInCommittedRound() {
-    return waitsInCommittedRound;
+  final Deviation getDeviation() {
+    return deviation;
   }
 
   final int getRevisionCount() {

@@ -14,6 +14,7 @@ import org.treeplan.core.optimize.ClassicChooser;
 import org.treeplan.core.optimize.MemberSignal;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.agent.AgentContext;
+import org.treeplan.protocol.attendance.Deviation;
 import org.treeplan.protocol.message.MemberStatus;
 import org.treeplan.protocol.token.Token;
 
@@ -85,8 +86,7 @@ final class MemberPlans extends MemberLoads {
     if (poll.source().committed().isPresent()) {
       Token committed = poll.source().committed().get().tokens().get(row);
       if (!hasSameContent(committed, committedToken)) {
-        waitsInCommittedRound =
-            hasSameContent(committed, token) ? status.canUpdate() : waitsAt(committed);
+        deviation = findDeviation(committed);
         committedToken = committed;
       }
     }
@@ -315,17 +315,33 @@ final class MemberPlans extends MemberLoads {
         .orElse(-1);
   }
 
-  private boolean waitsAt(Token token) {
+  /** Frozen slots count unless they had elapsed when the run opened. */
+  private Deviation findDeviation(Token token) {
     FollowRule known = rule;
     if (known == null || isRefusing()) {
-      return false;
+      return Deviation.NONE;
     }
-    if (!token.isJoined()) {
-      return true;
+    if (!token.isJoined() || (hasSameContent(token, workingToken) && status.canUpdate())) {
+      return Deviation.COUNTABLE;
     }
     long digest = key.decryptDigest(token);
-    return (targets == null || targets.findRank(digest) < 0)
-        && findPlan(digest).filter(plan -> known.findCountedIndex(plan).isEmpty()).isPresent();
+    int firstSlot = getSlots().countElapsedSlots(context.getSpec().openedAtMillis());
+    boolean isCandidate =
+        hasSameContent(token, workingToken) || (targets != null && targets.findRank(digest) >= 0);
+    if (isCandidate && firstSlot >= getSlots().getFreeze().firstSlot()) {
+      return Deviation.NONE;
+    }
+    Optional<CountedPlan> plan = findPlan(digest);
+    if (plan.isEmpty()) {
+      return Deviation.NONE;
+    }
+    int index = known.findCountedIndex(plan.get()).orElse(-1);
+    if (index < 0) {
+      return Deviation.COUNTABLE;
+    }
+    return known.findDeviationEndSlot(plan.get(), index) > firstSlot
+        ? Deviation.UNCOUNTABLE
+        : Deviation.NONE;
   }
 
   private Optional<CountedPlan> findPlan(Token token) {

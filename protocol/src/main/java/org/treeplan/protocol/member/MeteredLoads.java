@@ -13,6 +13,7 @@ import org.treeplan.core.optimize.MemberSignal;
 import org.treeplan.core.plan.Freeze;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.agent.AgentContext;
+import org.treeplan.protocol.attendance.Deviation;
 import org.treeplan.protocol.message.MemberStatus;
 import org.treeplan.protocol.token.Token;
 
@@ -83,8 +84,10 @@ final class MeteredLoads extends MemberLoads {
         .map(committed -> committed.tokens().get(row))
         .ifPresent(
             committed ->
-                waitsInCommittedRound =
-                    (status.canMove() || status.canUpdate()) && !namesMeteredLoad(committed));
+                deviation =
+                    (status.canMove() || status.canUpdate()) && !namesMeteredLoad(committed)
+                        ? Deviation.COUNTABLE
+                        : Deviation.NONE);
     return storage;
   }
 

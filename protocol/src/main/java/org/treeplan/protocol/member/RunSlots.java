@@ -24,6 +24,12 @@ public final class RunSlots {
             : IntStream.range(0, request.getSlotCount()).toArray();
   }
 
+  /** Returns the slots that have ended by {@code nowMillis}; 0 before the day. */
+  public int countElapsedSlots(long nowMillis) {
+    long count = (nowMillis - request.dayStartMillis()) / (1000L * request.slotSeconds());
+    return (int) Math.max(0, Math.min(count, getSlotCount()));
+  }
+
   public RunRequest getRequest() {
     return request;
   }

@@ -8,6 +8,7 @@ import java.util.Optional;
 import org.treeplan.core.optimize.Certificate;
 import org.treeplan.core.search.StopReport;
 import org.treeplan.protocol.attendance.AttendanceUpdate;
+import org.treeplan.protocol.attendance.Statement;
 import org.treeplan.protocol.grid.GridDefinition;
 import org.treeplan.protocol.grid.NodeInput;
 import org.treeplan.protocol.registry.RegistryCommand;
@@ -140,12 +141,11 @@ public sealed interface Command extends Request {
    *
    * @param number exceeds that of the agent's earlier backups, and is at least the ledger's time in
    *     milliseconds; 0 for one of an earlier format
-   * @param isWaiting whether the agent's latest plans lack the plan that the run counts. The ledger
-   *     does not return it
+   * @param statement about its token in the command's run. The ledger does not return it
    */
-  record Backup(int agent, long number, byte[] ciphertext, boolean isWaiting) {
+  record Backup(int agent, long number, byte[] ciphertext, Optional<Statement> statement) {
     public Backup(int agent, long number, byte[] ciphertext) {
-      this(agent, number, ciphertext, false);
+      this(agent, number, ciphertext, Optional.empty());
     }
   }
 

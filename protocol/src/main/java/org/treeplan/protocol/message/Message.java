@@ -3,6 +3,7 @@ package org.treeplan.protocol.message;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import org.treeplan.protocol.attendance.Deviation;
 import org.treeplan.protocol.crypto.SplitMix;
 import org.treeplan.protocol.privacy.Change;
 import org.treeplan.protocol.run.RunPhase;
@@ -229,7 +230,7 @@ public sealed interface Message {
    * @param hasLongPlans whether its plans reach into the lookahead, or a move may change that
    * @param update what an update would change, if {@link MemberStatus#canUpdate}
    * @param seenCount how many totals of {@link Poll#historyId} it knows its plans in
-   * @param waitsInCommittedRound whether its latest plans lack the plan of its committed token
+   * @param deviation from the plan of its committed token
    */
   record MemberAnswer(
       long run,
@@ -240,7 +241,7 @@ public sealed interface Message {
       boolean hasLongPlans,
       Change update,
       int seenCount,
-      boolean waitsInCommittedRound)
+      Deviation deviation)
       implements Message {}
 
   /**

@@ -3,6 +3,7 @@ package org.treeplan.protocol.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.treeplan.protocol.attendance.Deviation;
 import org.treeplan.protocol.ledger.SeenHistory;
 import org.treeplan.protocol.message.MemberReport;
 import org.treeplan.protocol.message.MemberStatus;
@@ -48,7 +49,7 @@ class SeenTotalsTest {
   private void acknowledgeTotals(int agent, int count) {
     totals.recordReports(
         new Message.AnswerGroup(
-            new MemberReport(MemberStatus.ACTIVE, false, Change.NONE, count, false),
+            new MemberReport(MemberStatus.ACTIVE, false, Change.NONE, count, Deviation.NONE),
             true,
             new int[] {agent}));
   }

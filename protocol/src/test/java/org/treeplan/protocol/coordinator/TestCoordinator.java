@@ -2,6 +2,7 @@ package org.treeplan.protocol.coordinator;
 
 import java.util.BitSet;
 import java.util.List;
+import org.treeplan.protocol.attendance.Deviation;
 import org.treeplan.protocol.authority.DropCounter;
 import org.treeplan.protocol.ledger.Ledger;
 import org.treeplan.protocol.ledger.ReplicaEnvironment;
@@ -49,7 +50,12 @@ final class TestCoordinator {
   void deliverReport(int agent, MemberStatus status, boolean waits, TokenTable working) {
     var group =
         new Message.AnswerGroup(
-            new MemberReport(status, false, Change.NONE, run.seenTotals.getCount(), waits),
+            new MemberReport(
+                status,
+                false,
+                Change.NONE,
+                run.seenTotals.getCount(),
+                waits ? Deviation.COUNTABLE : Deviation.NONE),
             true,
             new int[] {agent});
     deliverReply(List.of(group), List.of());

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.treeplan.protocol.attendance.Deviation;
 import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.message.MemberStatus;
 import org.treeplan.protocol.token.Token;
@@ -27,23 +28,23 @@ class WaitingMembersTest {
 
   @Test
   void aSilentMemberWaitsUntilARoundHasItsUpdate() {
-    assertThat(members.isWaitingIn(committed, 0)).isTrue();
-    assertThat(members.isWaitingIn(updated, 0)).isFalse();
+    assertThat(members.getDeviation(committed, 0)).isEqualTo(Deviation.COUNTABLE);
+    assertThat(members.getDeviation(updated, 0)).isEqualTo(Deviation.NONE);
   }
 
   @Test
   void aMemberThatRevisesAgainWaitsInTheRoundOfItsUpdate() {
     coordinator.deliverReport(0, MemberStatus.WAITING, true, updated);
 
-    assertThat(members.isWaitingIn(updated, 0)).isTrue();
+    assertThat(members.getDeviation(updated, 0)).isEqualTo(Deviation.COUNTABLE);
   }
 
   @Test
   void aMemberThatWithdrawsItsRevisionWaitsOnlyOnceThatIsCommitted() {
     coordinator.deliverReport(0, MemberStatus.WAITING, false, updated);
 
-    assertThat(members.isWaitingIn(committed, 0)).isFalse();
-    assertThat(members.isWaitingIn(updated, 0)).isTrue();
+    assertThat(members.getDeviation(committed, 0)).isEqualTo(Deviation.NONE);
+    assertThat(members.getDeviation(updated, 0)).isEqualTo(Deviation.COUNTABLE);
   }
 
   @Test

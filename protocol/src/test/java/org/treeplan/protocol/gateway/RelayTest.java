@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.treeplan.core.optimize.ZoneSignal;
+import org.treeplan.protocol.attendance.Deviation;
 import org.treeplan.protocol.authority.DropCounter;
 import org.treeplan.protocol.authority.DropReason;
 import org.treeplan.protocol.authority.Grant;
@@ -182,7 +183,7 @@ class RelayTest {
             false,
             Change.NONE,
             0,
-            false));
+            Deviation.NONE));
   }
 
   private void pollHosts(int hostCount, long iteration, double closeFraction, long waitNanos) {
@@ -345,6 +346,6 @@ class RelayTest {
         false,
         statedChange,
         seenCount,
-        true);
+        Deviation.COUNTABLE);
   }
 }

@@ -9,9 +9,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.treeplan.protocol.attendance.Deviation;
+import org.treeplan.protocol.attendance.Statement;
 import org.treeplan.protocol.message.Command;
 
 /** The order and the retention of the writes that a host can repeat. */
@@ -42,7 +45,12 @@ class BackupCatalogTest {
     long key = run.getSpec().key();
 
     ledger.execute(
-        new Command.StoreBackups(DATE, key, List.of(new Command.Backup(1, 2, new byte[1], true))));
+        new Command.StoreBackups(
+            DATE,
+            key,
+            List.of(
+                new Command.Backup(
+                    1, 2, new byte[1], Optional.of(new Statement(Deviation.COUNTABLE, false))))));
     storeBackup(DATE, key, 1, 1);
 
     assertThat(ledger.state.countRevisedAgents(run.getSpec().id())).containsExactly(1);

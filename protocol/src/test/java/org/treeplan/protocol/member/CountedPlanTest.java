@@ -23,6 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.core.plan.PlanSet;
+import org.treeplan.protocol.attendance.Deviation;
 import org.treeplan.protocol.message.LookaheadMode;
 import org.treeplan.protocol.message.MemberStatus;
 import org.treeplan.protocol.privacy.Change;
@@ -128,14 +129,14 @@ class CountedPlanTest {
     home.commitUpdate();
     home.committedToken = Optional.of(home.token.withoutTag());
     home.moveLoad(3);
-    assertThat(home.pollStatus().message().waitsInCommittedRound()).isFalse();
+    assertThat(home.pollStatus().message().deviation()).isEqualTo(Deviation.NONE);
 
     home.submitPlans(createPlans(DAY, BASE_WATTS, 3));
 
     assertThat(home.pollStatus().getStatus()).isEqualTo(MemberStatus.ACTIVE);
-    assertThat(home.pollStatus().message().waitsInCommittedRound()).isTrue();
+    assertThat(home.pollStatus().message().deviation()).isEqualTo(Deviation.COUNTABLE);
     home.committedToken = Optional.of(home.token.withoutTag());
-    assertThat(home.pollStatus().message().waitsInCommittedRound()).isFalse();
+    assertThat(home.pollStatus().message().deviation()).isEqualTo(Deviation.NONE);
   }
 
   @Test

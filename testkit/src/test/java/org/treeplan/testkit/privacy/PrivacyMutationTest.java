@@ -378,7 +378,7 @@ class PrivacyMutationTest {
                 answer.hasLongPlans(),
                 answer.update(),
                 answer.seenCount(),
-                answer.waitsInCommittedRound())
+                answer.deviation())
             : message;
   }
 

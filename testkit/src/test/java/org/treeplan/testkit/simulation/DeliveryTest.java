@@ -15,10 +15,12 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.optimize.SearchSettings;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.core.plan.PlanSet;
+import org.treeplan.protocol.attendance.DeliveryCounts;
 import org.treeplan.protocol.member.MeterReadings;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.run.RunRequest;
@@ -132,8 +134,28 @@ class DeliveryTest {
     assertThat(countCurrentHomes()).isEqualTo(50);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4, 16})
+  void everyHomeIsInOneCountWhileHomesReturnAndLeave(int stepCentiseconds) {
+    submitNoisyReadings(IntStream.range(0, 55));
+    long stepNanos = stepCentiseconds * SECOND / 100;
+    for (int step = 0; step < 20; step++) {
+      simulation.getHost(step).killFor(3 * stepNanos * step + 1);
+      SimulatedHost leaving = simulation.getHost(HOME_COUNT - 1 - step);
+      simulation.getEvents().schedule(stepNanos * step, () -> leaving.killFor(25 * SECOND));
+    }
+
+    RunStatus run = collectReadings();
+
+    DeliveryCounts counts = simulation.getLog().getCommittedState().getDeliveryCounts(run.number());
+    assertThat(counts.waitingCount() + counts.unreachedCount() + counts.withoutReadingsCount())
+        .isEqualTo(HOME_COUNT - countCurrentHomes());
+    assertThat(counts.withoutReadingsCount()).isLessThanOrEqualTo(5);
+    simulation.getEvents().runFor(60 * SECOND);
+  }
+
   private int countUnreachedHomes(RunStatus run) {
-    return simulation.getLog().getCommittedState().countUnreachedAgents(run.number());
+    return simulation.getLog().getCommittedState().getDeliveryCounts(run.number()).unreachedCount();
   }
 
   /** The plan to which they return is not novel, so they need 8 corrections or a split. */

@@ -185,6 +185,11 @@ public final class RunTruth {
    * Returns the one of {@link #listCandidates} that the latest round counts, with its local cost.
    */
   public Optional<CountedPlan.Candidate> findCountedCandidate(int agent) {
+    return listCountedCandidates(agent).stream().findFirst();
+  }
+
+  /** Returns all that could be {@link #findCountedCandidate}. They differ only in frozen slots. */
+  List<CountedPlan.Candidate> listCountedCandidates(int agent) {
     Optional<Long> localCost =
         getCountedPlan(agent).findCandidate().map(CountedPlan.Candidate::getLocalCost);
     return listCandidates(agent).stream()
@@ -192,7 +197,7 @@ public final class RunTruth {
             candidate ->
                 isCounted(agent, candidate.getWatts())
                     && localCost.equals(Optional.of(candidate.getLocalCost())))
-        .findFirst();
+        .toList();
   }
 
   /** Returns whether {@code agent} has plans, but not the one that the latest round counts. */

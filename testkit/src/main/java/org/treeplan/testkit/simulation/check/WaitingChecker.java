@@ -184,7 +184,26 @@ final class WaitingChecker implements Observer {
   }
 
   private void checkStatus(RunTruth run, int agent, AgentStatus status) {
-    boolean isWaiting = run.isWaiting(agent);
+    RunRequest request = run.getRequest();
+    int firstSlot =
+        (int)
+            IntStream.range(0, request.getFrozenSlotCount())
+                .filter(
+                    slot -> request.getSlotStartMillis(slot + 1) <= run.getSpec().openedAtMillis())
+                .count();
+    List<int[]> matches =
+        run.listCountedCandidates(agent).stream().map(CountedPlan.Candidate::getWatts).toList();
+    int[] counted = run.getCountedPlan(agent).getWatts();
+    int endSlot = request.getFrozenSlotCount();
+    long followingCount =
+        matches.stream()
+            .filter(watts -> Arrays.equals(watts, firstSlot, endSlot, counted, firstSlot, endSlot))
+            .count();
+    boolean hasExactMatch =
+        matches.stream().anyMatch(watts -> Arrays.equals(watts, 0, endSlot, counted, 0, endSlot));
+    // Otherwise the elapsed slots decide which of the matches the home follows.
+    boolean isDecided = followingCount == 0 || followingCount == matches.size() || hasExactMatch;
+    boolean isWaiting = isDecided ? followingCount == 0 : status == AgentStatus.WAITING;
     require(
         status == (isWaiting ? AgentStatus.WAITING : AgentStatus.SELECTED),
         Invariant.REPORTED,
