@@ -37,13 +37,15 @@ record RegularSessions(DeviceDescription description, ZoneId zone) {
 
   /**
    * Returns what an edit has made of a {@code window} of {@code earlier}: the window that overlaps
-   * it the longest, or else, if it {@code mayMove}, a new one that opens on its date.
+   * it the longest, or else a new one that opens on its date. Unless it {@code mayMove}, the two
+   * must share at least half of the shorter one.
    */
   Optional<Session> findEditedWindow(RegularSessions earlier, Session window, boolean mayMove) {
     List<Session> edited = listSessions(window.start(), 1);
     List<Session> others = earlier.listSessions(window.start(), 1);
     return edited.stream()
         .filter(each -> each.toRange().overlaps(window.toRange()))
+        .filter(each -> mayMove || overlapsMostly(each.toRange(), window.toRange()))
         .max(
             Comparator.comparing(each -> each.toRange().intersect(window.toRange()).countSeconds()))
         .or(
@@ -55,6 +57,11 @@ record RegularSessions(DeviceDescription description, ZoneId zone) {
                             others.stream()
                                 .noneMatch(other -> other.toRange().overlaps(each.toRange())))
                     .findFirst());
+  }
+
+  private static boolean overlapsMostly(TimeRange first, TimeRange second) {
+    return 2 * first.intersect(second).countSeconds()
+        >= Math.min(first.countSeconds(), second.countSeconds());
   }
 
   LocalDate toDate(Instant time) {

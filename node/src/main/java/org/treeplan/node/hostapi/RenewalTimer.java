@@ -13,7 +13,7 @@ final class RenewalTimer {
   private static final Duration RESULT_DELAY = Duration.ofSeconds(30);
 
   private boolean isDue;
-  private Instant busyAt = Instant.MIN;
+  private Instant busyAt = Instant.EPOCH;
 
   /**
    * Returns whether to renew now. Call it every second.

@@ -203,6 +203,20 @@ class DeviceRevisionsTest extends DevicesFixture {
         .containsExactly(createDispatch(13, 25 - outageHour, 2000));
   }
 
+  @ParameterizedTest
+  @CsvSource({"18:00, 0", "06:00, 22.2"})
+  void aCarsClosedWindowCountsOnlyForASimilarOne(String editedFrom, double expectedKwh)
+      throws IOException {
+    setHour(12);
+    putDevice("car", CAR);
+    setHour(32);
+    api.checkTime();
+
+    putDevice("car", CAR.replace("18:00", editedFrom).replace("07:00", "17:00"));
+
+    assertThat(sumKwh(32, 41)).isEqualTo(expectedKwh);
+  }
+
   @Test
   void anEditAfterTheWindowRepeatsNoRun() throws IOException {
     setHour(12);
