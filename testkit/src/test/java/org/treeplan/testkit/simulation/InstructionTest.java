@@ -71,7 +71,8 @@ class InstructionTest {
   @ParameterizedTest
   @CsvSource({"240, 1", "240, 2", "4, 1", "4, 2"})
   void homesFollowACommittedRoundIfAllReplicasAreDownPastTheCutoff(int hostCount, int roundCount) {
-    run = new TestRun(1, hostCount, false);
+    // The search must outlast the rounds, because its polls bring them to the homes.
+    run = new TestRun(1, hostCount, false, 400);
     int[] polledRounds = new int[TestRun.AGENT_COUNT];
     run.simulation
         .getNetwork()

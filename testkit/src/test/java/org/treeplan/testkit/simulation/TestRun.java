@@ -20,8 +20,14 @@ final class TestRun {
   final CheckedCluster cluster;
   final Simulation simulation;
   final RunRequest request;
+  private final int maxIterationCount;
 
   TestRun(long seed, int hostCount, boolean finalizeWhenConverged) {
+    this(seed, hostCount, finalizeWhenConverged, 20);
+  }
+
+  TestRun(long seed, int hostCount, boolean finalizeWhenConverged, int maxIterationCount) {
+    this.maxIterationCount = maxIterationCount;
     cluster =
         new CheckedCluster(
             seed,
@@ -45,7 +51,7 @@ final class TestRun {
     return cluster
         .createRequest(
             TreeSettings.create(4, 128, 8, 1),
-            new SearchSettings(Objective.of("peak"), 20, false),
+            new SearchSettings(Objective.of("peak"), maxIterationCount, false),
             20 * SECOND,
             120 * SECOND,
             finalizeWhenConverged)
