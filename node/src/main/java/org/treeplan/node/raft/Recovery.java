@@ -196,15 +196,13 @@ final class Recovery {
    * See journal/1303-demotion.md.
    */
   private Optional<Target> findFencedTarget(RecoveryScope scope) {
-    // A leader that answers has just failed to commit a barrier, and under steady writes Ratis
-    // never notices its missing quorum. One that does not answer may be healthy.
-    Set<ReplicaHealth.Role> roles =
-        scope.reports().stream().map(report -> report.health().role()).collect(Collectors.toSet());
-    if (roles.contains(ReplicaHealth.Role.FOLLOWER) && !roles.contains(ReplicaHealth.Role.LEADER)) {
+    if (scope.mayHaveUnreachableLeader()) {
       return Optional.empty();
     }
+
     return findFencingVoters(scope.listVoterReports())
-        // A leader may have a quorum with voters that only this replica cannot reach.
+        // A leader that answers has just failed to commit a barrier, and under steady writes Ratis
+        // never notices its missing quorum. But it may have one that this replica cannot reach.
         .filter(
             running ->
                 running.stream()

@@ -143,6 +143,18 @@ record RecoveryScope(
                 || leader.history().equals(local.history()));
   }
 
+  /**
+   * Returns whether a leader that has not answered may have a quorum. A follower alone does not
+   * show that: each pre-vote that it grants restarts its timer, so it can name a dead leader for
+   * long.
+   */
+  boolean mayHaveUnreachableLeader() {
+    List<ReplicaHealth> healths = listVoterReports().stream().map(ReplicaReport::health).toList();
+    long leaderlessCount = healths.stream().filter(health -> !health.isServing()).count();
+    return 2 * (voters.size() - leaderlessCount) > voters.size()
+        && healths.stream().noneMatch(health -> health.role() == ReplicaHealth.Role.LEADER);
+  }
+
   List<ReplicaReport> listVoterReports() {
     return reports.stream().filter(report -> voters.contains(report.health().index())).toList();
   }

@@ -234,12 +234,16 @@ class MembershipTest {
     for (int index = 0; index < 3; index++) {
       cluster.rollBackDisk(index);
     }
+    // The majority's log is then the higher one, whichever replica leads.
+    new LogDirectory(cluster.listFiles(0, "log_").get(0).getParent().getParent())
+        .writeTerm(100, LocalReplica.getPeerId(0));
     cluster.forgetCommands(5);
     cluster.startReplicas();
     cluster.assertConfirmedCommands();
     cluster.stopReplica(2);
     cluster.deleteDisk(2);
     Files.move(current, data);
+    cluster.commitCommands(0, 1, 10);
     cluster.startReplica(2);
 
     cluster.assertConfirmedCommands();
