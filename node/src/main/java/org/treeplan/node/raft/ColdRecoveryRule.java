@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.treeplan.node.raft.ReplicaClient.LogSource;
 import org.treeplan.node.raft.ReplicaProtocol.History;
@@ -31,8 +32,11 @@ final class ColdRecoveryRule {
   /**
    * {@code reports} has one report of every voter. If the result's log is pending or new, its
    * replica must start the history.
+   *
+   * @param followed see {@link RecoveryScope#history}
    */
-  static LogSource selectSource(Collection<ReplicaReport> reports) throws BlockedException {
+  static LogSource selectSource(Collection<ReplicaReport> reports, Optional<History> followed)
+      throws BlockedException {
     List<ReplicaReport> intact =
         reports.stream().filter(report -> report.log().condition() == LogCondition.INTACT).toList();
     Map<Integer, LogCondition> unusable = new TreeMap<>();
@@ -68,7 +72,9 @@ final class ColdRecoveryRule {
       long memberCount =
           intact.stream().filter(report -> history.includes(report.log().history())).count();
       if (!history.isPending()
-          && (memberCount == intact.size() || 2 * memberCount > reports.size())) {
+          && (memberCount == intact.size()
+              || 2 * memberCount > reports.size()
+              || followed.equals(Optional.of(history)))) {
         return requireNoOtherRunningHistory(
             selectHighestLog(
                 intact.stream().filter(report -> report.log().history().equals(history)).toList()),

@@ -157,7 +157,7 @@ final class Recovery {
       return Optional.empty();
     }
     try {
-      LogSource source = ColdRecoveryRule.selectSource(reports);
+      LogSource source = ColdRecoveryRule.selectSource(reports, scope.history());
       if (!(source.history().isPending() || isUnformatted(reports))
           || source.replica() == config.replicaIndex()) {
         return Optional.of(new Target(Mode.COLD, source, reports));

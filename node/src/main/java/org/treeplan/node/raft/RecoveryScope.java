@@ -92,14 +92,18 @@ record RecoveryScope(
                 .thenComparing(log -> log.history().includes(local.history())));
   }
 
+  /**
+   * A replica that does not vote breaks a tie, since a demotion leaves an even number of voters.
+   */
   private static boolean hasMajority(History history, Voters voters, List<ReplicaReport> answers) {
     SortedSet<Integer> numbers = voters.listNumbers();
-    return 2
-            * answers.stream()
-                .filter(report -> numbers.contains(report.health().index()))
-                .filter(report -> hasHistory(report, history))
-                .count()
-        > numbers.size();
+    List<Integer> holders =
+        answers.stream()
+            .filter(report -> hasHistory(report, history))
+            .map(report -> report.health().index())
+            .toList();
+    long voterCount = holders.stream().filter(numbers::contains).count();
+    return 2 * voterCount + (holders.size() > voterCount ? 1 : 0) > numbers.size();
   }
 
   private static boolean hasHistory(ReplicaReport report, History history) {

@@ -59,7 +59,7 @@ class ColdRecoveryRuleTest {
   }
 
   private static int selectReplica(ReplicaReport... reports) throws Exception {
-    return ColdRecoveryRule.selectSource(List.of(reports)).replica();
+    return ColdRecoveryRule.selectSource(List.of(reports), Optional.empty()).replica();
   }
 
   private static ReplicaReport createPending(int replica, long nonce) {

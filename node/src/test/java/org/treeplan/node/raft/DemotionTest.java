@@ -6,6 +6,7 @@ import static org.treeplan.node.raft.TestCluster.waitUntil;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -85,6 +86,41 @@ class DemotionTest {
     assertStillRecovering(1, "start or reconnect replica 0");
     cluster.stopReplica(2);
     restartAndCommit(0);
+  }
+
+  @ClusterTest
+  void oneOfTwoVotersThatIsRestoredAloneReturnsOnceTheThirdReplicaStarts() throws Exception {
+    startCluster(3, SHORT_SILENCE_TIMEOUT);
+    cluster.stopReplica(2);
+    cluster.awaitVoters(0, 1);
+    Path archive = directory.resolve("backup.zip");
+    cluster.createBackup(archive, false);
+    cluster.commitCommands(0);
+    cluster.stopReplicas();
+    cluster.deleteDisk(0);
+    LogBackup.restoreBackup(cluster.getConfig(0), archive, Set.of());
+    cluster.startReplicas();
+
+    cluster.assertConfirmedCommands();
+    cluster.awaitVoters(0, 1, 2);
+  }
+
+  @ClusterTest
+  void backupOfTwoVotersIsRestoredAtThreeReplicas() throws Exception {
+    startCluster(3, SHORT_SILENCE_TIMEOUT);
+    cluster.stopReplica(2);
+    cluster.awaitVoters(0, 1);
+    Path archive = directory.resolve("backup.zip");
+    cluster.createBackup(archive, false);
+    cluster.stopReplicas();
+    for (int index = 0; index < 3; index++) {
+      cluster.deleteDisk(index);
+      LogBackup.restoreBackup(cluster.getConfig(index), archive, Set.of());
+    }
+    cluster.startReplicas();
+
+    cluster.assertConfirmedCommands();
+    cluster.awaitVoters(0, 1, 2);
   }
 
   @ClusterTest
