@@ -74,6 +74,7 @@ class HomeHistoryTest extends HomeRoutesFixture {
   private int minute;
   private int plannedDayCount;
   private int selectionCount;
+  private boolean losesDiskWithoutResult;
 
   static IntStream listSeeds() {
     int firstSeed = Integer.getInteger("treeplan.firstHistory", 0);
@@ -146,6 +147,22 @@ class HomeHistoryTest extends HomeRoutesFixture {
   @Test
   void plansThatAreSubmittedAgainStartNoLoadInThePast() throws IOException {
     eachLoadRunsOnceAndNoElapsedSlotChanges(23_279);
+  }
+
+  @Test
+  void aRevisionOnAnOldDiskAtTheStartOfASlotKeepsTheEnergy() throws IOException {
+    eachLoadRunsOnceAndNoElapsedSlotChanges(3033);
+  }
+
+  static IntStream listFurtherSeeds() {
+    return listSeeds().filter(seed -> seed % 4 == 0).map(seed -> 1_000_000 + seed);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listFurtherSeeds")
+  void aDiskMayBeLostOnADateWithoutAResult(int seed) throws IOException {
+    losesDiskWithoutResult = true;
+    eachLoadRunsOnceAndNoElapsedSlotChanges(seed);
   }
 
   private void applyEvent() throws IOException {
@@ -255,9 +272,8 @@ class HomeHistoryTest extends HomeRoutesFixture {
     }
   }
 
-  /** Only a result has a backup. */
   private void replaceDisk(int day) throws IOException {
-    if (Arrays.stream(runCounts, 0, plannedDayCount).allMatch(count -> count > 0)) {
+    if (losesDiskWithoutResult || Arrays.stream(runCounts, 0, plannedDayCount).allMatch(count -> count > 0)) {
       connectHost();
       storeBackups();
       Optional<Path> disk = oldDisk.filter(unused -> random.nextBoolean());

@@ -1,5 +1,8 @@
 package org.treeplan.testkit.enrollment;
 
+import java.util.Map;
+import org.treeplan.cli.client.ApiClient;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -17,6 +20,9 @@ import org.junit.jupiter.api.io.TempDir;
  * open run before its gate closure.
  */
 class FeaturesUpgradeIT {
+  /** They have a car's event, a boiler's event, and an opt-out. */
+  private static final List<String> HOMES = List.of("home-0", "home-1", "home-9");
+
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   private Path root;
 
@@ -50,6 +56,39 @@ class FeaturesUpgradeIT {
                 < firstRound.get("peak_watts").asLong());
     assertThat(deployment.processes.runCommand(1, "enroll list --credentials ~/dso"))
         .contains("reads only runs and the totals of its nodes");
+  }
+
+  @Test
+  void homesThatLoseTheirDisksRestoreTheBackupsOfTheEarlierRelease() throws Exception {
+    deployment.restoreBackupArchive();
+    for (String home : HOMES) {
+      deployment.removeData(home);
+    }
+    deployment.startProcesses();
+
+    for (String home : HOMES) {
+      String prefix = "/v1/agents/" + home + "/";
+      for (var route : Map.of("instruction", "values", "opt-out", "opted_out").entrySet()) {
+        JsonNode expected =
+            deployment.getExpectedBody(prefix + route.getKey() + "/" + deployment.finalDate);
+        deployment.processes.waitUntil(
+            () ->
+                deployment
+                    .getFromHome(home, route.getKey(), deployment.finalDate)
+                    .get(route.getValue())
+                    .equals(expected.get(route.getValue())));
+      }
+    }
+    for (String home : HOMES.subList(0, 2)) {
+      ApiClient client = deployment.processes.createHostClient(home);
+      String path = "/v1/agents/" + home + "/devices";
+      // The next date has no backup, and is planned last.
+      deployment.processes.waitUntil(
+          () ->
+              !client.getJson(path).get("devices").isEmpty()
+                  && deployment.getFromHome(home, "instruction", deployment.openDate).isObject());
+      deployment.assertResponses(path::equals);
+    }
   }
 
   @Test
