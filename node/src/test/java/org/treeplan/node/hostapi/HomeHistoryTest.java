@@ -273,7 +273,8 @@ class HomeHistoryTest extends HomeRoutesFixture {
   }
 
   private void replaceDisk(int day) throws IOException {
-    if (losesDiskWithoutResult || Arrays.stream(runCounts, 0, plannedDayCount).allMatch(count -> count > 0)) {
+    if (losesDiskWithoutResult
+        || Arrays.stream(runCounts, 0, plannedDayCount).allMatch(count -> count > 0)) {
       connectHost();
       storeBackups();
       Optional<Path> disk = oldDisk.filter(unused -> random.nextBoolean());

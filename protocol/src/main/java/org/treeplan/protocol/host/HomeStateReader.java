@@ -105,7 +105,7 @@ final class HomeStateReader {
     if (mayHaveBackups) {
       runAttempt(generation, RETRY_NANOS);
     } else {
-      finishAttempt(new Attempt(), /* hasReachedLedger= */ true, RETRY_NANOS);
+      finishAttempt(new Attempt(), RETRY_NANOS);
     }
   }
 
@@ -132,25 +132,30 @@ final class HomeStateReader {
             .thenCompose(fetched -> restoreStates(attempt))
             .whenComplete(
                 (restored, failure) -> {
-                  if (ownGeneration == generation) {
-                    finishAttempt(attempt, failure == null, retryNanos);
+                  if (ownGeneration != generation) {
+                    return;
                   }
-                  if (failure != null && !BackupService.isUnavailable(failure)) {
+                  if (failure == null) {
+                    finishAttempt(attempt, retryNanos);
+                  } else if (BackupService.isUnavailable(failure)) {
+                    scheduler.schedule(RETRY_NANOS, () -> runAttempt(ownGeneration, retryNanos));
+                  } else {
                     LOG.warn("Cannot read the backups at the ledger", failure);
+                    scheduleRetry(retryNanos);
                   }
                 });
   }
 
-  private void finishAttempt(Attempt attempt, boolean hasReachedLedger, long retryNanos) {
+  private void scheduleRetry(long retryNanos) {
     int ownGeneration = generation;
+    scheduler.schedule(
+        retryNanos, () -> runAttempt(ownGeneration, Math.min(2 * retryNanos, MAX_RETRY_NANOS)));
+  }
+
+  private void finishAttempt(Attempt attempt, long retryNanos) {
     attempt.backupsByAgent.clear();
-    if (!hasReachedLedger) {
-      scheduler.schedule(RETRY_NANOS, () -> runAttempt(ownGeneration, retryNanos));
-      return;
-    }
     if (!attempt.isComplete()) {
-      scheduler.schedule(
-          retryNanos, () -> runAttempt(ownGeneration, Math.min(2 * retryNanos, MAX_RETRY_NANOS)));
+      scheduleRetry(retryNanos);
     }
     boolean isFirst = latest.complete(attempt);
     latest = CompletableFuture.completedFuture(attempt);

@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.treeplan.protocol.message.Command;
@@ -35,13 +36,16 @@ final class BackupCatalog {
   }
 
   /**
-   * Stores the backups of {@code command} that are newer than the stored ones, and returns them.
+   * Stores the backups of {@code command} that are newer than the stored ones, and returns them. A
+   * stored one stays if the key of its run {@code isRetained}.
    */
-  List<Command.Backup> storeBackups(Command.StoreBackups command) {
+  List<Command.Backup> storeBackups(Command.StoreBackups command, LongPredicate isRetained) {
     BackupTable table = openTable(command.date());
     Map<Integer, Command.Backup> newest = new LinkedHashMap<>();
     for (Command.Backup backup : command.backups()) {
-      if (backup.ciphertext().length > 0 && backup.number() > table.getNumber(backup.agent())) {
+      if (backup.ciphertext().length > 0
+          && backup.number() > table.getNumber(backup.agent())
+          && !isRetained.test(table.getRun(backup.agent()))) {
         newest.merge(
             backup.agent(),
             backup,

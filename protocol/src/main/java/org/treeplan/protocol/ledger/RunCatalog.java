@@ -289,7 +289,13 @@ final class RunCatalog {
   void storeBackups(Command.StoreBackups command, long nowMillis) {
     List<RunRecord> accepting = listAcceptingRuns(command.date(), nowMillis);
     if (!accepting.isEmpty() || Command.StoreBackups.isAccepted(command.date(), nowMillis)) {
-      List<Command.Backup> stored = backups.storeBackups(command);
+      // A host that has yet to learn of a run lacks its plan, and uploads again once it has.
+      List<Command.Backup> stored =
+          backups.storeBackups(
+              command,
+              storedRun ->
+                  storedRun > command.run()
+                      && accepting.stream().anyMatch(run -> run.getSpec().key() == storedRun));
       accepting.stream()
           .filter(run -> run.getSpec().key() == command.run())
           .forEach(run -> recordStatements(run, stored));

@@ -79,6 +79,15 @@ class BackupCatalogTest {
   }
 
   @Test
+  void aHostWithAStaleRunListDoesNotReplaceTheCountedPlan() {
+    storeBackup(DATE, completeRun().getSpec().key(), 1, 1);
+
+    storeBackup(DATE, NO_RUN, 1, 2);
+
+    assertThat(listBackups(DATE)).containsExactly("1=1");
+  }
+
+  @Test
   void aResultKeepsItsBackupsThroughTheNextDay() {
     RunRecord run = completeRun();
     storeBackup(DATE, run.getSpec().key(), 1, 1);

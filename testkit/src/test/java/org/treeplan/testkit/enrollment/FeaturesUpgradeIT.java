@@ -1,13 +1,13 @@
 package org.treeplan.testkit.enrollment;
 
-import java.util.Map;
-import org.treeplan.cli.client.ApiClient;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -67,27 +67,25 @@ class FeaturesUpgradeIT {
     deployment.startProcesses();
 
     for (String home : HOMES) {
+      // A host uploads only after it has restored.
+      deployment.processes.waitUntil(
+          () -> Files.readString(root.resolve(home + ".log")).contains("Backed up the selections"));
       String prefix = "/v1/agents/" + home + "/";
       for (var route : Map.of("instruction", "values", "opt-out", "opted_out").entrySet()) {
-        JsonNode expected =
-            deployment.getExpectedBody(prefix + route.getKey() + "/" + deployment.finalDate);
-        deployment.processes.waitUntil(
-            () ->
-                deployment
-                    .getFromHome(home, route.getKey(), deployment.finalDate)
-                    .get(route.getValue())
-                    .equals(expected.get(route.getValue())));
+        String path = prefix + route.getKey() + "/" + deployment.finalDate;
+        JsonNode body = deployment.getFromHome(home, route.getKey(), deployment.finalDate);
+        assertThat(body.get(route.getValue()))
+            .isEqualTo(deployment.getExpectedBody(path).get(route.getValue()));
       }
     }
     for (String home : HOMES.subList(0, 2)) {
-      ApiClient client = deployment.processes.createHostClient(home);
-      String path = "/v1/agents/" + home + "/devices";
-      // The next date has no backup, and is planned last.
+      String token = deployment.processes.readHost(home).apiToken();
+      String prefix = "/v1/agents/" + home + "/";
+      // The open date has no backup, and is planned last.
+      String openPath = prefix + "instruction/" + deployment.openDate;
       deployment.processes.waitUntil(
-          () ->
-              !client.getJson(path).get("devices").isEmpty()
-                  && deployment.getFromHome(home, "instruction", deployment.openDate).isObject());
-      deployment.assertResponses(path::equals);
+          () -> deployment.processes.getStatus(home, token, openPath) == 200);
+      deployment.assertResponses((prefix + "devices")::equals);
     }
   }
 
