@@ -18,3 +18,7 @@ The last step passes encoded blocks to the live codec, so a field that format 8 
 and each result converted. `Format7ReplayTest` keeps 24 of them, chosen greedily for their pairs of consecutive commands.
 
 **Cost.** The ledger format is 8 and the wire version 7, so all processes upgrade together.
+
+**Testers.** One showed the loss on the earlier work: after an upgrade, a first dry run and every later run were gone, and mixed wire versions counted nobody. Another found that the conversion lost a committed cap on the total,
+which format 7 kept only within the upper limit. `CapConverter` recovers it from each run's reduction and its predecessor; two more recorded logs cover that.
+The earlier work also had `GET plans` list one plan during an opt-out, against d1a85489's documented behavior. It lists all again.

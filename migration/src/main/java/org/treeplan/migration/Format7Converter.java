@@ -25,6 +25,7 @@ final class Format7Converter {
   static void convertState(
       org.treeplan.migration.frozen.format7.LedgerState source, LedgerState target) {
     Map<String, long[][]> expectedTotals = source.listTotalsByRunId();
+    var caps = new CapConverter();
     var export = new LedgerExport(source);
     LedgerImport.importState(
         target,
@@ -32,7 +33,12 @@ final class Format7Converter {
         convertBackups(export.takeExpiredBackups()),
         export
             .takeRuns()
-            .map(run -> new LedgerImport.Run(run.snapshot(), convertBackups(run.backups()))));
+            .map(
+                run ->
+                    new LedgerImport.Run(
+                        run.snapshot(),
+                        caps.computeTotalCaps(run.request(), run.isFinal()),
+                        convertBackups(run.backups()))));
     expectedTotals.forEach((id, expected) -> verifyTotals(id, expected, target));
   }
 

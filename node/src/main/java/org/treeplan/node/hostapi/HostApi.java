@@ -20,6 +20,7 @@ import org.treeplan.node.config.HostConfig;
 import org.treeplan.node.dashboard.Pages;
 import org.treeplan.node.http.DirectRoute;
 import org.treeplan.node.http.HttpApi;
+import org.treeplan.node.http.Requests;
 import org.treeplan.node.plans.PlanStore;
 import org.treeplan.node.plans.RoundFiles;
 import org.treeplan.protocol.host.HostQueries;
@@ -122,8 +123,9 @@ public final class HostApi implements HttpApi {
     routes.get(
         "/v1/agents/{agent}/days/{date}",
         context ->
-            context.json(
-                days.describeDay(access.authorizeAgent(context), context.pathParam("date"))));
+            Requests.sendLargeJson(
+                context,
+                () -> days.describeDay(access.authorizeAgent(context), context.pathParam("date"))));
     routes.get(
         "/v1/agents/{agent}/planning/{date}",
         context ->

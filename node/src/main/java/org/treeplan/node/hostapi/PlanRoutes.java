@@ -92,21 +92,7 @@ final class PlanRoutes {
             .findLatest(agent.number(), day.date().toString())
             .filter(version -> !version.isRestored())
             .orElseThrow(() -> refuseMissingPlans(agent, day));
-    Requests.sendLargeJson(
-        context,
-        () ->
-            latest.isOptedOut()
-                ? PlanView.listPlan(latest.getSubmitted(), findKeptIndex(agent, day, latest), day)
-                : PlanView.listPlans(latest.getSubmitted(), day));
-  }
-
-  /** An opt-out keeps the default plan, or the instruction if it has come too late for that. */
-  private int findKeptIndex(AgentConfig agent, DeliveryDay day, PlanVersion optedOut) {
-    return schedule
-        .findPlan(agent, day)
-        .filter(plan -> plan.getVersion().getSubmitted().equals(optedOut.getSubmitted()))
-        .map(DayPlan::planIndex)
-        .orElse(optedOut.getPlans().getDefaultIndex());
+    Requests.sendLargeJson(context, () -> PlanView.listPlans(latest.getSubmitted(), day));
   }
 
   static RefusedException refuseMissingPlans(AgentConfig agent, DeliveryDay day) {

@@ -43,13 +43,6 @@ record PlanView(
             .toList());
   }
 
-  /** Returns only the plan {@code index}, as the default plan. */
-  static Listing listPlan(Submission submission, int index, DeliveryDay day) {
-    return new Listing(
-        submission.plans().getBeta().orElse(null),
-        List.of(describePlan(submission, index, true, day, true)));
-  }
-
   /** Returns all plans, with one value per slot. */
   static List<PlanView> listSlotMeans(Submission submission, DeliveryDay day) {
     PlanSet plans = submission.plans();

@@ -11,8 +11,6 @@ import org.treeplan.node.plans.CsvPlans;
 import org.treeplan.node.plans.FollowedPlan;
 import org.treeplan.node.plans.JsonPlans;
 import org.treeplan.node.plans.Submission;
-import org.treeplan.node.series.HeaderWords;
-import org.treeplan.node.series.InputErrors;
 import org.treeplan.protocol.host.HostQueries;
 import org.treeplan.protocol.runtime.RefusedException.Reason;
 
@@ -39,11 +37,9 @@ final class SubmissionParser {
     Submission parsed = parseSubmission(context, body, FollowedPlan.createEmpty(day), maxWatts);
     int curveCount = parsed.plans().getPlanCount();
     Reason.INVALID.require(curveCount == 1, "the forecast has %s curves, expected 1", curveCount);
-    String header = parsed.getAnnotation(0).id().filter(unused -> isCsv(context)).orElse("");
-    Reason.INVALID.require(
-        HeaderWords.parse(header).findNonLoadWord().isEmpty(),
-        "the column %s may not be the net load; name it load, and write production as negative values",
-        InputErrors.quoteText(header));
+    if (isCsv(context)) {
+      CsvPlans.requireNetLoad(body, CsvOptions.parse(context::queryParam));
+    }
     return parsed
         .getCurve(0, day.slotSeconds())
         .subtractLoads()

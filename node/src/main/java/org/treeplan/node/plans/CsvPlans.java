@@ -11,6 +11,7 @@ import org.treeplan.node.series.CsvRow;
 import org.treeplan.node.series.DecimalSeparator;
 import org.treeplan.node.series.InputErrors;
 import org.treeplan.node.series.InputText;
+import org.treeplan.node.series.LoadLabels;
 import org.treeplan.node.series.MeterRegisters;
 import org.treeplan.node.series.Notation;
 import org.treeplan.node.series.SeriesTable;
@@ -57,6 +58,24 @@ public final class CsvPlans {
       }
     }
     return Candidate.createSubmission(horizon, followed, candidates, Optional.empty());
+  }
+
+  /** Refuses a spreadsheet whose labels say that a column may not be the net load. */
+  public static void requireNetLoad(byte[] body, CsvOptions options) {
+    for (SeriesTable table : parseTables(body, options.notation())) {
+      for (Column column :
+          EmhassPlan.isResultTable(table)
+              ? List.<Column>of()
+              : PlanColumns.selectColumns(table, /* isDeclared= */ true)) {
+        var labels = new LoadLabels(table, column);
+        Optional<String> label = labels.findOtherFlowLabel().or(labels::findUnknownHeader);
+        if (label.isPresent()) {
+          throw InputErrors.createError(
+              "the file names %s, so the column may not be the net load; replace that label by load, and write production as negative values"
+                  .formatted(InputErrors.quoteText(label.get())));
+        }
+      }
+    }
   }
 
   private Candidate parseEmhassTable(SeriesTable table) {

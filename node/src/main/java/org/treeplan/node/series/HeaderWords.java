@@ -9,10 +9,10 @@ import java.util.stream.Stream;
  * The words of a header. No list of the words for production or for a current is complete, so a
  * column is read without the user's statement only if all of its words are known to be harmless.
  */
-public record HeaderWords(List<String> words) {
-  /** Words that say nothing about a direction or a quantity. Numbers and units are among them. */
+record HeaderWords(List<String> words) {
+  /** Words that say nothing about a direction or a quantity. Units are among them. */
   private static final String FILLER =
-      "\\d+\\p{L}{0,3}|[kmg]?wh?|watts?|h|min(utes?)?|hour(ly)?|quarter|per|pro|in|of|for|from|the|p"
+      "[kmg]?wh?|watts?|h|min(utes?)?|hour(ly)?|quarter|per|pro|in|of|for|from|the|p"
           + "|values?|wert|waarde|mean|avg|average|active|wirk|real|slot|step|interval|sensor"
           + "|power|energy|electric(ity|al)?|(wirk)?leistung|energie|strom|vermogen|elektriciteit"
           + "|net|netto|sum|total|totaal|gesamt|saldo|grid|netz|site|home|house(hold)?|load|last|demand"
@@ -28,22 +28,35 @@ public record HeaderWords(List<String> words) {
 
   private static final Pattern LIMIT_WORD =
       Pattern.compile(
-          ("(?iu)%s|%s|export|feed|feedin|production|generation|injecti(e|on)|teruglever(ing)?"
+          ("(?iu)%s|%s|\\d+|export|feed|feedin|production|generation|injecti(e|on)|teruglever(ing)?"
                   + "|(netz)?einspeis(ung|e)|cap(acity|aciteit)?|max\\p{L}*|min\\p{L}*|upper|low(er|est)?"
                   + "|floor|bottom|\\p{L}*(limi|gren[sz])\\p{L}*")
               .formatted(FILLER, IMPORT));
 
   private static final Pattern CURRENT_WORD = Pattern.compile("(?iu).*(stro+m|current|amp).*");
-  private static final Pattern SUM_WORD = Pattern.compile("(?i)net(to)?|sum|tota+l|gesamt|saldo");
+  private static final Pattern NET_WORD = Pattern.compile("(?i)net(to)?|saldo");
+  private static final Pattern PHASE_WORD = Pattern.compile("(?i)l[123]|phase|fase");
+
+  private static final Pattern STEP_OR_DATE =
+      Pattern.compile(
+          "(?i)\\d+[ -]?(min(utes?)?|h)(?!\\p{L})|\\d{4}-\\d\\d-\\d\\d|\\d+[./]\\d+[./]\\d{4}");
 
   private static final Pattern REGISTER_WORD =
       Pattern.compile(
           "(?iu)(ac)?[ck]um+ul\\p{L}*|register|counter|lifetime|(zähler|zaehler|meter|teller)stand");
 
-  /** Splits {@code header} at punctuation and within camel case, but not within "kWh". */
-  public static HeaderWords parse(String header) {
+  /**
+   * Splits {@code header} at punctuation and within camel case, but not within "kWh". It drops a
+   * step length and a date. Other numbers and the sign of "P-" stay, since they can name an export.
+   */
+  static HeaderWords parse(String header) {
+    String text =
+        STEP_OR_DATE
+            .matcher(header)
+            .replaceAll(" ")
+            .replaceAll("(?<=\\p{L})-(?![\\p{L}\\d])", " minus");
     return new HeaderWords(
-        Stream.of(header.split("[^\\p{L}\\d]+|(?<=\\p{Ll}{2})(?=\\p{Lu})", -1))
+        Stream.of(text.split("[^\\p{L}\\d]+|(?<=\\p{Ll}{2})(?=\\p{Lu})", -1))
             .filter(word -> !word.isEmpty())
             .toList());
   }
@@ -56,7 +69,7 @@ public record HeaderWords(List<String> words) {
   }
 
   /** Returns a word with which the column may hold something else than a load. */
-  public Optional<String> findNonLoadWord() {
+  Optional<String> findNonLoadWord() {
     return words.stream().filter(LOAD_WORD.asMatchPredicate().negate()).findFirst();
   }
 
@@ -67,9 +80,13 @@ public record HeaderWords(List<String> words) {
         .findFirst();
   }
 
-  /** Returns whether the column says that it includes all flows. */
-  boolean namesSum() {
-    return words.stream().anyMatch(SUM_WORD.asMatchPredicate());
+  /** Returns whether the column says that it is import minus export. */
+  boolean namesNetLoad() {
+    return words.stream().anyMatch(NET_WORD.asMatchPredicate()) && findNonLoadWord().isEmpty();
+  }
+
+  boolean namesPhase() {
+    return words.stream().anyMatch(PHASE_WORD.asMatchPredicate());
   }
 
   boolean namesRegister() {

@@ -32,10 +32,19 @@ public record LoadLabels(SeriesTable table, Column column) {
     return HeaderWords.parse(column.header()).findNonLoadWord().map(word -> column.header());
   }
 
-  /** Returns the header of another nonzero flow, unless {@code column} says that it is the sum. */
+  /**
+   * Returns the header of another nonzero flow, unless {@code column} is the net load. A phase is
+   * none.
+   */
   public Optional<String> findOmittedFlowHeader() {
     return table.columns().stream()
-        .filter(other -> !other.equals(column) && !namesNetSum(column) && !namesNetSum(other))
+        .filter(
+            other -> !other.equals(column) && !HeaderWords.parse(column.header()).namesNetLoad())
+        .filter(other -> !HeaderWords.parse(other.header()).namesNetLoad())
+        .filter(
+            other ->
+                !HeaderWords.parse(other.header()).namesPhase()
+                    || FlowDirection.EXPORT.isMentionedIn(other.header()))
         .filter(
             other ->
                 other.getQuantity() == Quantity.POWER
@@ -46,12 +55,5 @@ public record LoadLabels(SeriesTable table, Column column) {
         .filter(other -> !CurveColumn.listSigns(other, table.rows()).isEmpty())
         .map(Column::header)
         .findFirst();
-  }
-
-  private static boolean namesNetSum(Column column) {
-    HeaderWords words = HeaderWords.parse(column.header());
-    return words.namesSum()
-        && words.findNonLoadWord().isEmpty()
-        && !FlowDirection.IMPORT.isMentionedIn(column.header());
   }
 }

@@ -49,7 +49,7 @@ final class PeriodResolver {
     boolean allowsGaps = table.notation().allowsGaps();
     var resolver = new PeriodResolver(date, zone, order);
     if (allowsGaps) {
-      resolver.repeatedRows.or(ambiguities.findRowsOfSecondPass(zone));
+      resolver.repeatedRows.or(ambiguities.findRowsOfSecondPass(zone, date, dayZone));
     }
     List<Optional<ZoneOffset>> offsets =
         periods.stream().map(period -> period.getFirstTimestamp().offset()).distinct().toList();

@@ -87,12 +87,20 @@ final class TimeAmbiguities {
   }
 
   /**
-   * Returns the rows after the clock has gone back, in a table that may lack rows. Refuses a
-   * repeated hour in which the order of the rows does not show that.
+   * Returns the rows after the clock has gone back on {@code date}, in a table that may lack rows.
+   * Refuses a repeated hour in which the order of the rows does not show that.
    */
-  BitSet findRowsOfSecondPass(ZoneId zone) {
+  BitSet findRowsOfSecondPass(ZoneId zone, LocalDate date, ZoneId dayZone) {
     BitSet repeated = new BitSet();
     for (RowRange rows : listRepeatedHours(zone)) {
+      if (!times
+          .get(rows.first())
+          .atZone(zone)
+          .withZoneSameInstant(dayZone)
+          .toLocalDate()
+          .equals(date)) {
+        continue;
+      }
       int[] returns =
           IntStream.range(rows.first() + 1, rows.end())
               .filter(row -> times.get(row).isBefore(times.get(row - 1)))

@@ -24,7 +24,7 @@ public final class Timeline {
   /** Keeps every step within the range of {@link Instant}. */
   private static final long MAX_YEAR_COUNT = 100;
 
-  /** So many equal spacings in a row are taken for a step length. */
+  /** So many equal spacings in a row are taken for a step length; at either end, one fewer. */
   private static final int REGULAR_SPACING_COUNT = 3;
 
   /** Supplies a row's value. It is called only for rows that overlap the requested period. */
@@ -111,7 +111,9 @@ public final class Timeline {
       Duration spacing = Duration.between(step.start, steps.get(index).start);
       count = spacing.equals(previous) ? count + 1 : 1;
       previous = spacing;
-      if (count >= REGULAR_SPACING_COUNT && !spacing.equals(step.getLength())) {
+      boolean isAtEdge = index == count || index == steps.size() - 1;
+      if (count >= REGULAR_SPACING_COUNT - (isAtEdge ? 1 : 0)
+          && !spacing.equals(step.getLength())) {
         throw InputErrors.createError(
             "the rows are %s apart around %s, and %s elsewhere; send each step length by itself, or add a column of end times"
                 .formatted(spacing, step.start, step.getLength()));

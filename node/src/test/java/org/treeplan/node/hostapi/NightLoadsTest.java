@@ -620,7 +620,7 @@ class NightLoadsTest extends HomeRoutesFixture {
     JsonNode listing = sendRequest("GET", route, "");
     sendRequest("PUT", route, listing.toString());
 
-    assertThat(listing.get("plans")).hasSize(1);
+    assertThat(listing.get("plans")).hasSize(2);
     assertChargingHours(21, 43);
   }
 

@@ -28,6 +28,7 @@ class PlannerFilesTest extends HomeRoutesFixture {
   @Test
   void aForecastOfProductionIsRefused() {
     assertThat(putCsv(FORECAST, "pv_estimate (W)", hour -> "300").body()).contains("pv_estimate");
+    assertThat(putCsv(FORECAST, "direction,W", hour -> "export,300").statusCode()).isEqualTo(400);
     assertThat(putCsv(FORECAST, "load forecast (W)", hour -> "300").statusCode()).isEqualTo(200);
   }
 

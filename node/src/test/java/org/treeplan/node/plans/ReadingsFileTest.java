@@ -28,11 +28,12 @@ class ReadingsFileTest {
   private static final DeliveryDay LONG_DAY =
       new DeliveryDay(LocalDate.of(2027, 10, 31), ZONE, 900);
 
-  @Test
-  void refusesAChangeOfTheStepLength() {
+  @ParameterizedTest
+  @CsvSource({"0,96", "180,192", "0,8"})
+  void refusesAChangeOfTheStepLength(int firstHourlySlot, int endHourlySlot) {
     String csv =
         IntStream.range(0, 192)
-            .filter(slot -> slot >= 96 || slot % 4 == 0)
+            .filter(slot -> slot < firstHourlySlot || slot >= endHourlySlot || slot % 4 == 0)
             .mapToObj(slot -> getLocalTime(DAY, slot) + ",1\n")
             .collect(Collectors.joining("", "start,net (kWh)\n", ""));
 
@@ -59,7 +60,9 @@ class ReadingsFileTest {
         "Returned (kWh)",
         "Yield (W)",
         "Rücklieferung (kWh)",
-        "kWh sold"
+        "kWh sold",
+        "1-1:2.29.0 (kW)",
+        "P- (kW)"
       })
   void refusesAHeaderThatMayNotBeTheLoad(String header) {
     assertThatThrownBy(() -> parseWatts(DAY, "time," + header + "\n00:00,1\n01:00,2"))
@@ -74,7 +77,7 @@ class ReadingsFileTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"usage,5,true", "usage,0,false", "net,5,false"})
+  @CsvSource({"usage,5,true", "total,5,true", "usage,0,false", "net,5,false"})
   void refusesToDropAnotherFlow(String name, int otherWatts, boolean isRefused) {
     String csv = "time,%s (W),sent back (W)\n00:00,1,0\n00:15,2,%d".formatted(name, otherWatts);
 
@@ -107,6 +110,18 @@ class ReadingsFileTest {
       }
     }
     assertThat(readCount).isGreaterThan(128);
+  }
+
+  @Test
+  void anIncompleteRepeatedHourConcernsOnlyItsDate() {
+    var earlier = new DeliveryDay(LONG_DAY.date().minusDays(1), ZONE, 900);
+    String csv =
+        IntStream.range(0, 192)
+            .mapToObj(slot -> earlier.date().atStartOfDay().plusMinutes(15L * slot) + ",7\n")
+            .collect(Collectors.joining("", "start,net (W)\n", ""));
+
+    assertThat(parseWatts(earlier, csv)).containsOnly(7);
+    assertThatThrownBy(() -> parseWatts(LONG_DAY, csv)).hasMessageContaining("occurs twice");
   }
 
   private static LocalDateTime getLocalTime(DeliveryDay day, int slot) {

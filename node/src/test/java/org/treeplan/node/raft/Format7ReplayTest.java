@@ -19,6 +19,8 @@ import org.treeplan.node.storage.FileBuffer;
 import org.treeplan.protocol.ledger.LedgerFormat;
 import org.treeplan.protocol.ledger.LedgerState;
 import org.treeplan.protocol.registry.Registry;
+import org.treeplan.protocol.run.RunRequest;
+import org.treeplan.protocol.run.RunTerms;
 import org.treeplan.protocol.runtime.ReplicatedLog;
 
 /**
@@ -61,10 +63,24 @@ class Format7ReplayTest {
     machine.apply(MigratingStateMachine.createConversionEntry(), timeMillis);
 
     assertThat(machine.hasConverted()).isTrue();
+    state.listRuns().forEach(run -> assertReductionIsACap(run.request()));
     byte[] converted = writeSnapshot(machine);
     var restarted = new LedgerState(new Registry(), firstEnrolledHost);
     restarted.readSnapshot(new ByteArrayInputStream(converted));
     assertThat(converted).startsWith(LedgerFormat.VERSION).isEqualTo(writeSnapshot(restarted));
+  }
+
+  private static void assertReductionIsACap(RunRequest request) {
+    request
+        .terms()
+        .reduction()
+        .filter(reduction -> reduction.nodeId().isEmpty())
+        .map(RunTerms.Reduction::firstSlot)
+        .ifPresent(
+            slot ->
+                assertThat(request.terms().getTotalCapWatts(slot))
+                    .as("the cap")
+                    .isEqualTo(request.search().objective().limits().getUpperWatts(slot)));
   }
 
   private static byte[] readLog(String name) throws IOException {

@@ -15,8 +15,10 @@ import org.treeplan.protocol.registry.Registry;
 
 /** Fills a {@link LedgerState} with the blocks of an earlier format, whose fields are a subset. */
 public final class LedgerImport {
-  /** {@code snapshot} is an encoded {@link RunRecord.Snapshot}. */
-  public record Run(byte[] snapshot, Stream<List<Command.Backup>> backups) {}
+  /**
+   * {@code snapshot} is an encoded {@link RunRecord.Snapshot}, which lacks {@code totalCapWatts}.
+   */
+  public record Run(byte[] snapshot, long[] totalCapWatts, Stream<List<Command.Backup>> backups) {}
 
   private LedgerImport() {}
 
@@ -39,6 +41,7 @@ public final class LedgerImport {
     runs.forEachOrdered(
         run -> {
           var record = new RunRecord(LedgerFormat.decodeRun(run.snapshot()), registry);
+          record.setTotalCaps(run.totalCapWatts());
           run.backups()
               .forEachOrdered(
                   block -> {

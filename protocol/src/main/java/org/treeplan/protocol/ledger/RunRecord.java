@@ -253,6 +253,11 @@ final class RunRecord {
     return historyKey;
   }
 
+  /** Completes a run of an earlier format, whose upper limit has the caps already. */
+  void setTotalCaps(long[] watts) {
+    spec = spec.withRequest(getRequest().withTerms(getRequest().terms().withTotalCaps(watts)));
+  }
+
   boolean isConverted() {
     return conversion.isPresent();
   }

@@ -39,7 +39,7 @@ class LargeReadsIT {
       host.sendJson("PUT", "/v1/agents/a/plans/" + DATE, createSubmission(), Object.class);
       String token = deployment.readHost("home").apiToken();
 
-      for (String resource : List.of("plans")) {
+      for (String resource : List.of("plans", "days")) {
         String path = "/v1/agents/a/" + resource + "/" + DATE;
         Callable<Boolean> read =
             () -> {

@@ -19,7 +19,8 @@ public final class LedgerExport {
    * @param snapshot an encoded {@link RunRecord.Snapshot}
    * @param backups in blocks; the stream deletes the table at its end
    */
-  public record Run(byte[] snapshot, Stream<List<Command.Backup>> backups) {}
+  public record Run(
+      RunRequest request, boolean isFinal, byte[] snapshot, Stream<List<Command.Backup>> backups) {}
 
   private static final int BACKUP_BLOCK_SIZE = 1024;
 
@@ -58,6 +59,8 @@ public final class LedgerExport {
         .map(
             run ->
                 new Run(
+                    run.getRequest(),
+                    run.getPhase() == RunPhase.FINAL,
                     LedgerFormat.encodeRun(run.createSnapshot()),
                     takeBackups(run.getBackupTable())));
   }
