@@ -108,13 +108,11 @@ public record EnergyTask(
       Arrays.fill(schedule, start, start + length, maxWatts);
       return;
     }
+    int[] free = Arrays.stream(minutes).filter(minute -> !cappedMinutes.get(minute)).toArray();
+    int[] capped = Arrays.stream(minutes).filter(cappedMinutes::get).toArray();
     // Cars that arrive after their planned runs would otherwise all start at their highest power.
     boolean hasRun = sumWatts(planned, first, planned.length) > 0;
-    int freeCount = minutes.length - cappedMinutes.get(first, endMinute).cardinality();
-    int runWatts =
-        hasRun
-            ? maxWatts
-            : Math.max(minWatts, Math.min(maxWatts, divideUp(needed, Math.max(1, freeCount))));
+    int runWatts = hasRun ? maxWatts : computeLowestWatts(needed, free.length);
     long lacking = needed;
     for (int minute = first; minute < endMinute && lacking > 0; minute++) {
       if (planned[minute] > 0) {
@@ -122,15 +120,10 @@ public record EnergyTask(
         lacking -= raisePower(schedule, minute, runWatts);
       }
     }
-    for (boolean isCapped : new boolean[] {false, true}) {
-      for (int watts : new int[] {runWatts, maxWatts}) {
-        for (int minute : minutes) {
-          if (lacking > 0 && cappedMinutes.get(minute) == isCapped) {
-            lacking -= raisePower(schedule, minute, watts);
-          }
-        }
-      }
-    }
+    lacking = addEnergy(schedule, free, runWatts, lacking);
+    // An even spread exceeds a cap the least.
+    long cappedEnergy = lacking + Arrays.stream(capped).mapToLong(minute -> schedule[minute]).sum();
+    addEnergy(schedule, capped, computeLowestWatts(cappedEnergy, capped.length), lacking);
   }
 
   @Override
@@ -166,6 +159,25 @@ public record EnergyTask(
             IntStream.range(anchor, endMinute),
             IntStream.range(0, anchor - first).map(distance -> anchor - 1 - distance))
         .toArray();
+  }
+
+  /**
+   * Raises {@code minutes}, in their order, to {@code watts} and then to the highest power, until
+   * they have {@code addedWattMinutes} more. Returns what did not fit.
+   */
+  private long addEnergy(int[] schedule, int[] minutes, int watts, long addedWattMinutes) {
+    long lacking = addedWattMinutes;
+    for (int level : new int[] {watts, maxWatts}) {
+      for (int index = 0; index < minutes.length && lacking > 0; index++) {
+        lacking -= raisePower(schedule, minutes[index], level);
+      }
+    }
+    return lacking;
+  }
+
+  private int computeLowestWatts(long energyWattMinutes, int minuteCount) {
+    long watts = Math.floorDiv(energyWattMinutes - 1, Math.max(1, minuteCount)) + 1;
+    return (int) Math.max(minWatts, Math.min(maxWatts, watts));
   }
 
   /** Returns the added power. */

@@ -66,6 +66,15 @@ class CandidateGeneratorTest {
     assertThat(reviseCar(told, 1200, 600 * 2000)).isEqualTo(expected);
   }
 
+  @Test
+  void energyThatMustGoUnderACapIsSpreadEvenly() {
+    int[] expected = new int[MINUTE_COUNT];
+    Arrays.fill(expected, 1140, 1260, 2000);
+    Arrays.fill(expected, 1260, 1860, 7400);
+
+    assertThat(reviseCar(new int[MINUTE_COUNT], 1140, 120 * 2000 + 600 * 7400)).isEqualTo(expected);
+  }
+
   private static int[] reviseCar(int[] told, int now, long wattMinutes) {
     var task =
         new EnergyTask(
