@@ -57,9 +57,9 @@ record RunPrinter(StatusPrinter printer) {
   private void printAssessment(AssessmentView figures) {
     printer.printRow(
         "Limits",
-        (figures.meetsLimits() ? "can be met" : figures.omittedCount() > 0 ? "unknown" : "not met")
-            + describeWaitingHomes(figures.waitingCount()));
-    if (!figures.meetsLimits() && figures.unmetLimits().isEmpty() && figures.omittedCount() == 0) {
+        (figures.meetsLimits() ? "can be met" : "not met")
+            + describeFixedHomes(figures.fixedCount(), figures.waitingCount()));
+    if (!figures.meetsLimits() && figures.unmetLimits().isEmpty()) {
       printer.printRow("Not met", "a limit of the total or of a node, by less than 5,000 W");
     }
     for (AssessmentView.UnmetLimit limit : figures.unmetLimits()) {

@@ -6,7 +6,9 @@ import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.core.grid.Grid;
+import org.treeplan.protocol.ledger.LedgerState;
 import org.treeplan.protocol.run.Assessment;
+import org.treeplan.protocol.run.Assessor;
 import org.treeplan.protocol.run.RunStatus;
 import org.treeplan.protocol.run.RunTerms;
 import org.treeplan.protocol.run.Shortfall;
@@ -16,6 +18,8 @@ import org.treeplan.protocol.run.Shortfall;
  *
  * @param minReductionWatts null without a reduction, like {@code meanReductionWatts}
  * @param movedCount no more homes than this move
+ * @param fixedCount the homes that the verdict takes at their counted plans: offline, without plans
+ *     or waiting
  */
 public record AssessmentView(
     boolean meetsLimits,
@@ -26,7 +30,7 @@ public record AssessmentView(
     long reboundWatts,
     int movedCount,
     int waitingCount,
-    int omittedCount,
+    int fixedCount,
     List<UnmetLimit> unmetLimits) {
   /**
    * A limit that the best selection misses.
@@ -35,6 +39,32 @@ public record AssessmentView(
    * @param infeasible whether no selection of the connected homes meets it
    */
   public record UnmetLimit(@Nullable String nodeId, long shortfallWatts, boolean infeasible) {}
+
+  /**
+   * Returns the assessment of {@code run}, which for a run with a round is that of the latest. The
+   * root reports its moves before each round, so their count covers it.
+   */
+  static Optional<Assessment> findFigures(LedgerState state, RunStatus run) {
+    Optional<Assessment> reported = state.findAssessment(run.id());
+    if (reported.isEmpty() || run.latestRound().isEmpty()) {
+      return reported;
+    }
+    Assessment figures = reported.get();
+    var homes =
+        new Assessment.HomeCounts(
+            figures.movedCount(), figures.waitingCount(), figures.fixedCount());
+    return state
+        .findBase(run)
+        .map(
+            base ->
+                new Assessor(run.request(), getTotals(base))
+                    .assessTotals(getTotals(run), homes, new int[0]));
+  }
+
+  private static Assessor.Totals getTotals(RunStatus run) {
+    return new Assessor.Totals(
+        run.runGrid().grid(), run.latestRound().orElseThrow().listZoneTotals());
+  }
 
   /** Returns empty if the caller may not read the total that the figures are about. */
   static Optional<AssessmentView> create(RunStatus run, Assessment figures, NodeAccess access) {
@@ -54,7 +84,7 @@ public record AssessmentView(
             figures.reboundWatts(),
             figures.movedCount(),
             figures.waitingCount(),
-            figures.omittedCount(),
+            Math.max(figures.fixedCount(), figures.waitingCount()),
             figures.shortfalls().stream()
                 .filter(unmet -> canRead.test(unmet.nodeIndex()))
                 .map(unmet -> describeLimit(grid, unmet, figures))

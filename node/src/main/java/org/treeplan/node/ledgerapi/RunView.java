@@ -19,7 +19,8 @@ import org.treeplan.protocol.run.TreeSettings;
  * @param state {@code joining}, {@code optimizing}, {@code final}, {@code abandoned}, or {@code
  *     discarded} for a dry run or an unmet {@code onlyIfMet} that has ended
  * @param openedBy a credential's name or {@code (schedule)}; null for a run of an earlier release
- * @param assessment of a dry run or an {@code onlyIfMet}, that has stopped without a round
+ * @param assessment of a dry run or an {@code onlyIfMet}, once its search has stopped or it has a
+ *     round
  * @param revisedCount the homes that have begun to wait since the run became final
  * @param amends the id of the run whose result this one starts from
  * @param amendedLoad the latest round against the result of {@code amends}, over the whole horizon

@@ -140,9 +140,7 @@ final class RunViews {
             .filter(asked -> asked.nodeId().stream().allMatch(access::canList))
             .map(asked -> describeReduction(request, asked))
             .orElse(null),
-        // It is about the first round at most, and later rounds move more homes.
-        assessment
-            .filter(unused -> latest.isEmpty())
+        AssessmentView.findFigures(state, run)
             .flatMap(figures -> AssessmentView.create(run, figures, access))
             .orElse(null),
         LocalDate.parse(request.date()),
@@ -189,6 +187,7 @@ final class RunViews {
         request.findBase().isPresent()
             ? null
             : computeGap(
+                // Round 0 of an earlier release's conditional first run is optimized already.
                 assessment.map(Assessment::peakBeforeWatts).orElse(computeCost(request, baseline)),
                 computeCost(request, latest),
                 bound),

@@ -87,40 +87,35 @@ final class RunWarnings {
               "Check that the homes are online with plans, and repeat it with a later cutoff.",
               null));
     }
-    Assessment figures = assessment.orElseThrow();
-    if (figures.omittedCount() > 0 && !terms.isDryRun()) {
-      return List.of(
+    List<Warning> warnings = new ArrayList<>();
+    if (!terms.isDryRun()) {
+      warnings.add(createUnmetCondition(base));
+    }
+    int waitingCount = assessment.orElseThrow().waitingCount();
+    if (waitingCount > 0) {
+      warnings.add(
           new Warning(
               "homes_not_counted",
-              "This run cannot judge the limits, and has changed nothing. %s wait with plans that an earlier run has counted, and privacy allows that again only for exactly the same homes."
-                  .formatted(formatCount(figures.omittedCount(), "home")),
-              "Repeat it once the others of those homes are online, or %d have new plans. Or omit --only-if-met, and leave a margin."
-                  .formatted(run.request().tree().minMovers()),
+              "The verdict takes %s at their earlier plans, which they do not follow."
+                  .formatted(formatCount(waitingCount, "waiting home")),
+              "Count them with 'treeplan run --date %s --rolling', and ask again."
+                  .formatted(run.request().date()),
               null));
     }
-    if (terms.isDryRun()) {
-      return figures.omittedCount() == 0
-          ? List.of()
-          : List.of(
-              new Warning(
-                  "homes_not_counted",
-                  "This dry run cannot judge the limits. It takes %s at their earlier plans, which a real run would update."
-                      .formatted(formatCount(figures.waitingCount(), "waiting home")),
-                  "Count them with 'treeplan run --date %s --rolling', and repeat the dry run."
-                      .formatted(run.request().date()),
-                  null));
-    }
-    return List.of(
-        new Warning(
-            "condition_not_met",
-            "This run did not meet every limit, and has changed nothing.",
-            base.filter(result -> !result.listShortfalls().isEmpty())
-                .map(
-                    result ->
-                        "Run %s already misses a limit, which 'treeplan status' names. Meet or lift that, or omit --only-if-met."
-                            .formatted(result.id()))
-                .orElse("Ask for less, or omit --only-if-met to get as near as possible."),
-            null));
+    return warnings;
+  }
+
+  private static Warning createUnmetCondition(Optional<RunStatus> base) {
+    return new Warning(
+        "condition_not_met",
+        "This run did not meet every limit, and has changed nothing.",
+        base.filter(result -> !result.listShortfalls().isEmpty())
+            .map(
+                result ->
+                    "Run %s already misses a limit, which 'treeplan status' names. Meet or lift that, or omit --only-if-met."
+                        .formatted(result.id()))
+            .orElse("Ask for less, or omit --only-if-met to get as near as possible."),
+        null);
   }
 
   private static Warning createCancellation(RunStatus run) {

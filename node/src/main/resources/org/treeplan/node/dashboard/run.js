@@ -125,11 +125,10 @@ function listAssessmentTiles({ assessment: figures, reduce, dry_run: isDryRun },
   const unmet = figures.unmet_limits.slice(0, 3).map((limit) =>
     `${limit.node_id ?? "the total"} by about ${formatPower(limit.shortfall_watts)}${limit.infeasible ? " (infeasible)" : ""}`);
   const others = figures.unmet_limits.length > 3 ? ` and ${formatNumber(figures.unmet_limits.length - 3)} more` : "";
-  const waiting = describeWaitingHomes(figures.waiting_count);
+  const waiting = describeFixedHomes(figures.fixed_count, figures.waiting_count);
   return [
     outcome,
     figures.meets_limits ? ["Limits", "Can be met", `in all unfrozen slots${waiting}`]
-      : figures.omitted_count > 0 ? ["Limits", "Unknown", `${formatNumber(figures.omitted_count)} waiting homes are not counted`, "problem"]
       : ["Limits", "Not met", `${unmet.join(", ") || "by less than 5 kW"}${others}${waiting}`, "problem"],
     ...(reduce ? [["Reduction", formatPower(figures.min_reduction_watts),
       `at least, in every slot; ${formatPower(figures.mean_reduction_watts)} on average`]] : []),

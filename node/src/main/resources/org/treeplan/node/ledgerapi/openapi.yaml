@@ -842,8 +842,8 @@ components:
           maximum: 1440
           default: 5
           description: Slots that begin before the cutoff plus this time are frozen.
-        only_if_met: {type: boolean, default: false, description: "The run has rounds only from the first that meets every limit in the unfrozen slots. Without one, it ends `discarded` and changes nothing."}
-        dry_run: {type: boolean, default: false, description: "The run has no round, and ends `discarded` with an `assessment` once its search has stopped. A date allows 100 discarded runs."}
+        only_if_met: {type: boolean, default: false, description: "Amends the date's result without counting waiting homes. The run has rounds only from the first that meets every limit in the unfrozen slots. Without one, it ends `discarded` and changes nothing."}
+        dry_run: {type: boolean, default: false, description: "Like `only_if_met`, but the run has no round, and ends `discarded` with an `assessment` once its search has stopped. A date allows 100 discarded runs."}
         rolling: {type: boolean, default: false, description: "The amendment counts the waiting homes, and ends as soon as the limits are met. 409 without a result."}
         reduce: {$ref: "#/components/schemas/Reduction"}
     Reduction:
@@ -857,7 +857,7 @@ components:
         node_id: {type: [string, "null"], description: "An enforced grid node; by default all homes."}
     Assessment:
       type: object
-      description: What the best selection achieves against the amended result or the default plans, at the node of `reduce` if it has one. Powers are multiples of 5,000 W. Null once the run has a round.
+      description: What the best selection achieves against the amended result, at the node of `reduce` if it has one. Powers are multiples of 5,000 W. For a run with a round, it is about the latest.
       properties:
         meets_limits: {type: boolean}
         peak_before_watts: {type: integer, format: int64, description: "Of the unfrozen slots, rounded up like `peak_watts`."}
@@ -866,8 +866,8 @@ components:
         mean_reduction_watts: {type: [integer, "null"], format: int64}
         rebound_watts: {type: integer, format: int64, description: "The largest rise in another slot, rounded up."}
         moved_count: {type: integer, description: No more homes than this move.}
-        omitted_count: {type: integer, description: "If positive, the limits cannot be judged without these waiting homes, and `meets_limits` is false."}
-        waiting_count: {type: integer}
+        fixed_count: {type: integer, description: "Homes that the verdict takes at their counted plans: offline, without plans or waiting."}
+        waiting_count: {type: integer, description: Those of the fixed homes that are connected and wait.}
         unmet_limits:
           type: array
           description: May omit a limit that is missed by less than 5,000 W.

@@ -205,14 +205,17 @@ class AmendmentRoutesTest {
   }
 
   @Test
-  void aRunWithARoundShowsNoAssessment() {
+  void aRunWithARoundShowsTheAssessmentOfThatRound() {
     readSuccess(openRun("17:02", "'only_if_met': true"));
     replica.reportUnmetCondition();
     assertThat(replica.getJson("/v1/runs/" + DATE + "-2").get("assessment").isNull()).isFalse();
 
     replica.commitLatestTotal(Optional.empty(), Optional.empty());
 
-    assertThat(replica.getJson("/v1/runs/" + DATE + "-2").get("assessment").isNull()).isTrue();
+    JsonNode run = replica.getJson("/v1/runs/" + DATE + "-2");
+    assertThat(run.at("/assessment/meets_limits").asBoolean()).isTrue();
+    assertThat(run.at("/assessment/peak_watts").asLong() - run.get("peak_watts").asLong())
+        .isBetween(0L, 4999L);
   }
 
   @Test

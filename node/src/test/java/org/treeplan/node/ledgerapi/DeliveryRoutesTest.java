@@ -8,7 +8,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -55,21 +54,6 @@ class DeliveryRoutesTest {
     assertThat(day.get("unreached_home_count")).isEqualTo(day.get("home_count"));
     assertThat(day.findValues("actual_watts")).hasSize(96).allMatch(JsonNode::isNull);
     assertThat(replica.listRunIds("")).containsExactly("2027-01-12-1");
-  }
-
-  /** Round 0 of such a run is optimized already. */
-  @Test
-  void aDateWithAConditionalFirstRunHasNoBaseline() {
-    String request = "{'date':'2027-01-13','cutoff':'2027-01-11T16:00+01:00','only_if_met':true}";
-    readSuccess(replica.sendRequest("POST", "/v1/runs", request));
-    replica.commitLatestTotal(Optional.empty(), Optional.empty());
-    advanceClock("11T16:00");
-
-    JsonNode days = replica.getJson("/v1/delivery?from=2027-01-12&to=2027-01-13").get("days");
-
-    assertThat(days.get(0).findValues("baseline_watts")).hasSize(96).allMatch(JsonNode::isNumber);
-    assertThat(days.get(1).findValues("baseline_watts")).hasSize(96).allMatch(JsonNode::isNull);
-    assertThat(days.get(1).get("ordered_watt_hours").isNull()).isTrue();
   }
 
   @Test

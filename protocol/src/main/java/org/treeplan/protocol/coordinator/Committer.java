@@ -55,12 +55,6 @@ final class Committer {
   /** Whether the next round is the sum of the default plans, to which the ledger adds profiles. */
   private boolean commitsJoins;
 
-  /** Whether this is a conditional run whose root has announced no round for the ledger. */
-  private boolean isWithholding;
-
-  /** The members whose updates are only in withheld rounds. */
-  private final BitSet withheldAgents = new BitSet();
-
   Committer(
       CoordinatedRun run,
       Scheduler scheduler,
@@ -83,34 +77,15 @@ final class Committer {
     recordedTokens = baseTokens;
     baseId = head.roundId();
     baseLimitWatts = head.limitWatts();
-    RunState state = head.baseline().state();
-    isWithholding = run.spec.request().terms().isConditional() && state != RunState.OPTIMIZING;
-    commitsJoins = state == RunState.JOINING && !isWithholding;
-  }
-
-  boolean isWithholding() {
-    return isWithholding;
-  }
-
-  /**
-   * Records the {@code tokens} after a withheld update as seen, because prices and verdicts follow
-   * their total. No poll may precede {@code onRecorded}.
-   */
-  void recordWithheldUpdate(long id, TokenTable tokens, Runnable onRecorded) {
-    addStep(() -> recordTokens(id, tokens, Optional.empty(), onRecorded));
+    commitsJoins = head.baseline().state() == RunState.JOINING;
   }
 
   /** Queues a round. No poll may precede {@code onRecorded}, as it would lack this seen total. */
-  void commitRound(
-      long id, RoundNotice notice, WorkingTokens.Version version, Runnable onRecorded) {
-    withheldAgents.or(version.updatedAgents());
+  void commitRound(long id, RoundNotice notice, WorkingTokens.Version round, Runnable onRecorded) {
     if (notice.isWithheld()) {
       onRecorded.run();
       return;
     }
-    var round = new WorkingTokens.Version(version.tokens(), (BitSet) withheldAgents.clone());
-    withheldAgents.clear();
-    isWithholding = false;
     int attendanceRevision = run.attendance.getRevision();
     if (notice.source() == RoundNotice.Source.LAST_ROUND) {
       onRecorded.run();

@@ -73,7 +73,7 @@ final class DecisionChecker {
           case DRY_RUN -> !hasRounds;
           case UPDATE ->
               hasRounds
-                  ? !spec.request().isDryAmendment()
+                  ? !spec.request().terms().isConditional()
                   : spec.canStart(task.millisUntilStart(), task.memberCounts().waitingCount());
           case MOVE, UPDATE_ROLL_CALL -> hasRounds;
         };

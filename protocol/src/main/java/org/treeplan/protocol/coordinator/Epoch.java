@@ -116,12 +116,6 @@ final class Epoch {
         });
   }
 
-  /** Continues after withheld joins, to which the root adds the other homes' profiles. */
-  private void loadProfiles() {
-    TokenTable joined = tokens.getTable().copy();
-    committer.readInOrder(state -> state.getProfileHead(run.spec.key(), joined), this::load);
-  }
-
   private void load(RunHead head) {
     tokens = new WorkingTokens(run.zones, head.tokens());
     hasRounds = head.baseline().state() != RunState.JOINING;
@@ -131,8 +125,7 @@ final class Epoch {
     iteration = null;
     run.timeline.recordWait("ledger");
     run.waitingMembers.recordReset(head.tokens());
-    if (head.baseline().state() == RunState.INHERITING
-        || (!hasRounds && run.spec.request().terms().isConditional())) {
+    if (head.baseline().state() == RunState.INHERITING) {
       // Without a round, no member has said whether it waits for other than its working token.
       run.attendance.unsettleAll();
     }
@@ -252,34 +245,7 @@ final class Epoch {
       run.waitingMembers.recordReset(tokens.getTable());
     }
     health.recordDecision(task.memberCounts(), decision.status());
-    if (committer.isWithholding() && isUpdate() && !approved.isEmpty()) {
-      committer.recordWithheldUpdate(
-          ++lastId,
-          tokens.getTable().copy(),
-          () -> scheduler.execute(() -> publishDecision(decision, round)));
-    } else {
-      publishDecision(decision, round);
-    }
-  }
-
-  private boolean isUpdate() {
-    return iteration != null && iteration.getKind() == IterationKind.UPDATE;
-  }
-
-  /** {@code round} has the tokens of the decision's notice. */
-  private void publishDecision(
-      RoleResult.Decision decision, WorkingTokens.@Nullable Version round) {
-    RoundNotice notice = decision.round().orElse(null);
-    boolean isFirstRound = committer.isWithholding() && notice != null && !notice.isWithheld();
-    int omittedCount = decision.assessment().isPresent() ? countOmittedMembers(isFirstRound) : 0;
-    decision
-        .assessment()
-        .map(figures -> omittedCount > 0 ? figures.withOmittedHomes(omittedCount) : figures)
-        .ifPresent(committer::recordAssessment);
-    if (isFirstRound && omittedCount > 0) {
-      committer.closeRun();
-      return;
-    }
+    decision.assessment().ifPresent(committer::recordAssessment);
     if (notice == null || round == null) {
       takeAction(decision);
       return;
@@ -293,16 +259,8 @@ final class Epoch {
         ++lastId, notice, round, () -> scheduler.execute(() -> takeAction(decision)));
   }
 
-  /**
-   * Returns the waiting members that void the verdict of a conditional run, or 0 if they are few.
-   * An earlier run may have failed the same limits because of the members that it has counted.
-   */
-  private int countOmittedMembers(boolean isFirstRound) {
-    if (run.spec.request().isDryAmendment()) {
-      return updates.countSignificantMembers(lastId + 1);
-    }
-    int count = isFirstRound ? run.waitingMembers.countRepeated() : 0;
-    return count >= run.spec.request().tree().minMovers() ? count : 0;
+  private boolean isUpdate() {
+    return iteration != null && iteration.getKind() == IterationKind.UPDATE;
   }
 
   private void applyApproval(List<Pool> approved) {
@@ -339,13 +297,7 @@ final class Epoch {
         Order order = decision.order().orElseThrow();
         scheduler.schedule(order.delayNanos(), () -> executeOrder(order));
       }
-      case RELOAD -> {
-        if (decision.round().filter(RoundNotice::isWithheld).isPresent()) {
-          loadProfiles();
-        } else {
-          reload();
-        }
-      }
+      case RELOAD -> reload();
       // The roll call needs the last round in the local state, which has it only after a read.
       case FINALIZE ->
           committer.readInOrder(state -> state.getRunId(run.spec.key()), unused -> closeRun());
@@ -455,7 +407,7 @@ final class Epoch {
   }
 
   private MemberCounts countMembers(IterationKind kind, int lateReplyCount) {
-    boolean canUpdate = hasRounds && !run.spec.request().isDryAmendment();
+    boolean canUpdate = hasRounds && !run.spec.request().terms().isConditional();
     return run.attendance.countMembers(
         kind, tokens.getTable(), lateReplyCount, canUpdate ? updates.countMembers(lastId + 1) : 0);
   }

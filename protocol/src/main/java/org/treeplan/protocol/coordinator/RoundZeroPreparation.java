@@ -62,9 +62,8 @@ final class RoundZeroPreparation {
         });
   }
 
-  /** A conditional run may leave no result, so the ledger freezes at its first round instead. */
   private void freezePreviousDate(Runnable onFrozen) {
-    if (hasRequestedFreeze || run.spec.request().terms().isConditional()) {
+    if (hasRequestedFreeze) {
       onFrozen.run();
       return;
     }

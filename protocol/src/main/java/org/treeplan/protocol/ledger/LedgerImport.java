@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.registry.Registry;
+import org.treeplan.protocol.run.RunState;
 
 /** Fills a {@link LedgerState} with the blocks of an earlier format, whose fields are a subset. */
 public final class LedgerImport {
@@ -51,6 +52,10 @@ public final class LedgerImport {
                   });
           records.add(record);
         });
+    // Earlier releases had conditional first runs. No home follows one that has no round.
+    records.stream()
+        .filter(run -> run.isWithheld() && run.getState() == RunState.JOINING)
+        .forEach(RunRecord::cancelRun);
     state.replaceContent(new LedgerFormat.Loaded(head, registry, backups, records));
   }
 

@@ -360,14 +360,6 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
     return runs.getByKey(run).getHead(getSeenHistory(run));
   }
 
-  /**
-   * Returns the head of a run whose root withholds the sum of the {@code joined} tokens' plans. Its
-   * baseline has only the other agents' standard profiles.
-   */
-  public synchronized RunHead getProfileHead(long run, TokenTable joined) {
-    return runs.getByKey(run).getProfileHead(getSeenHistory(run), joined);
-  }
-
   /** Returns {@link RevisedAgents#countByZone} of run {@code id}. */
   public synchronized int[] countRevisedAgents(String id) {
     return runs.getById(id).countRevisedAgents();
@@ -657,7 +649,7 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
     if (command instanceof Command.RecordTokens tokens) {
       recordTokens(run, tokens);
     } else if (command instanceof Command.CommitRound commit) {
-      lifecycle.commitRound(run, commit);
+      run.commitRound(commit, nowMillis);
     } else if (command instanceof Command.RecordAssessment report) {
       run.recordAssessment(report.assessment());
     } else if (command instanceof Command.FreezePreviousDate) {
@@ -681,7 +673,6 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
       RosterIndex roster = run.getSpec().createRosterIndex();
       SeenHistory history =
           runs.getHistory(run).addTotal(run.getTokens(), command.updates(), roster::getAgentNumber);
-      history = run.isWithheld() ? history.markWithheld(run.getSpec()) : history;
       runs.putHistory(run.getHistoryKey(), command.hasLostRun() ? history.toIncomplete() : history);
     }
   }

@@ -75,10 +75,6 @@ record RunAdmission(
     } else {
       findEnrolledResult(request.date()).ifPresent(result -> validateReplacement(result, request));
     }
-    CONFLICT.require(
-        !request.terms().isConditional() || base.isPresent() || !includesEnrolledHomes(request),
-        "with enrolled homes, dry_run and only_if_met need a result of %s to amend, because discarding the sum of their default plans could leave some waiting all day; run the date first",
-        request.date());
     requireNoOtherRun(request);
     // Only a run that is certain to become the result may end a delivery run.
     CONFLICT.require(
@@ -86,6 +82,10 @@ record RunAdmission(
             || runs.streamByDate(request.date(), RunKind.DELIVERY)
                 .noneMatch(run -> run.getPhase().isActive()),
         "a delivery run of %s is unfinished; repeat the request once it is final",
+        request.date());
+    CONFLICT.require(
+        !request.terms().isConditional() || base.isPresent(),
+        "dry_run and only_if_met need a result of %s to amend, and cannot be fresh; run the date first",
         request.date());
     CONFLICT.require(
         !request.terms().isConditional()

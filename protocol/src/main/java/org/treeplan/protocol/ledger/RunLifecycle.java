@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.treeplan.protocol.attendance.AttendanceTable;
-import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.Poll;
 import org.treeplan.protocol.registry.Registry;
 import org.treeplan.protocol.run.JoinPeriod;
@@ -82,14 +81,6 @@ final class RunLifecycle {
                 .withFrozenLookahead(freezesLookahead(floored, roster)),
             grid.grid(),
             Inheritance.create(base, roster, grid).mapTotals()));
-  }
-
-  void commitRound(RunRecord run, Command.CommitRound command) {
-    boolean isRoundZero = run.getState() == RunState.JOINING;
-    run.commitRound(command, nowMillis);
-    if (isRoundZero) {
-      freezePreviousDate(run);
-    }
   }
 
   void closeRun(RunRecord run) {
@@ -186,8 +177,8 @@ final class RunLifecycle {
 
   /**
    * Returns the key of the seen history that a new run continues, or begins one. Enrolled homes
-   * have one history per date. Stand-ins begin another with a fresh run, beside an unfinished one,
-   * or if all earlier ones are cancelled.
+   * have one history per date. Stand-ins begin another with a fresh run, or beside an unfinished
+   * one.
    */
   private long selectHistory(RunSpec spec, Optional<RunRecord> predecessor) {
     String date = spec.request().date();
@@ -196,11 +187,7 @@ final class RunLifecycle {
         !isEnrolled
             && (spec.request().amendment().isEmpty()
                 || runs.findResult(date).filter(RunRecord::isConverted).isPresent()
-                || runs.findNewest(date, RunPhase::isActive).isPresent()
-                || runs.streamByDate(date)
-                    .map(RunRecord::isCancelled)
-                    .reduce(Boolean::logicalAnd)
-                    .orElse(false));
+                || runs.findNewest(date, RunPhase::isActive).isPresent());
     Optional<RunRecord> earlier =
         runs.findNewest(
                 run ->

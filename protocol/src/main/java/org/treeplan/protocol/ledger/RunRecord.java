@@ -387,7 +387,7 @@ final class RunRecord {
   }
 
   void recordAssessment(Assessment reported) {
-    INVALID.require(isWithheld(), "run %s withholds no round", spec.id());
+    INVALID.require(getRequest().terms().isConditional(), "run %s has no condition", spec.id());
     RoundValidator.requireShape(spec, reported);
     assessment = Optional.of(reported);
   }
@@ -398,7 +398,7 @@ final class RunRecord {
 
   /** Returns whether {@code command} announces a new total, and is no repetition. */
   boolean recordTokens(Command.RecordTokens command) {
-    INVALID.require(!getRequest().isDryAmendment(), "dry run %s may record no total", spec.id());
+    INVALID.require(!getRequest().terms().isDryRun(), "dry run %s may record no total", spec.id());
     long newestId = recorded.map(Command.RecordTokens::id).orElse(rounds.getLatestId());
     if (command.id() == newestId || !isNewRound(command.id(), command.baseId())) {
       return false;
@@ -424,7 +424,6 @@ final class RunRecord {
       return;
     }
     require(state == RunState.JOINING, "it continues a result");
-    INVALID.require(!isWithheld(), "conditional run %s may not reveal its joins", spec.id());
     Command.RoundContent joins = command.joins();
     RoundValidator.requireShape(spec, joins);
     TokenChange change = applyRecordedTokens(command.id());
@@ -452,7 +451,7 @@ final class RunRecord {
   }
 
   void commitRound(Command.CommitRound command, long nowMillis) {
-    require(state != RunState.JOINING || isWithheld(), describeState());
+    require(state != RunState.JOINING, describeState());
     if (!isNewRound(command.id(), command.baseId())) {
       return;
     }
@@ -470,10 +469,8 @@ final class RunRecord {
     if (isWithheld()) {
       RoundValidator.requireCondition(spec, totals);
     }
-    // The first round of a conditional first run follows nothing, and is its round 0.
     boolean followsBase =
-        state != RunState.JOINING
-            && RoundValidator.requireSuccession(spec, state, command, getLatestTotals(), change);
+        RoundValidator.requireSuccession(spec, state, command, getLatestTotals(), change);
     command
         .certificate()
         .ifPresent(bound -> RoundValidator.requireBoundWithinPeak(spec, totals, bound));
@@ -706,40 +703,13 @@ final class RunRecord {
         recorded.flatMap(Command.RecordTokens::deposit));
   }
 
-  /** See {@link LedgerState#getProfileHead}. */
-  RunHead getProfileHead(SeenHistory seenHistory, TokenTable joined) {
-    require(isWithheld() && state == RunState.JOINING, "it withholds no joins");
-    List<long[]> totals = profiles.sumUnjoined(spec, joined);
-    var round =
-        new RoundProposal(
-            Aggregate.sum(totals),
-            0,
-            0,
-            Optional.empty(),
-            checkpoint,
-            spec.runGrid().packTotals(totals),
-            new long[0],
-            Optional.empty());
-    return new RunHead(
-        new RoleTask.Baseline(RunState.OPTIMIZING, round),
-        0,
-        joined,
-        homeSeedShare,
-        spec.lookaheadZones(),
-        0,
-        seenHistory,
-        Optional.empty());
-  }
-
   /** See {@link LedgerState#computeChecksums}. */
   long[] computeChecksums(TokenTable next) {
     long[] zeros = new long[Aggregate.getWidth(getRequest().getSlotCount())];
     List<long[]> totals = Collections.nCopies(spec.getGrid().getZoneCount(), zeros);
     return RoundValidator.computeBlindings(
         spec,
-        state == RunState.JOINING && !isWithheld()
-            ? totals
-            : profiles.subtractProfiles(spec, next, totals),
+        state == RunState.JOINING ? totals : profiles.subtractProfiles(spec, next, totals),
         next);
   }
 

@@ -4,7 +4,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import org.treeplan.core.optimize.Certificate;
-import org.treeplan.core.plan.Aggregate;
 import org.treeplan.core.search.StopReport;
 import org.treeplan.protocol.run.ZoneTotals;
 import org.treeplan.protocol.token.LinearChecksum;
@@ -45,19 +44,6 @@ public record RoundProposal(
     return Optional.of(checksums)
         .filter(
             unused -> LinearChecksum.compute(total) + blinding == Arrays.stream(checksums).sum());
-  }
-
-  /** Returns this round with the totals of {@code other} added, whose tokens must be blank. */
-  public RoundProposal addTotals(RoundProposal other) {
-    return new RoundProposal(
-        Aggregate.sum(List.of(total, other.total)),
-        blinding,
-        iterationCount,
-        certificate,
-        checkpoint,
-        new ZoneTotals(Aggregate.sum(List.of(zoneTotals.words(), other.zoneTotals.words()))),
-        zoneBlindings,
-        stopReport);
   }
 
   /** Returns a copy of each zone's total. */

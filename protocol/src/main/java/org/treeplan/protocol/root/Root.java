@@ -87,7 +87,7 @@ public final class Root {
   private final ResumptionPolicy resumption;
   private final IterationClock clock;
   private final WithheldRounds withheld = new WithheldRounds();
-  private final RoundCondition condition;
+  private RoundCondition condition;
   private State state = State.LOADING;
   private Search search;
   private boolean hasRounds;
@@ -100,7 +100,7 @@ public final class Root {
     this.spec = spec;
     start = new StartPolicy(spec);
     gate = new Gate(spec);
-    condition = new RoundCondition(spec, withheld);
+    condition = new RoundCondition(spec, withheld, baseline);
     updates = new UpdatePolicy(spec);
     resumption = new ResumptionPolicy(spec);
     clock = new IterationClock(spec.getCloseAtMillis() - spec.getStartAtMillis());
@@ -178,7 +178,7 @@ public final class Root {
         },
         createOrder(task),
         new RoleResult.SearchStatus(search.getIterationCount(), isIdle(task)),
-        condition.takeAssessment(isIdle(task), task.memberCounts().waitingCount()));
+        condition.takeAssessment(isIdle(task), task.memberCounts()));
   }
 
   private boolean isIdle(RoleTask.Decide task) {
@@ -212,7 +212,8 @@ public final class Root {
       case LOADING -> {
         RoleTask.Baseline baseline = task.baseline().orElseThrow();
         hasRounds = baseline.state() != RunState.JOINING;
-        search = new Search(spec, condition.completeBaseline(baseline), rounding);
+        condition = new RoundCondition(spec, withheld, baseline);
+        search = new Search(spec, baseline, rounding);
         search.retainCommittedBound(task.memberCounts().changedCount());
         isGateClosed |=
             search.hasSearchRound()
@@ -222,7 +223,7 @@ public final class Root {
       }
       case JOINING -> {
         if (!approved.isEmpty()) {
-          notice = Optional.of(condition.screenNotice(search.proposeJoins(approved, withheld)));
+          notice = Optional.of(search.proposeJoins(approved, withheld));
           // Round 0 has awaited every connected member.
           isGateClosed = isGateDue(task);
         }
@@ -316,7 +317,6 @@ public final class Root {
             && !isOutweighed
             && !(search.hasSearchRound() && (rounds.isAtLastRound() || isSlowRepetition));
     return clock.hasTimeForUpdate()
-        && !condition.isWithholding()
         && updates.isRequired(task, search.getIterationCount(), isSearchStopped, discardsSearch);
   }
 

@@ -22,6 +22,10 @@ final class WithheldRounds {
 
   Optional<RoundProposal> revealRound(int number) {
     roundsByNumber.headMap(number).clear();
+    return findRound(number);
+  }
+
+  Optional<RoundProposal> findRound(int number) {
     return Optional.ofNullable(roundsByNumber.get(number));
   }
 }

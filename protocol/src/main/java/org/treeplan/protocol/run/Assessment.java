@@ -3,9 +3,9 @@ package org.treeplan.protocol.run;
 import java.util.List;
 
 /**
- * What the root reports about a total that it withholds. Every power is a multiple of {@link
+ * What the root reports about the total of a conditional run. Every power is a multiple of {@link
  * #STEP_WATTS}. The changes are those of the {@link RunTerms.Reduction}'s node, if it has one, and
- * compare with the amended result or the default plans.
+ * compare with the amended result.
  *
  * @param peakBeforeWatts of the unfrozen slots, like {@code peakWatts}
  * @param minReductionWatts the least fall in a slot of the reduction; 0 without one
@@ -15,8 +15,7 @@ import java.util.List;
  * @param shortfalls omits those that the rounding of the total hides
  * @param infeasibleNodes the indexes, as in {@link Shortfall}, of the limits that no selection
  *     meets
- * @param omittedCount 0, or the waiting homes without which the limits cannot be judged, so that
- *     {@code meetsLimits} is false
+ * @param fixedCount the homes that the search cannot move: offline, without plans or waiting
  */
 public record Assessment(
     long peakBeforeWatts,
@@ -29,22 +28,10 @@ public record Assessment(
     boolean meetsLimits,
     List<Shortfall> shortfalls,
     int[] infeasibleNodes,
-    int omittedCount) {
+    int fixedCount) {
   public static final long STEP_WATTS = 5_000;
   public static final int HOME_COUNT_STEP = 10;
 
-  public Assessment withOmittedHomes(int count) {
-    return new Assessment(
-        peakBeforeWatts,
-        peakWatts,
-        minReductionWatts,
-        meanReductionWatts,
-        reboundWatts,
-        movedCount,
-        waitingCount,
-        /* meetsLimits= */ false,
-        shortfalls,
-        infeasibleNodes,
-        count);
-  }
+  /** The components of an assessment that no total gives. */
+  public record HomeCounts(int movedCount, int waitingCount, int fixedCount) {}
 }

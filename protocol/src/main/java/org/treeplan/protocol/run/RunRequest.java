@@ -217,11 +217,6 @@ public record RunRequest(
     return search.withObjective(search.objective().dropFrozenSlots());
   }
 
-  /** Returns whether the run opens no update, so that it takes the novelty of no plan. */
-  public boolean isDryAmendment() {
-    return terms.isDryRun() && findBase().isPresent();
-  }
-
   /** Returns the key of the run whose result this one amends. */
   public Optional<Long> findBase() {
     return amendment.map(Amendment::baseRun).filter(key -> key != 0);

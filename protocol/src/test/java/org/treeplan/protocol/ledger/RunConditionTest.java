@@ -56,19 +56,6 @@ class RunConditionTest {
   }
 
   @Test
-  void aCancelledFirstRunLeavesThePreviousNightUnfrozen() {
-    TestLedger standIns = new TestLedger(TestLedger.HOME_COUNT);
-    standIns.completeFirstRun(standIns.createLongRequest(DATE), 900, 900, 900, 900, 900);
-    RunTerms terms = RunTerms.create(Condition.LIMITS_MET, "test");
-
-    standIns.finalizeRun(standIns.openRun(standIns.createLongRequest(NEXT_DATE).withTerms(terms)));
-
-    assertThat(standIns.state.listResults(List.of(NEXT_DATE))).isEmpty();
-    assertThat(standIns.openRun(standIns.createLongRequest(DATE)).getRequest().freezesLookahead())
-        .isFalse();
-  }
-
-  @Test
   void theNextDateCancelsAConditionalRunThatHasNoTimeToOpenAgain() {
     RunRecord run = openRun(ledger.createLongRequest(DATE), Condition.LIMITS_MET);
     ledger.nowMillis = run.getSpec().getCloseAtMillis();

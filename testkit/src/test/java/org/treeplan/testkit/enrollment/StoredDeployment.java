@@ -226,6 +226,10 @@ final class StoredDeployment implements AutoCloseable {
           // Later releases enforce a node of any size if its total follows from the published ones.
           ((ObjectNode) body.get("nodes").get(0)).put("status", "enforced");
         }
+        if (path.equals("/v1/runs/2027-01-13-3") && fixture.endsWith("ledger-7/features")) {
+          // That release reported at most 5,000 W, but its recorded rounds have a rise of 9,144 W.
+          ((ObjectNode) body.get("assessment")).put("rebound_watts", 10_000);
+        }
         if (path.contains("/selection/") && isOptedOut(path)) {
           // An opt-out no longer counts as a submission.
           ((ObjectNode) body).remove("has_newer_plans");

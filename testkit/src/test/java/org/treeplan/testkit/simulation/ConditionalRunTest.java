@@ -10,6 +10,7 @@ import static org.treeplan.testkit.simulation.SimulatedDate.SLOT_COUNT;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
@@ -90,7 +91,7 @@ class ConditionalRunTest {
     RunTruth result = date.cluster.getLatestRun();
     date.raisePlans(IntStream.range(100, 200), 200);
     List<int[]> instructions = listInstructions();
-    crashAtWithheldRound(victim);
+    crashAtRound(victim, RoundNotice::isWithheld);
 
     date.executeRun(createReduction(Condition.LIMITS_MET, INFEASIBLE_WATTS));
 
@@ -100,27 +101,28 @@ class ConditionalRunTest {
     assertThat(getState().listResults(List.of(result.getRequest().date())).get(0).id())
         .isEqualTo(result.getId());
     assertThat(listInstructions()).containsExactlyElementsOf(instructions);
-    assertThat(assessment.waitingCount()).isZero();
-  }
-
-  @Test
-  void aDryFirstRunOfStandInsKeepsNoHomeOutOfTheResult() {
-    date = createStandIns();
-    date.executeRun(createRequest(PEAK, Condition.NEVER));
-    Assessment assessment = date.getLastAssessment();
-    date.submitPlans(IntStream.range(0, LATE_COUNT), date::getPlans);
+    assertThat(assessment.waitingCount()).as("without a crashed root").isBetween(99, 100);
 
     date.executeRun(createRequest(PEAK, Condition.ALWAYS));
 
-    assertThat(date.getLatestRound().standardProfileCount()).isZero();
-    assertThat(assessment.peakWatts())
-        .isLessThan(assessment.peakBeforeWatts())
-        .isBetween(date.getPeakWatts() * 19 / 20, date.getPeakWatts() * 21 / 20);
+    assertThat(date.getStatus().waitingCount()).isZero();
+  }
+
+  @Test
+  void theVerdictCountsTheOfflineHomes() {
+    date.executeRun(createRequest(PEAK, Condition.ALWAYS));
+    IntStream.range(150, 200)
+        .forEach(host -> date.simulation.getHosts().get(host).killFor(1000 * SECOND));
+
+    date.executeRun(createReduction(Condition.NEVER, INFEASIBLE_WATTS));
+
+    assertThat(date.getLastAssessment().fixedCount()).isEqualTo(50 + LATE_COUNT);
   }
 
   @ParameterizedTest
   @EnumSource(names = {"NEVER", "LIMITS_MET"})
-  void enrolledHomesHaveNoConditionalFirstRun(Condition condition) {
+  void aFirstRunCannotHaveThe(Condition condition) {
+    date = createStandIns();
     date.simulation.getEvents().runFor(5 * SECOND);
     RunRequest request = createRequest(PEAK, condition);
 
@@ -130,20 +132,18 @@ class ConditionalRunTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"root", "leader"})
-  void aFirstRunBeginsWithARoundThatMeetsItsLimitAfterACrashOf(String victim) {
-    date = createStandIns();
-    long limitWatts = computeDefaultPeakWatts() * 4 / 5;
-    crashAtWithheldRound(victim);
+  void aCommittedRunMovesNoMoreHomesThanAssessedAfterACrashOf(String victim) {
+    date.executeRun(createRequest(PEAK, Condition.ALWAYS));
+    List<int[]> before = IntStream.range(0, HOME_COUNT).mapToObj(date::getCountedWatts).toList();
+    crashAtRound(victim, notice -> !notice.isWithheld());
 
-    date.executeRun(
-        createRequest(SimulatedDate.createPeakWithLimit(limitWatts), Condition.LIMITS_MET));
+    date.executeRun(createReduction(Condition.LIMITS_MET, FEASIBLE_WATTS));
 
-    RunTruth run = date.cluster.getLatestRun();
-    assertThat(Arrays.copyOf(run.getRounds().get(0).round().total(), SLOT_COUNT))
-        .satisfies(watts -> assertThat(Arrays.stream(watts)).allMatch(slot -> slot <= limitWatts));
-    assertThat(getState().findAssessment(run.getId()).orElseThrow().peakBeforeWatts())
-        .isGreaterThan(limitWatts);
-    assertThat(date.getLatestRound().standardProfileCount()).isBetween(LATE_COUNT, LATE_COUNT + 1);
+    assertThat(
+            IntStream.range(0, HOME_COUNT)
+                .filter(agent -> !Arrays.equals(before.get(agent), date.getCountedWatts(agent))))
+        .hasSizeBetween(
+            32, getState().findAssessment(date.getStatus().id()).orElseThrow().movedCount());
     date.simulation.getEvents().runFor(10 * SECOND);
     date.cluster.checkFinalState();
   }
@@ -156,19 +156,7 @@ class ConditionalRunTest {
     return date.simulation.getLog().getCommittedState();
   }
 
-  private long computeDefaultPeakWatts() {
-    return IntStream.range(0, SLOT_COUNT)
-        .mapToLong(
-            slot ->
-                IntStream.range(0, HOME_COUNT)
-                    .mapToObj(date::getPlans)
-                    .mapToLong(plans -> plans.getWatts(plans.getDefaultIndex())[slot])
-                    .sum())
-        .max()
-        .orElseThrow();
-  }
-
-  private void crashAtWithheldRound(String victim) {
+  private void crashAtRound(String victim, Predicate<RoundNotice> filter) {
     date.simulation.addObserver(
         new Observer() {
           private boolean hasCrashed;
@@ -179,7 +167,7 @@ class ConditionalRunTest {
                 && message instanceof Message.Forwarded forwarded
                 && forwarded.call() instanceof Call.RoleResponse response
                 && response.result() instanceof RoleResult.Decision decision
-                && decision.round().filter(RoundNotice::isWithheld).isPresent()) {
+                && decision.round().filter(filter).isPresent()) {
               hasCrashed = true;
               Machine machine =
                   victim.equals("root")

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.treeplan.protocol.message.Call;
-import org.treeplan.protocol.message.CohortPoll;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.message.Message;
@@ -20,9 +19,8 @@ import org.treeplan.testkit.simulation.Simulation;
 import org.treeplan.testkit.simulation.Violation.Invariant;
 
 /**
- * Checks that a conditional run reveals only totals that satisfy its condition, that it records
- * every withheld update before a search follows it and no other total, and that no host keeps a
- * round of one that is cancelled.
+ * Checks that a conditional run reveals and records only totals that satisfy its condition, that it
+ * polls for no update, and that no host keeps a round of one that is cancelled.
  */
 final class ConditionChecker implements Observer {
   private final Simulation simulation;
@@ -37,9 +35,11 @@ final class ConditionChecker implements Observer {
   @Override
   public void onSend(int from, int to, Message message, byte[] bytes) {
     if (message instanceof Message.RelayPoll poll
-        && poll.poll().kind() == IterationKind.MOVE
         && conditionalKeys.contains(poll.poll().getRun())) {
-      checkRecordedUpdates(rounds.getRun(poll.poll().getRun()), poll);
+      require(
+          poll.poll().kind() != IterationKind.UPDATE,
+          Invariant.PRIVATE,
+          () -> "the conditional run " + poll.poll().getRun() + " polls for an update");
     } else if (Peers.isHost(from)
         && message instanceof Message.Forwarded forwarded
         && forwarded.call() instanceof Call.RoleResponse response
@@ -84,47 +84,13 @@ final class ConditionChecker implements Observer {
   }
 
   private void checkNewestTotal(RunTruth run) {
-    List<TotalTruth> totals = listRecordedTotals(run);
+    List<TotalTruth> totals =
+        rounds.getRecordedTotals().stream().filter(total -> total.run().equals(run)).toList();
     TotalTruth newest = totals.get(totals.size() - 1);
     require(
-        !run.getRequest().isDryAmendment(),
+        satisfiesCondition(run, newest.computeZoneTotals()),
         Invariant.REPORTED,
-        () -> newest.describe() + " is seen, but its run is a dry amendment");
-    List<TotalTruth> earlier = totals.subList(0, totals.size() - 1);
-    require(
-        satisfiesCondition(run, newest.computeZoneTotals())
-            || IntStream.range(0, run.getAgentCount())
-                .anyMatch(agent -> hasNewUpdate(run, earlier, agent, newest.plans()[agent])),
-        Invariant.REPORTED,
-        () -> newest.describe() + " is seen, but fails the run's condition and has no new update");
-  }
-
-  /** Once a total satisfies the condition, the run is an ordinary one. */
-  private void checkRecordedUpdates(RunTruth run, Message.RelayPoll poll) {
-    List<TotalTruth> totals = listRecordedTotals(run);
-    for (CohortPoll cohort : poll.cohorts()) {
-      for (int row = 0; row < cohort.agents().length; row++) {
-        int agent = cohort.agents()[row];
-        require(
-            !run.getRounds().isEmpty()
-                || !hasNewUpdate(
-                    run, totals, agent, run.resolveToken(agent, cohort.tokens().get(row)))
-                || totals.stream()
-                    .anyMatch(total -> satisfiesCondition(run, total.computeZoneTotals())),
-            Invariant.PRIVATE,
-            () -> "run " + run.getId() + " prices an unrecorded update of agent " + agent);
-      }
-    }
-  }
-
-  private List<TotalTruth> listRecordedTotals(RunTruth run) {
-    return rounds.getRecordedTotals().stream().filter(total -> total.run().equals(run)).toList();
-  }
-
-  private static boolean hasNewUpdate(
-      RunTruth run, List<TotalTruth> totals, int agent, CountedPlan plan) {
-    return plan.isUpdatedSince(run.getCountedPlan(agent))
-        && totals.stream().allMatch(total -> plan.isUpdatedSince(total.plans()[agent]));
+        () -> newest.describe() + " is seen, but fails the run's condition");
   }
 
   private static boolean satisfiesCondition(RunTruth run, List<long[]> zoneTotals) {

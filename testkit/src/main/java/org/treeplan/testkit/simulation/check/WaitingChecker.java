@@ -170,6 +170,10 @@ final class WaitingChecker implements Observer {
     RunAttendance attendance = simulation.getLog().getCommittedState().getAttendance(run.getId());
     int[] agents = IntStream.range(0, run.getAgentCount()).filter(isAvailable).toArray();
     Arrays.stream(agents).forEach(agent -> checkStatus(run, agent, attendance.getStatus(agent)));
+    if (run.getRequest().terms().isConditional()) {
+      // It opens no update, which ConditionChecker verifies.
+      return;
+    }
     Set<Integer> waiting =
         Arrays.stream(agents)
             .filter(run::isWaiting)

@@ -108,9 +108,7 @@ final class LaterRuns {
     boolean hasCurrentResult =
         simulation.getLog().getCommittedState().listResults(List.of(request.date())).stream()
             .anyMatch(result -> result.agentCount() == enrolledAgentCount);
-    boolean permitsCondition =
-        simulation.getShape().enrolledCount() == 0
-            || simulation.getLog().getCommittedState().isAmendment(request);
+    boolean permitsCondition = simulation.getLog().getCommittedState().isAmendment(request);
     int draw =
         hasCurrentResult && permitsCondition
             ? new SplittableRandom(request.nonce()).nextInt(8)

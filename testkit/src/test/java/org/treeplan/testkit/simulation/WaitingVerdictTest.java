@@ -6,13 +6,15 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.treeplan.protocol.run.Assessment;
 import org.treeplan.protocol.run.RunTerms;
 import org.treeplan.protocol.run.RunTerms.Condition;
 import org.treeplan.testkit.privacy.PrivacyAudit;
 
 /** Conditional runs of a date on which 40 of 100 inflexible homes have revised their plans. */
-class WithheldUpdateTest {
+class WaitingVerdictTest {
   private static final int HOME_COUNT = 100;
   private static final int SLOT = 76;
   private static final int COOPERATING_HOME = 99;
@@ -44,7 +46,7 @@ class WithheldUpdateTest {
     submitRaisedPlan(watts, 0);
     long exactWatts = sumLatestPlans();
     long capWatts = committedWatts;
-    while (!isFeasibleInDryRun(capWatts)) {
+    while (!meetsCapInDryRun(capWatts)) {
       capWatts += Assessment.STEP_WATTS;
     }
 
@@ -53,7 +55,7 @@ class WithheldUpdateTest {
     while (low < high) {
       int middle = (low + high) / 2;
       submitRaisedPlan(watts, middle);
-      if (isFeasibleInDryRun(capWatts)) {
+      if (meetsCapInDryRun(capWatts)) {
         low = middle + 1;
       } else {
         high = middle;
@@ -64,72 +66,48 @@ class WithheldUpdateTest {
     verifyPrivacy();
   }
 
-  @Test
-  void aDryRunJudgesOnlyOnceTheWaitingHomesAreCountedAndKeepsNoneOut() {
-    assertThat(meetsCapInDryRun(committedWatts)).isFalse();
-    assertThat(date.getLastAssessment().omittedCount()).isEqualTo(40);
+  @ParameterizedTest
+  @EnumSource(names = {"NEVER", "LIMITS_MET"})
+  void aDiscardedRunReportsTheWaitingHomesAndKeepsNoneOut(Condition condition) {
+    int seenCount = date.cluster.getRounds().getRecordedTotals().size();
+
+    executeCappedRun(condition, committedWatts - 1);
+
+    assertThat(date.getLastAssessment().meetsLimits()).isFalse();
+    assertThat(date.getLastAssessment().waitingCount()).isEqualTo(40);
+    assertThat(date.cluster.getRounds().getRecordedTotals()).hasSize(seenCount);
+
     date.raisePlans(IntStream.of(0, 50), 1234);
+    date.executeRun(SimulatedDate.PEAK);
+
+    assertThat(date.getLatestRound().total()[SLOT]).isEqualTo(sumLatestPlans());
+    verifyPrivacy();
+  }
+
+  @Test
+  void aCommittedRunLeavesTheWaitingHomesToTheNext() {
+    executeCappedRun(Condition.LIMITS_MET, committedWatts);
+
+    assertThat(date.cluster.getRounds().getAbandonedRuns()).isEmpty();
+    assertThat(date.countWaitingAgents()).isEqualTo(40);
 
     date.executeRun(SimulatedDate.PEAK);
 
     assertThat(date.getLatestRound().total()[SLOT]).isEqualTo(sumLatestPlans());
-    assertThat(meetsCapInDryRun(sumLatestPlans() - 1)).isFalse();
-    assertThat(meetsCapInDryRun(sumLatestPlans())).isTrue();
     verifyPrivacy();
   }
 
   @Test
   void aCapOneWattBelowTheExactTotalIsMissedAndOneAtItIsCommitted() {
-    long exactWatts = missCapByOneWatt();
-
-    executeCappedRun(Condition.LIMITS_MET, exactWatts);
-
-    assertThat(date.getLatestRound().total()[SLOT]).isEqualTo(exactWatts);
-    verifyPrivacy();
-  }
-
-  @Test
-  void aWithheldUpdateIsRepeatedAfterALaterFreezeAndWithoutANewRevision() {
-    long exactWatts = missCapByOneWatt();
-    date.raisePlans(IntStream.of(50), 1234);
-
-    date.executeRun(date.createRequest(SimulatedDate.PEAK, 120, true).withFrozenSlotCount(4));
-
-    assertThat(date.getLatestRound().total()[SLOT]).isEqualTo(exactWatts);
-    verifyPrivacy();
-  }
-
-  @Test
-  void aWithheldUpdateIsNotRepeatedWithoutOneOfItsHomesAndTheSameCapStaysUnmet() {
-    long exactWatts = missCapByOneWatt();
-    date.raisePlans(IntStream.of(0), 1234);
-
-    executeCappedRun(Condition.LIMITS_MET, exactWatts - 1);
-
-    assertThat(date.cluster.getRounds().getAbandonedRuns()).hasSize(2);
-    assertThat(date.getLastAssessment().meetsLimits()).isFalse();
-    assertThat(date.getLastAssessment().omittedCount()).isEqualTo(39);
     date.executeRun(SimulatedDate.PEAK);
-    assertThat(date.getLatestRound().total()[SLOT]).isEqualTo(committedWatts);
-    verifyPrivacy();
-  }
 
-  @Test
-  void minMoversNovelPlansHideAnyChangeOfAWithheldUpdate() {
-    missCapByOneWatt();
-    date.raisePlans(IntStream.concat(IntStream.of(0), IntStream.range(50, 82)), 1234);
-
-    executeCappedRun(Condition.LIMITS_MET, sumLatestPlans());
-
-    assertThat(date.getLatestRound().total()[SLOT]).isEqualTo(sumLatestPlans());
-    verifyPrivacy();
-  }
-
-  /** Returns the total of the withheld update. */
-  private long missCapByOneWatt() {
+    assertThat(meetsCapInDryRun(sumLatestPlans() - 1)).isFalse();
+    assertThat(meetsCapInDryRun(sumLatestPlans())).isTrue();
     executeCappedRun(Condition.LIMITS_MET, sumLatestPlans() - 1);
-    assertThat(date.getLastAssessment().meetsLimits()).isFalse();
-    return sumLatestPlans();
+    assertThat(date.cluster.getRounds().getAbandonedRuns()).hasSize(3);
+    executeCappedRun(Condition.LIMITS_MET, sumLatestPlans());
+    assertThat(date.cluster.getRounds().getAbandonedRuns()).hasSize(3);
+    verifyPrivacy();
   }
 
   private void verifyPrivacy() {
@@ -148,13 +126,6 @@ class WithheldUpdateTest {
     return IntStream.range(0, HOME_COUNT)
         .mapToLong(agent -> date.getPlans(agent).getWatts(0)[SLOT])
         .sum();
-  }
-
-  /** An unknown verdict still shows whether the search has missed a limit. */
-  private boolean isFeasibleInDryRun(long capWatts) {
-    executeCappedRun(Condition.NEVER, capWatts);
-    return date.getLastAssessment().infeasibleNodes().length == 0
-        && date.getLastAssessment().shortfalls().isEmpty();
   }
 
   private boolean meetsCapInDryRun(long capWatts) {
