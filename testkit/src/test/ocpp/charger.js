@@ -65,7 +65,7 @@ client.handle(({ method, params }) => {
 readline.createInterface({ input: process.stdin })
   .on('line', (line) => {
     status = line in COMMANDS ? status : line;
-    (COMMANDS[line] ?? sendStatus)().catch(printFailure);
+    (COMMANDS[line] ?? sendStatus)().then(() => printEvent('done'), printFailure);
   })
   .on('close', () => process.exit());
 

@@ -74,11 +74,13 @@ class DeviceNightIT {
     waitForProfileUntil("07:00", 44);
     advanceClock("22:00", MAX_WATTS);
 
+    reportCharging();
     charger.sendCommand("reboot");
     charger.waitForEvent("started");
     waitForProfileUntil("07:00", 44 - meteredKwh);
     advanceClock("23:00", MAX_WATTS);
 
+    reportCharging();
     charger.sendCommand("cut-power");
     charger.waitForEvent("off");
     skipTime("01:30");
@@ -155,6 +157,12 @@ class DeviceNightIT {
     profile =
         charger.waitForProfile(
             expectedKwh + " kWh by " + time, plan -> sumKwh(plan, toInstant(time)) >= expectedKwh);
+  }
+
+  /** Without a message or a poll since the clock's step, the skipped hour would be a silence. */
+  private void reportCharging() throws Exception {
+    charger.sendStatus("Charging");
+    charger.waitForEvent("done");
   }
 
   private String readCarEvent() throws IOException, InterruptedException {
