@@ -28,6 +28,7 @@ One vendor rejects a remote start in `Finishing`; such a charger gets a warning 
 ## Tests and cost
 
 `ChargerHistoryTest` runs two nights per seed against `ChargerModel`, which has no code of the driver. Its first 5 failures in 16 seeds were the test's: it read the shortfall in the last minute, when the next session is shown.
+Of 90 more seeds, one (seed 51) failed: a charger stopped at 0 A while offline and then booted, and that counted as a departure, which discarded the stated energy.
 The driver now derives the car's state once a minute or after a change, instead of every 2 s. It writes its record at each change and every 15 minutes. Each connection costs three more `ClearChargingProfile` requests, between which and the new profile the charger has no limit.
 
 Limits that remain: the meter is not read, so a `ChargePointMaxProfile` or a car that draws less than the limit is not noticed. A car that leaves and returns while the charger has no power looks as if it had stayed.

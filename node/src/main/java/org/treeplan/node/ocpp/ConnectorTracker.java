@@ -110,6 +110,11 @@ final class ConnectorTracker {
         isUsable || !mayBeQueued(now)
             ? findQueuedTime(now, timestamp).orElse(now)
             : TimeRange.findEarlier(now, history.getTransitionTime(silenceStart));
+    Instant justBefore = time.minus(MAX_CLOCK_ERROR);
+    boolean isCausedByLimit =
+        history.getLimitWatts(time) == 0
+            && (history.getLimitWatts(justBefore) > 0
+                || history.getTransitionTime(justBefore).isAfter(justBefore));
     history.recordTransaction(time, false);
     switch (cause) {
       case PowerLoss, Reboot, HardReset, SoftReset -> {}
@@ -117,7 +122,10 @@ final class ConnectorTracker {
       case Other, Local, Remote, EmergencyStop, UnlockCommand, DeAuthorized -> {
         state.localStopTime = cause == Reason.Other ? null : time;
         hasStoppedAtZero = history.getLimitWatts(time) == 0;
-        queuedStopTime = time.isBefore(connectionTime.minus(MAX_CLOCK_ERROR)) ? time : null;
+        // A boot turns Finishing into Preparing, so the status cannot show that the car has stayed.
+        boolean hasStayed = hasBooted && cause == Reason.Other && isCausedByLimit;
+        queuedStopTime =
+            !hasStayed && time.isBefore(connectionTime.minus(MAX_CLOCK_ERROR)) ? time : null;
       }
     }
     replaceStatus(now, time, ChargePointStatus.Finishing);

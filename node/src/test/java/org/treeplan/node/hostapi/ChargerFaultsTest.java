@@ -172,6 +172,26 @@ class ChargerFaultsTest extends ChargerFixture {
     assertThat(getSession().end()).isEqualTo(toTime(28.5));
   }
 
+  @Test
+  void aQueuedStopAtTheEndOfAChargeIsNoDepartureAfterAReboot() throws IOException {
+    charger.stopsAtZeroAmperes = true;
+    plugCarAt(20.5);
+    stateDeparture(30);
+    runUntil(21);
+    hasNetwork = false;
+    runMinute();
+    setTime(getCar().plannedDispatches().get(0).end());
+    runMinute();
+    charger.cutPower();
+    setTime(now.plusSeconds(2400));
+    charger.restorePower(Reason.PowerLoss);
+    hasNetwork = true;
+    runMinute();
+    runMinute();
+
+    assertThat(getSession().energyKwh()).isEqualTo(40);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aCarThatReturnsUnseenGetsWhatWasStatedForItsNewStay(boolean isStated) throws IOException {
