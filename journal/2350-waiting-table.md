@@ -26,4 +26,7 @@ Model testers found five bugs in that: W3 to W7.
 **A wrong guess.** I expected a final run's table to equal the set of deviating homes in every seeded history. One seed in six refuted it: if the ledger fails directly after an update's commit,
 no poll tells what the update has left in frozen slots. Those homes are in `revised_count` once they have read the result, which the test now requires.
 
+RANDOM_DATE seed 13 (1 of 40) then showed a race: a poll that overlaps a commit settled its members with reports about the earlier tokens, so no roll call asked them again.
+Each roll call now polls the members whose report is about another token than the committed one (`WaitingMembersTest`).
+
 **Cost.** The polls before an amendment's first round carry the committed tokens, as all later ones did. A run stores five more bits per home, at most. Not timed.

@@ -75,6 +75,9 @@ final class PollStep {
   void start(int[] cohorts, Map<Integer, long[]> feedbackByCohort) {
     int[] gateways = run.routes.listGateways();
     gatewayCount = gateways.length;
+    if (context.poll().kind().isRollCall() && committed.hasTotal(run.spec.request())) {
+      run.waitingMembers.unsettleStaleReports(committed.tokens());
+    }
     // A poll resets its members' promptness, by which the holders of all cohorts are chosen.
     for (int cohort : cohorts) {
       holdersByCohort.put(cohort, prepareHolders(cohort));

@@ -115,7 +115,13 @@ final class WaitingMembers {
     if (hasReportOn(committed, agent)) {
       return deviations.get(agent);
     }
-    return run.attendance.getStatus(agent).canUpdate() ? Deviation.COUNTABLE : Deviation.NONE;
+    if (run.attendance.getStatus(agent).canUpdate()) {
+      return Deviation.COUNTABLE;
+    }
+    // No round changes the frozen slots.
+    return reportedAgents.get(agent) && deviations.get(agent) == Deviation.UNCOUNTABLE
+        ? Deviation.UNCOUNTABLE
+        : Deviation.NONE;
   }
 
   /** Records that the working tokens have the update of {@code agent}. */
@@ -147,6 +153,15 @@ final class WaitingMembers {
 
   void recordCommit() {
     run.attendance.unsettleAgents(reportedAgents);
+  }
+
+  /** A poll that overlaps a commit settles its members with reports about the earlier tokens. */
+  void unsettleStaleReports(TokenTable committed) {
+    BitSet stale = new BitSet();
+    reportedAgents.stream().filter(agent -> !hasReportOn(committed, agent)).forEach(stale::set);
+    if (!stale.isEmpty()) {
+      run.attendance.unsettleAgents(stale);
+    }
   }
 
   private boolean hasReportOn(TokenTable tokens, int agent) {

@@ -48,6 +48,10 @@ final class TestCoordinator {
 
   /** Delivers the report of {@code agent} on the {@code working} tokens. */
   void deliverReport(int agent, MemberStatus status, boolean waits, TokenTable working) {
+    deliverReport(agent, status, waits ? Deviation.COUNTABLE : Deviation.NONE, working);
+  }
+
+  void deliverReport(int agent, MemberStatus status, Deviation deviation, TokenTable working) {
     var group =
         new Message.AnswerGroup(
             new MemberReport(
@@ -55,7 +59,7 @@ final class TestCoordinator {
                 false,
                 Change.NONE,
                 run.seenTotals.getCount(),
-                waits ? Deviation.COUNTABLE : Deviation.NONE),
+                deviation),
             true,
             new int[] {agent});
     deliverReply(List.of(group), List.of());

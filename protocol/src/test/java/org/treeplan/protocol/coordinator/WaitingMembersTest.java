@@ -48,6 +48,18 @@ class WaitingMembersTest {
   }
 
   @Test
+  void aReportThatACommitHasOvertakenKeepsItsFrozenSlotsAndIsRepeated() {
+    coordinator.deliverReport(0, MemberStatus.ACTIVE, Deviation.UNCOUNTABLE, committed);
+    members.unsettleStaleReports(committed);
+    assertThat(coordinator.run.attendance.isSettled(0)).isTrue();
+
+    members.unsettleStaleReports(updated);
+
+    assertThat(coordinator.run.attendance.isSettled(0)).isFalse();
+    assertThat(members.getDeviation(updated, 0)).isEqualTo(Deviation.UNCOUNTABLE);
+  }
+
+  @Test
   void aRevertedMemberWaitsAndIsPolledAgain() {
     coordinator.deliverReport(0, MemberStatus.ACTIVE, true, updated);
 
