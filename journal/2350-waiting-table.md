@@ -29,4 +29,6 @@ no poll tells what the update has left in frozen slots. Those homes are in `revi
 RANDOM_DATE seed 13 (1 of 40) then showed a race: a poll that overlaps a commit settled its members with reports about the earlier tokens, so no roll call asked them again.
 Each roll call now polls the members whose report is about another token than the committed one (`WaitingMembersTest`).
 
+Seeds 44 and 70 failed the checker's new rule, wrongly: a simulated disk without a record of served slots offers candidates that differ in frozen slots, which `HomePlans.listOffered` never does. The rule skips such homes.
+
 **Cost.** The polls before an amendment's first round carry the committed tokens, as all later ones did. A run stores five more bits per home, at most. Not timed.

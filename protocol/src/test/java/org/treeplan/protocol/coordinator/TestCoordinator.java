@@ -54,12 +54,7 @@ final class TestCoordinator {
   void deliverReport(int agent, MemberStatus status, Deviation deviation, TokenTable working) {
     var group =
         new Message.AnswerGroup(
-            new MemberReport(
-                status,
-                false,
-                Change.NONE,
-                run.seenTotals.getCount(),
-                deviation),
+            new MemberReport(status, false, Change.NONE, run.seenTotals.getCount(), deviation),
             true,
             new int[] {agent});
     deliverReply(List.of(group), List.of());

@@ -185,11 +185,6 @@ public final class RunTruth {
    * Returns the one of {@link #listCandidates} that the latest round counts, with its local cost.
    */
   public Optional<CountedPlan.Candidate> findCountedCandidate(int agent) {
-    return listCountedCandidates(agent).stream().findFirst();
-  }
-
-  /** Returns all that could be {@link #findCountedCandidate}. They differ only in frozen slots. */
-  List<CountedPlan.Candidate> listCountedCandidates(int agent) {
     Optional<Long> localCost =
         getCountedPlan(agent).findCandidate().map(CountedPlan.Candidate::getLocalCost);
     return listCandidates(agent).stream()
@@ -197,7 +192,7 @@ public final class RunTruth {
             candidate ->
                 isCounted(agent, candidate.getWatts())
                     && localCost.equals(Optional.of(candidate.getLocalCost())))
-        .toList();
+        .findFirst();
   }
 
   /** Returns whether {@code agent} has plans, but not the one that the latest round counts. */

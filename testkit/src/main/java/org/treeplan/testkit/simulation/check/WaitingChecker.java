@@ -188,32 +188,35 @@ final class WaitingChecker implements Observer {
   }
 
   private void checkStatus(RunTruth run, int agent, AgentStatus status) {
-    RunRequest request = run.getRequest();
-    int firstSlot =
-        (int)
-            IntStream.range(0, request.getFrozenSlotCount())
-                .filter(
-                    slot -> request.getSlotStartMillis(slot + 1) <= run.getSpec().openedAtMillis())
-                .count();
-    List<int[]> matches =
-        run.listCountedCandidates(agent).stream().map(CountedPlan.Candidate::getWatts).toList();
-    int[] counted = run.getCountedPlan(agent).getWatts();
-    int endSlot = request.getFrozenSlotCount();
-    long followingCount =
-        matches.stream()
-            .filter(watts -> Arrays.equals(watts, firstSlot, endSlot, counted, firstSlot, endSlot))
-            .count();
-    boolean hasExactMatch =
-        matches.stream().anyMatch(watts -> Arrays.equals(watts, 0, endSlot, counted, 0, endSlot));
-    // Otherwise the elapsed slots decide which of the matches the home follows.
-    boolean isDecided = followingCount == 0 || followingCount == matches.size() || hasExactMatch;
-    boolean isWaiting = isDecided ? followingCount == 0 : status == AgentStatus.WAITING;
+    boolean isWaiting =
+        run.isWaiting(agent)
+            || findFrozenDeviation(run, agent).orElse(status == AgentStatus.WAITING);
     require(
         status == (isWaiting ? AgentStatus.WAITING : AgentStatus.SELECTED),
         Invariant.REPORTED,
         () ->
             "run %s lists agent %s as %s, and its latest plans %s its counted plan"
                 .formatted(run.getId(), agent, status, isWaiting ? "lack" : "have"));
+  }
+
+  /**
+   * Returns whether the candidates differ from the counted plan in the frozen slots that had not
+   * elapsed at the opening. It is empty if they differ from each other there. A real host offers
+   * none such, but a simulated disk does if it has no record of what it has served.
+   */
+  private static Optional<Boolean> findFrozenDeviation(RunTruth run, int agent) {
+    RunRequest request = run.getRequest();
+    int[] counted = run.getCountedPlan(agent).getWatts();
+    int[] slots =
+        IntStream.range(0, request.getFrozenSlotCount())
+            .filter(slot -> request.getSlotStartMillis(slot + 1) > run.getSpec().openedAtMillis())
+            .toArray();
+    Set<Boolean> outcomes =
+        run.listCandidates(agent).stream()
+            .map(CountedPlan.Candidate::getWatts)
+            .map(watts -> Arrays.stream(slots).anyMatch(slot -> watts[slot] != counted[slot]))
+            .collect(Collectors.toSet());
+    return outcomes.size() == 1 ? outcomes.stream().findAny() : Optional.empty();
   }
 
   /**
