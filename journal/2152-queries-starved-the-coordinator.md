@@ -15,3 +15,5 @@
 **Test.** `QueryFloodTest`, and the tester's script.
 
 **Cost.** One more hand-over between threads per query. A single query still holds the lock for as long as it computes.
+
+**Its tester** saw a run starve under a flood of `/metrics`, once and on a loaded machine. Scrapes now take the same scheduler, by client address.

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves Prometheus metrics. A process that is never scraped never loads the registry. */
 final class MetricsHandler implements Handler {
+  private final QueryScheduler scheduler = new QueryScheduler();
   private final HttpApi api;
   private final Consumer<MeterRegistry> extraMetrics;
   private @Nullable PrometheusMeterRegistry registry;
@@ -26,10 +27,15 @@ final class MetricsHandler implements Handler {
 
   @Override
   public void handle(Context context) {
-    context.contentType("text/plain; version=0.0.4; charset=utf-8").result(scrapeMetrics());
+    // A scrape needs no token, and reads the ledger's state like a query.
+    Requests.sendResult(
+        context,
+        scheduler.submitQuery(
+            context.ip(), this, Requests.getExecutor(context), this::scrapeMetrics),
+        text -> context.contentType("text/plain; version=0.0.4; charset=utf-8").result(text));
   }
 
-  private synchronized String scrapeMetrics() {
+  private String scrapeMetrics() {
     PrometheusMeterRegistry meters = getRegistry();
     api.refreshMetrics();
     return meters.scrape();

@@ -4,6 +4,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.BinaryOperator;
@@ -96,7 +97,7 @@ record RecoveryScope(
    * A replica that does not vote breaks a tie, since a demotion leaves an even number of voters.
    */
   private static boolean hasMajority(History history, Voters voters, List<ReplicaReport> answers) {
-    SortedSet<Integer> numbers = voters.listNumbers();
+    Set<Integer> numbers = voters.listNumbers();
     List<Integer> holders =
         answers.stream()
             .filter(report -> hasHistory(report, history))

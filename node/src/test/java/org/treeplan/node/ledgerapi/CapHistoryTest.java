@@ -75,7 +75,7 @@ class CapHistoryTest {
 
   private void requestReduction() {
     int hour = 15 + random.nextInt(6);
-    long watts = 1000 + random.nextInt(9000);
+    long watts = 1000L + random.nextInt(9000);
     Optional<String> nodeId =
         Optional.of(NODE_IDS.get(random.nextInt(2))).filter(unused -> random.nextBoolean());
     JsonNode total = replica.getJson("/v1/runs/" + resultId + "/rounds/latest").get("total_watts");

@@ -22,7 +22,7 @@ import org.treeplan.cli.client.ApiClient;
 @Timeout(300)
 class LargeReadsIT {
   private static final int CLIENT_COUNT = 8;
-  private static final LocalDate DATE = LocalDate.now(ZoneOffset.UTC).plusDays(2);
+  private final LocalDate date = LocalDate.now(ZoneOffset.UTC).plusDays(2);
 
   @TempDir Path root;
 
@@ -36,11 +36,11 @@ class LargeReadsIT {
       deployment.startProcess("host", "home");
       ApiClient host = deployment.createHostClient("home");
       deployment.waitUntil(() -> host.getJson("/health").has("status"));
-      host.sendJson("PUT", "/v1/agents/a/plans/" + DATE, createSubmission(), Object.class);
+      host.sendJson("PUT", "/v1/agents/a/plans/" + date, createSubmission(), Object.class);
       String token = deployment.readHost("home").apiToken();
 
       for (String resource : List.of("plans", "days")) {
-        String path = "/v1/agents/a/" + resource + "/" + DATE;
+        String path = "/v1/agents/a/" + resource + "/" + date;
         Callable<Boolean> read =
             () -> {
               try {
@@ -58,7 +58,7 @@ class LargeReadsIT {
     }
   }
 
-  private static Map<String, ?> createSubmission() {
+  private Map<String, ?> createSubmission() {
     return Map.of(
         "plans",
         IntStream.range(0, 256)
@@ -66,7 +66,7 @@ class LargeReadsIT {
                 index ->
                     Map.of(
                         "start",
-                        DATE + "T00:00:00Z",
+                        date + "T00:00:00Z",
                         "duration",
                         "PT24H",
                         "unit",

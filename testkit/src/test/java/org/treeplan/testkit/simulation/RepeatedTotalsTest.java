@@ -99,7 +99,7 @@ class RepeatedTotalsTest {
     for (int run = 1; run < Math.min(planningCount, RUN_COUNT); run++) {
       date.simulation
           .getAgentFaults()
-          .crashAgent(random.nextInt(HOME_COUNT), random.nextInt(4) / 3 * 20 * EventQueue.SECOND);
+          .crashAgent(random.nextInt(HOME_COUNT), random.nextInt(4) / 3 * 20L * EventQueue.SECOND);
       if (random.nextDouble() < freshShare) {
         executeFreshRun();
 
@@ -147,7 +147,7 @@ class RepeatedTotalsTest {
   /** Executes delivery runs, for which the homes cycle through {@code versionCount} readings. */
   private void collectReadings(int runCount, int versionCount) {
     date.simulation.getEvents().runFor(30 * EventQueue.SECOND);
-    date.simulation.advanceWallClock(Duration.ofHours(48));
+    date.simulation.advanceWallClock(Duration.ofDays(2));
     for (int run = 0; run < runCount; run++) {
       for (int agent = 0; agent < HOME_COUNT; agent++) {
         SplittableRandom random =

@@ -1,4 +1,4 @@
-package org.treeplan.node.ledgerapi;
+package org.treeplan.node.http;
 
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
@@ -18,7 +18,7 @@ import org.treeplan.protocol.runtime.RefusedException;
  * queries run one at a time. After a burst, the clients share a fifth of the lock's time, so a
  * client that floods the replica delays only itself. Thread-safe.
  */
-final class QueryScheduler {
+public final class QueryScheduler {
   /** A nanosecond under the lock is paid for by this many nanoseconds. */
   private static final int COST_FACTOR = 5;
 
@@ -46,13 +46,13 @@ final class QueryScheduler {
   private final Map<Object, Client> clients = new HashMap<>();
 
   /** Runs {@code query} on {@code executor}, holding {@code lock}. */
-  synchronized <T> CompletableFuture<T> submitQuery(
+  public synchronized <T> CompletableFuture<T> submitQuery(
       Object clientKey, Object lock, Executor executor, Supplier<T> query) {
     clients.values().removeIf(idle -> idle.queries.isEmpty() && idle.computeDebtNanos() == 0);
     Client client = clients.computeIfAbsent(clientKey, unused -> new Client());
     RefusedException.Reason.UNAVAILABLE.require(
         client.queries.size() < MAX_QUEUED_QUERIES,
-        "this credential has %d pending requests; retry later",
+        "this client has %d pending requests; retry later",
         client.queries.size());
     return CompletableFuture.supplyAsync(
         () -> {

@@ -1,4 +1,4 @@
-package org.treeplan.node.ledgerapi;
+package org.treeplan.node.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
