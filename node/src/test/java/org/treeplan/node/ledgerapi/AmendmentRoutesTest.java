@@ -355,12 +355,15 @@ class AmendmentRoutesTest {
     amendUntil("17:04", "'reduce': {'watts': 5000, " + EVENING + "}");
     amendUntil("17:06", "'rolling': true");
     amendUntil("17:08", "'rolling': true");
+    amendUntil("17:10", "'rolling': true");
+    OffsetDateTime time = OffsetDateTime.parse(DATE + "T18:00+01:00");
 
-    for (int day = 13; day <= 21; day++) {
-      replica.advanceClock("2027-01-" + day + "T20:00:00Z");
-      replica.append(LedgerFormat.encodeCommand(new Command.EraseRemovedAgents())).join();
+    for (int hour = 0; hour < Duration.ofDays(9).toHours(); hour += 2) {
+      replica.advanceClock(time.plusHours(hour).toInstant().toString());
     }
+    replica.append(LedgerFormat.encodeCommand(new Command.EraseRemovedAgents())).join();
 
+    assertThat(replica.listRunIds("?date=" + DATE)).doesNotContain(DATE + "-4");
     assertThat(replica.getJson("/v1/runs/" + DATE + "-3").get("amends").asText())
         .isEqualTo(DATE + "-2");
   }
