@@ -17,6 +17,8 @@ This index has the key decisions. Most other entries record single fixes.
 | Prices per grid node, zones, and which nodes are enforced | [0220](0220-node-prices.md), [0221](0221-zones-in-the-tree.md), [0225](0225-enforced-nodes.md) |
 | An amendment moves few homes | [0205](0205-inherited-results.md), [0206](0206-few-moves.md) |
 | Rest days | [0235](0235-rest-days.md), [0265](0265-price-of-rest-days.md) |
+| An infeasible limit is conceded; caps are records | [2295](2295-conceded-limits.md), [2290](2290-caps-are-records.md) |
+| Updates under repeated failures | [2320](2320-updates-starve-the-search.md) |
 
 ## Protocol and privacy
 
@@ -34,6 +36,9 @@ This index has the key decisions. Most other entries record single fixes.
 | Naming a faulty device | [0172](0172-naming-the-right-device.md), [1402](1402-accusations.md) |
 | Masks from fixed-key AES | [0241](0241-fixed-key-masks.md), [0360](0360-fixed-key-masks-reviewed.md) |
 | When a run's horizon is fixed | [0200](0200-lookahead-horizon.md), [0201](0201-lookahead-peak.md) |
+| **A budget of repeated changes;** the night; bounds and proofs | [2325](2325-the-night.md), [2326](2326-bounds-and-proofs.md) |
+| Withheld runs open no update | [2297](2297-withheld-runs-open-no-update.md) |
+| One definition of waiting | [2350](2350-waiting-table.md) |
 
 ## Ledger
 
@@ -45,6 +50,8 @@ This index has the key decisions. Most other entries record single fixes.
 | Restores | [0075](0075-restore.md), [0570](0570-restore-identity.md) |
 | Two stalls in Ratis; a home's newest backup | [1940](1940-two-stalls-in-ratis.md), [1941](1941-the-newest-backup-stays.md) |
 | Protocol Buffers, and conversion of earlier formats | [0130](0130-protocol-buffers.md), [1340](1340-conversion-in-the-log.md), [1341](1341-conversion-of-a-host.md) |
+| **A ledger has an identity** | [2200](2200-ledger-identity.md) |
+| Format 7 is frozen; queries share the lock | [2150](2150-ledger-format-8.md), [2152](2152-queries-starved-the-coordinator.md) |
 
 ## Homes
 
@@ -59,6 +66,10 @@ This index has the key decisions. Most other entries record single fixes.
 | The page and MQTT | [0236](0236-household-page.md), [0237](0237-mqtt.md) |
 | Loads of two dates; a device's sessions | [1880](1880-night-cases.md), [1881](1881-device-sessions.md) |
 | A session gets its energy once; ambiguous readings and node columns; the regression cases | [2081](2081-energy-once-per-session.md), [2080](2080-ambiguous-readings-and-nodes.md), [2082](2082-regression-cases.md) |
+| **Backups have an order, and belong to no run** | [2230](2230-backups-without-runs.md) |
+| **A device is a fold of its log;** revisions keep the instruction | [2260](2260-device-log.md), [2261](2261-revisions-keep-the-instruction.md) |
+| The charger driver reconciles | [2380](2380-charger-reconciliation.md) |
+| Headers need known words | [2157](2157-known-header-words.md) |
 
 ## Scale
 
