@@ -273,7 +273,7 @@ final class Epoch {
         if (isUpdate()) {
           tokens.addUpdate(checked.sum(), this::computeFrozenProfileChecksum);
           Arrays.stream(checked.sum().agents()).forEach(run.waitingMembers::recordUpdate);
-          run.seenTotals.recordUpdate(checked.sum().agents());
+
         } else {
           tokens.addMoves(checked.sum());
         }

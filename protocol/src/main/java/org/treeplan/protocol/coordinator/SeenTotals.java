@@ -23,12 +23,6 @@ final class SeenTotals {
   private final BitSet lostRunAgents = new BitSet();
   private @Nullable SeenHistory history;
 
-  /** See {@link SeenHistory#selectWithheldAgents}. */
-  private BitSet withheldAgents = new BitSet();
-
-  /** The zones that have had an update since the newest seen total, or since the epoch began. */
-  private final BitSet updatedZones = new BitSet();
-
   SeenTotals(CoordinatedRun run, int agentCount) {
     this.run = run;
     knownCounts = new int[agentCount];
@@ -50,8 +44,7 @@ final class SeenTotals {
       laggingAgents.clear();
     }
     history = next;
-    withheldAgents = next.selectWithheldAgents(run.spec);
-    updatedZones.clear();
+
     if (next.getId() != Poll.INCOMPLETE_HISTORY && next.getCount() > knownCount) {
       Arrays.setAll(
           knownCounts, agent -> laggingAgents.get(agent) ? knownCounts[agent] : knownCount);
@@ -86,21 +79,6 @@ final class SeenTotals {
     } else if (!laggingAgents.isEmpty()) {
       Arrays.stream(group.agents()).forEach(laggingAgents::clear);
     }
-  }
-
-  /** Records that the working tokens have the updates of {@code agents}. */
-  void recordUpdate(int[] agents) {
-    Arrays.stream(agents).map(run.zones::getZone).forEach(updatedZones::set);
-  }
-
-  /**
-   * Returns the members of the withheld update that the next one may repeat. A repetition after
-   * another update could cancel the plans that hide that one.
-   */
-  BitSet selectRepeatableAgents() {
-    return withheldAgents.stream()
-        .filter(agent -> !updatedZones.get(run.zones.getZone(agent)))
-        .collect(BitSet::new, BitSet::set, BitSet::or);
   }
 
   boolean isLagging(int agent) {

@@ -16,7 +16,6 @@ import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.message.Order;
 import org.treeplan.protocol.privacy.Reserve;
 import org.treeplan.protocol.privacy.UpdateSelection;
-import org.treeplan.protocol.privacy.ZoneUpdate;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.timing.Timeouts;
 
@@ -39,11 +38,8 @@ final class UpdatePlanner {
   /** The standard profiles take their shape from round 0, so it is repeated for a larger share. */
   private static final double MAX_OMITTED_SHARE = 0.1;
 
-  /** Twice the share that revises between two rolling amendments of a busy evening. */
-  private static final double SIGNIFICANT_SHARE = 0.05;
-
   private final CoordinatedRun run;
-  private List<ZoneUpdate> selections = List.of();
+  private List<UpdateSelection> selections = List.of();
   private BitSet polledAgents = new BitSet();
 
   /** The {@link Reserve} of every zone, in an attempt at round 0. */
@@ -78,18 +74,6 @@ final class UpdatePlanner {
   int countMembers(long iteration) {
     return selectMembers(iteration, run.waitingMembers.selectCandidates()).stream()
         .mapToInt(zone -> zone.getMembers().length)
-        .sum();
-  }
-
-  /** Like {@link #countMembers}, but only in the zones of which that is a significant share. */
-  int countSignificantMembers(long iteration) {
-    List<ZoneUpdate> zones = selectMembers(iteration, run.waitingMembers.selectCandidates());
-    return IntStream.range(0, zones.size())
-        .map(
-            zone -> {
-              int count = zones.get(zone).getMembers().length;
-              return count > SIGNIFICANT_SHARE * run.zones.getSize(zone) ? count : 0;
-            })
         .sum();
   }
 
@@ -134,10 +118,8 @@ final class UpdatePlanner {
     boolean hasStaleHorizon =
         !context.poll().hasRounds()
             && !run.lookaheadPolicy.selectZones().equals(run.lookaheadPolicy.getZones());
-    boolean awaitsRepetition = selections.stream().anyMatch(ZoneUpdate::awaitsRepetition);
-    if ((hasStaleHorizon
-            || awaitsRepetition
-            || strandsMembers(permitted, context.poll().hasRounds()))
+
+    if ((hasStaleHorizon || strandsMembers(permitted, context.poll().hasRounds()))
         && claimRetry(context.startNanos())) {
       return List.of();
     }
@@ -183,19 +165,12 @@ final class UpdatePlanner {
   }
 
   /** The splits need not be secret, only independent of every earlier total. */
-  private List<ZoneUpdate> selectMembers(long iteration, BitSet candidates) {
+  private List<UpdateSelection> selectMembers(long iteration, BitSet candidates) {
     RandomGenerator random = createRandom(iteration);
     List<int[]> agentsByZone = groupByZone(candidates);
-    List<int[]> withheldByZone = groupByZone(run.seenTotals.selectRepeatableAgents());
+
     return IntStream.range(0, agentsByZone.size())
-        .mapToObj(
-            zone ->
-                ZoneUpdate.selectMembers(
-                    run.spec.getMinMovers(zone),
-                    agentsByZone.get(zone),
-                    withheldByZone.get(zone),
-                    run.waitingMembers::getChange,
-                    agents -> selectZone(zone, agents, random)))
+        .mapToObj(zone -> selectZone(zone, agentsByZone.get(zone), random))
         .toList();
   }
 

@@ -84,11 +84,6 @@ final class WaitingMembers {
     return run.attendance.selectReachable(candidates);
   }
 
-  /** Returns how many candidates wait with a plan that a withheld or lost total has counted. */
-  int countRepeated() {
-    return (int) selectCandidates().stream().filter(agent -> changes[agent].isRepeated()).count();
-  }
-
   /** Returns how many members wait because their update has not fitted. */
   int countReverted() {
     return (int)
@@ -103,7 +98,11 @@ final class WaitingMembers {
     Change change = changes[agent];
     if (run.seenTotals.hasLostRun()) {
       return new Change(
-          change.changedParts(), 0, change.isExposed(), false, change.exceedsBudget());
+          change.changedParts(),
+          0,
+          change.isExposed(),
+          change.exceedsBudget(),
+          change.addsLocalCost());
     }
     return run.seenTotals.isLagging(agent)
         ? new Change(change.changedParts(), Change.ALL_PARTS, change.isExposed())

@@ -6,15 +6,11 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.LongStream;
-import org.treeplan.protocol.crypto.SplitMix;
 import org.treeplan.protocol.message.Poll;
 import org.treeplan.protocol.message.SeenTokens;
-import org.treeplan.protocol.run.RunRequest;
-import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.token.Token;
 import org.treeplan.protocol.token.TokenTable;
 import org.treeplan.protocol.token.TokenUpdate;
-import org.treeplan.protocol.topology.RosterIndex;
 
 /**
  * The tokens of all totals that the operator has seen for a date, committed or not. A total stores
@@ -23,11 +19,9 @@ import org.treeplan.protocol.topology.RosterIndex;
  * @param id {@link Poll#INCOMPLETE_HISTORY} if a total may be missing. No tokens are kept then
  * @param count the number of totals, which rises in an incomplete history too
  * @param blocks in the order of their totals
- * @param withheldDigest of the base and the zones of the newest total, if that is withheld; else 0
  * @param tokenDigest the sum of the ciphertexts of all tokens of the newest total
  */
-public record SeenHistory(
-    long id, int count, List<Block> blocks, long withheldDigest, long tokenDigest) {
+public record SeenHistory(long id, int count, List<Block> blocks, long tokenDigest) {
   private static final int MAX_NONCES_PER_BLOCK = 1 << Byte.SIZE;
 
   /**
@@ -80,7 +74,7 @@ public record SeenHistory(
   }
 
   public static SeenHistory createEmpty(long id) {
-    return new SeenHistory(id, 0, List.of(), 0, 0);
+    return new SeenHistory(id, 0, List.of(), 0);
   }
 
   public long getId() {
@@ -137,44 +131,11 @@ public record SeenHistory(
       digest += Arrays.stream(update.ciphertexts()).sum();
       digest -= update.agents().stream().mapToLong(agent -> base.ciphertexts()[agent]).sum();
     }
-    return new SeenHistory(id, count + 1, List.copyOf(next), 0, digest);
-  }
-
-  /** Records that the run {@code spec} withholds the newest total. */
-  SeenHistory markWithheld(RunSpec spec) {
-    return new SeenHistory(
-        id, count, blocks, computeDigest(spec, selectNewestAgents(spec)), tokenDigest);
-  }
-
-  /**
-   * Returns the roster indexes of the agents with new tokens in the newest total, if it is withheld
-   * and the run {@code spec} would get the same totals per zone by repeating their changes.
-   */
-  public BitSet selectWithheldAgents(RunSpec spec) {
-    BitSet agents = withheldDigest == 0 ? new BitSet() : selectNewestAgents(spec);
-    return computeDigest(spec, agents) == withheldDigest ? agents : new BitSet();
-  }
-
-  private BitSet selectNewestAgents(RunSpec spec) {
-    RosterIndex roster = spec.createRosterIndex();
-    return blocks.subList(findFirstBlock(count - 1), blocks.size()).stream()
-        .flatMapToInt(block -> BitSet.valueOf(block.agentWords).stream())
-        .map(roster::findIndex)
-        .filter(index -> index >= 0)
-        .collect(BitSet::new, BitSet::set, BitSet::or);
-  }
-
-  private static long computeDigest(RunSpec spec, BitSet agents) {
-    RunRequest request = spec.request();
-    return agents.stream()
-        .mapToLong(spec::getZone)
-        .reduce(
-            SplitMix.mix(request.findBase().orElse(0L), request.getKind().selectsPlans() ? 1 : 2),
-            SplitMix::mix);
+    return new SeenHistory(id, count + 1, List.copyOf(next), digest);
   }
 
   public SeenHistory toIncomplete() {
-    return new SeenHistory(Poll.INCOMPLETE_HISTORY, count, List.of(), 0, 0);
+    return new SeenHistory(Poll.INCOMPLETE_HISTORY, count, List.of(), 0);
   }
 
   long estimateBytes() {

@@ -194,25 +194,10 @@ public final class Member {
         changedParts,
         novelParts,
         plans.isExposed(),
-        novelParts == 0 && isRepeated(poll, parts, next.getPlan()),
         !plans.isExposed() && !fitsBudget(poll, parts, next, changedParts & ~novelParts),
         counted == null
             && next.getPlan().localCost() != 0
             && !poll.request().search().objective().weights().isZero());
-  }
-
-  /** Slots that have been frozen since are not compared: a total keeps their committed values. */
-  private boolean isRepeated(MemberPoll poll, PlanParts parts, CountedPlan next) {
-    return seen.isComplete(poll.poll())
-        && !history.hasLostRun()
-        && seen.findLatestPlan()
-            .filter(
-                newest ->
-                    newest.watts().length == next.watts().length
-                        && newest.localCost() == next.localCost()
-                        && newest.isMoved() == next.isMoved()
-                        && parts.findChangedParts(newest.watts(), next.watts()) == 0)
-            .isPresent();
   }
 
   private MaskedReply createMove(MemberPoll poll, Token base) {

@@ -9,8 +9,6 @@ package org.treeplan.protocol.privacy;
  *     has abstained from a move that is not
  * @param isExposed whether the member is a site that has accepted exposure. It needs no other
  *     homes, and hides none
- * @param isRepeated whether the next plan equals that of the member's newest seen token in the
- *     unfrozen slots
  * @param exceedsBudget whether the member has repeated its changes too often to make this one
  * @param addsLocalCost whether the run weighs local costs, and the member would leave its standard
  *     profile, which has none, for a plan that has one
@@ -20,7 +18,6 @@ public record Change(
     int changedParts,
     int anonymousParts,
     boolean isExposed,
-    boolean isRepeated,
     boolean exceedsBudget,
     boolean addsLocalCost) {
   public static final Change NONE = new Change(0, 0, false);
@@ -29,15 +26,6 @@ public record Change(
 
   public Change(int changedParts, int anonymousParts, boolean isExposed) {
     this(changedParts, anonymousParts, isExposed, false, false);
-  }
-
-  public Change(
-      int changedParts,
-      int anonymousParts,
-      boolean isExposed,
-      boolean isRepeated,
-      boolean exceedsBudget) {
-    this(changedParts, anonymousParts, isExposed, isRepeated, exceedsBudget, false);
   }
 
   public static int getBit(Part part) {

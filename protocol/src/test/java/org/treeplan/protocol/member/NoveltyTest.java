@@ -119,8 +119,7 @@ class NoveltyTest {
     home.commitUpdate().startFreshRun(createRequest(32));
 
     assertThat(first).isEqualTo(new Change(LOAD | ENERGY, LOAD | ENERGY, false));
-    assertThat(home.pollStatus().message().update())
-        .isEqualTo(new Change(LOAD | ENERGY, 0, false, /* isRepeated= */ true, false));
+    assertThat(home.pollStatus().message().update()).isEqualTo(new Change(LOAD | ENERGY, 0, false));
   }
 
   @Test
