@@ -6,3 +6,5 @@
 - **Fix:** they keep the number and the opt-out of the latest request. At a restore they yield to the backup and are generated again, and submitted plans win in either direction. A home's backups are restored in one step.
 - **Test:** `GeneratedPlansTest`, `BackupHistoryTest`. The latter also found that a withdrawal of restored plans on an old disk was lost.
 - **Cost:** none measured.
+
+A later run of 100 seeds lost a withdrawal in three: an old disk still had a persistent opt-out, which the backup then ended. The withdrawal now outlasts it (`aWithdrawalOnAnOldDiskOutlastsItsEndedOptOut`).

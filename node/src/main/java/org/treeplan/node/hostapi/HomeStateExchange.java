@@ -164,11 +164,17 @@ final class HomeStateExchange {
     }
   }
 
-  /** Plans that were withdrawn after the request number {@code millis} stay withdrawn. */
+  /**
+   * Plans that were withdrawn after the request number {@code millis} stay withdrawn, also on a
+   * disk that still had a persistent opt-out. Any other later request would have sent plans.
+   */
   private static VersionTerms applyOptOut(VersionTerms terms, boolean isOptedOut, long millis) {
     boolean isWithdrawn =
-        terms.optOut() == OptOut.UNTIL_NEXT_SUBMISSION && terms.requestMillis() > millis;
-    OptOut optOut = isOptedOut ? OptOut.PERSISTENT : isWithdrawn ? terms.optOut() : OptOut.NONE;
+        terms.optOut() != OptOut.NONE
+            && !terms.endsWithPlanRequest()
+            && terms.requestMillis() > millis;
+    OptOut optOut =
+        isOptedOut ? OptOut.PERSISTENT : isWithdrawn ? OptOut.UNTIL_NEXT_SUBMISSION : OptOut.NONE;
     return optOut == terms.optOut()
         ? terms
         : terms.withRequest(Math.max(terms.requestMillis() + 1, millis), optOut);

@@ -18,6 +18,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.treeplan.core.calendar.DeliveryDay;
 
 /**
@@ -75,6 +76,12 @@ class BackupHistoryTest extends HomeRoutesFixture {
       }
       checkRequests();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {125, 159, 167})
+  void aWithdrawalOnAnOldDiskOutlastsItsEndedOptOut(int seed) throws IOException {
+    noRequestThatHasReachedTheLedgerIsLost(seed);
   }
 
   private void loseData() throws IOException {
