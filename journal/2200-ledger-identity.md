@@ -32,4 +32,9 @@ An exit instead of the restart would be simpler, but leaves the replica down wit
 
 ## Campaigns
 
-`ReplicaHistoryTest` mixes growth, replacements, demotions, restores and old, empty, restored and newly formatted disks, against a list of confirmed commands. CAMPAIGNS
+`ReplicaHistoryTest` mixes growth, replacements, demotions, restores and old, empty, restored and newly formatted disks, against a list of confirmed commands. 24 seeds of 8 steps passed.
+
+The same mix ran on real processes under writes and reads, in six runs of 5-10 minutes. No read was stale, and no confirmed write was lost. One run ended healthy, one ended by a signal from its shell, and two at a stall of the whole machine. Two found outages, both fixed:
+
+- A promotion hung (2203).
+- After a demotion, one of the two voters was restored alone, and neither history had a majority. A replica that does not vote now breaks that tie.

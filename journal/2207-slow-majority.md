@@ -10,4 +10,4 @@ Ratis has no setter, so it uses reflection. A longer fixed timeout would slow ev
 **Result.** The tester's script had its run final before the cutoff in 5 of 5 runs. After a leader's kill with 1.5 s everywhere, an election took 13 s. A commit then takes nearly the request timeout of 3 s, and 9 of 16 health checks failed.
 One of three simultaneous runs on 4 cores ended at round 0.
 
-**Test.** `SlowMajorityTest`. **Cost:** after two failed elections, the next timeouts are longer.
+**Test.** `SlowMajorityTest` for the election. Our test of the handover passed without the fix, so only the script covers that. **Cost:** after two failed elections, the next timeouts are longer.

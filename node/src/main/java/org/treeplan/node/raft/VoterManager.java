@@ -30,7 +30,8 @@ import org.treeplan.protocol.registry.ReplicaRecord;
  * </ol>
  *
  * <p>A promotion takes as long as the replica needs to catch up. After {@link #STEP_TIMEOUT} it
- * yields to an earlier step, or to the removal of that replica.
+ * yields to an earlier step, or to the removal of that replica. Otherwise it starts again after a
+ * timeout that doubles each time, so that a long download ends.
  */
 final class VoterManager {
   static final long CHECK_INTERVAL_MILLIS = 500;
@@ -49,6 +50,7 @@ final class VoterManager {
   private CompletableFuture<?> step = CompletableFuture.completedFuture(true);
   private Set<Integer> listedAtStep = Set.of();
   private long stepStartNanos;
+  private Duration retryTimeout;
 
   VoterManager(
       int localIndex,
@@ -63,6 +65,7 @@ final class VoterManager {
     this.client = client;
     this.members = members;
     this.silenceTimeout = silenceTimeout;
+    retryTimeout = STEP_TIMEOUT.plus(silenceTimeout);
   }
 
   void updateVoters() {
@@ -93,6 +96,9 @@ final class VoterManager {
         superviseStep(!listedNumbers.containsAll(listedAtStep) || findSilent(voters).isPresent());
         return;
       }
+      if (voters.listNumbers().equals(listedNumbers)) {
+        retryTimeout = STEP_TIMEOUT.plus(silenceTimeout);
+      }
       listedAtStep = listedNumbers;
       stepStartNanos = System.nanoTime();
       removeUnlisted(voters, listedNumbers, running)
@@ -106,11 +112,14 @@ final class VoterManager {
   }
 
   private void superviseStep(boolean blocksOtherStep) {
-    if (blocksOtherStep && System.nanoTime() - stepStartNanos >= STEP_TIMEOUT.toNanos()) {
+    Duration timeout = blocksOtherStep ? STEP_TIMEOUT : retryTimeout;
+    if (System.nanoTime() - stepStartNanos >= timeout.toNanos()) {
+      retryTimeout = retryTimeout.multipliedBy(2);
+      stepStartNanos = System.nanoTime();
       // Ratis cancels a promotion only if the replica is silent or the term ends.
       LOG.warn(
           "A replica has not caught up within {} s; an election cancels its promotion",
-          STEP_TIMEOUT.toSeconds());
+          timeout.toSeconds());
       var unused = control.transferLeadership(null);
     } else {
       // Ratis regards a new voter as caught up only once it has acknowledged an entry. One that has

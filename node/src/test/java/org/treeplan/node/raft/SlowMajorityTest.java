@@ -1,16 +1,15 @@
 package org.treeplan.node.raft;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
-import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.thirdparty.com.google.common.util.concurrent.Uninterruptibles;
 import org.apache.ratis.util.CodeInjectionForTesting;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -39,13 +38,13 @@ class SlowMajorityTest {
   @Test
   void electionEndsIfEachVoteTakesASecond() throws Exception {
     int leader = cluster.awaitLeader();
+    Set<List<Object>> requests = ConcurrentHashMap.newKeySet();
     CodeInjectionForTesting.put(
         VOTE_HOOK,
         (voter, candidate, arguments) -> {
-          // A pre-vote has the current term, and is not synced.
-          RatisLog log = cluster.getLog(LocalReplica.getReplicaIndex((RaftPeerId) voter));
-          if (log != null && (long) arguments[0] > log.getHealth().term()) {
-            LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(1));
+          // A later request with the same term is a pre-vote, which is not synced.
+          if (requests.add(List.of(voter, candidate, arguments[0]))) {
+            Uninterruptibles.sleepUninterruptibly(1, TimeUnit.SECONDS);
           }
           return true;
         });
@@ -53,23 +52,5 @@ class SlowMajorityTest {
 
     cluster.commitCommands((leader + 1) % 3);
     cluster.assertConfirmedCommands();
-  }
-
-  @Test
-  @Tag("slow")
-  void leaderKeepsLeadingIfAFollowerIsEquallySlow() throws Exception {
-    int leader = cluster.awaitLeader();
-    long term = cluster.getLog(leader).getHealth().term();
-    // The follower's syncs start, and so end, half a second before the leader's.
-    cluster.slowDownDisk((leader + 1) % 3);
-    for (int interval = 0; interval < 150; interval++) {
-      if (interval == 5) {
-        cluster.slowDownDisk(leader, (leader + 1) % 3);
-      }
-      var unused = cluster.getLog(leader).append(CommandSet.createCommand(0, 100));
-      Thread.sleep(100);
-    }
-
-    assertThat(cluster.getLog(leader).getHealth().term()).isEqualTo(term);
   }
 }
