@@ -7,11 +7,13 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.cli.generate.HomeGenerator;
 import org.treeplan.core.cost.Limits;
 import org.treeplan.core.cost.Objective;
@@ -32,6 +34,9 @@ class InfeasibleLimitTest {
   private static final long UNLIMITED = Objective.MAX_CURVE_VALUE;
   private static final SearchSettings PEAK = SearchSettings.create(Objective.of("peak"));
 
+  /** The first {@code infeasibleCount} nodes are meant to be infeasible. */
+  private record City(List<PlanSet> homes, Grid grid, SearchModel model, int infeasibleCount) {}
+
   static IntStream listSeeds() {
     int firstSeed = Integer.getInteger("treeplan.firstHistory", 0);
     return IntStream.range(firstSeed, firstSeed + Integer.getInteger("treeplan.historyCount", 4));
@@ -40,27 +45,11 @@ class InfeasibleLimitTest {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void feasibleTransformersAndASmallCapAreMetBesideInfeasibleOnes(int seed) {
-    var random = new SplittableRandom(seed);
-    List<PlanSet> homes = generateHomes(seed, ZONE_COUNT * ZONE_SIZE);
-    int infeasibleCount = 1 + random.nextInt(ZONE_COUNT / 3);
-    List<Grid.Node> nodes = new ArrayList<>();
-    for (int zone = 0; zone < ZONE_COUNT; zone++) {
-      long peakWatts =
-          SampledSearchTest.findFeasiblePeakWatts(
-              homes.subList(zone * ZONE_SIZE, (zone + 1) * ZONE_SIZE));
-      nodes.add(createNode("t" + zone, peakWatts, zone < infeasibleCount, random));
-    }
-    Grid grid = new Grid(nodes, IntStream.range(0, ZONE_COUNT).boxed().toList());
-    var model =
-        new SearchModel(
-            homes,
-            homes.size(),
-            PEAK,
-            TreeSettings.create(12, 512, 32, seed),
-            grid,
-            agent -> agent / ZONE_SIZE,
-            IntStream.range(0, ZONE_COUNT).map(zone -> 5).toArray());
-    model.enableDisclosureRule();
+    City city = createCity(seed);
+    List<PlanSet> homes = city.homes();
+    Grid grid = city.grid();
+    SearchModel model = city.model();
+    int infeasibleCount = city.infeasibleCount();
     long defaultWatts = Aggregate.getPeakWatts(model.getCommittedTotal());
     long unconstrainedWatts = SampledSearchTest.findFeasiblePeakWatts(homes);
 
@@ -104,6 +93,81 @@ class InfeasibleLimitTest {
                 .average()
                 .orElseThrow())
         .isGreaterThan(150_000);
+  }
+
+  /** Of seeds 0-11, this one and seed 9 fail. */
+  @Test
+  @ExpectedToFail(
+      value = "the peak ends 1.5% of the saving higher",
+      withExceptions = AssertionError.class)
+  void thePeakIsWithinOnePercentOfACentralSearch() {
+    City city = createCity(10);
+    long defaultWatts = Aggregate.getPeakWatts(city.model().getCommittedTotal());
+
+    city.model().runUntilConverged();
+
+    long centralWatts = findCentralPeakWatts(city);
+    assertThat(Aggregate.getPeakWatts(city.model().getCommittedTotal()) - centralWatts)
+        .isLessThan((defaultWatts - centralWatts) / 100);
+  }
+
+  /** Improves the committed selection by single moves that raise no node's shortfall. */
+  private static long findCentralPeakWatts(City city) {
+    int[] selections = city.model().getCommittedSelections();
+    List<long[]> zoneTotals = city.model().getCommittedZoneTotals();
+    long[] total = city.model().getCommittedTotal();
+    for (int step = 0; step < 14 * selections.length; step++) {
+      int agent = step % selections.length;
+      int pass = step / selections.length;
+      PlanSet home = city.homes().get(agent);
+      Grid.Node node = city.grid().nodes().get(agent / ZONE_SIZE);
+      long[] zoneTotal = zoneTotals.get(agent / ZONE_SIZE);
+      long peakWatts = Aggregate.getPeakWatts(total);
+      double widthWatts = 0.05 * Math.pow(0.7, pass) * peakWatts;
+      home.addTo(total, selections[agent], -1);
+      home.addTo(zoneTotal, selections[agent], -1);
+      double[] bestCost = {Double.MAX_VALUE, 0};
+      for (int plan = 0; plan < home.getPlanCount(); plan++) {
+        int[] watts = home.getWatts(plan);
+        double[] cost = new double[2];
+        for (int slot = 0; slot < SLOT_COUNT; slot++) {
+          cost[0] += (double) node.computeShortfallWatts(slot, zoneTotal[slot] + watts[slot]);
+          cost[1] += Math.exp((double) (total[slot] + watts[slot] - peakWatts) / widthWatts);
+        }
+        if (Arrays.compare(cost, bestCost) < 0) {
+          bestCost = cost;
+          selections[agent] = plan;
+        }
+      }
+      home.addTo(total, selections[agent], 1);
+      home.addTo(zoneTotal, selections[agent], 1);
+    }
+    return Aggregate.getPeakWatts(total);
+  }
+
+  private static City createCity(int seed) {
+    var random = new SplittableRandom(seed);
+    List<PlanSet> homes = generateHomes(seed, ZONE_COUNT * ZONE_SIZE);
+    int infeasibleCount = 1 + random.nextInt(ZONE_COUNT / 3);
+    List<Grid.Node> nodes = new ArrayList<>();
+    for (int zone = 0; zone < ZONE_COUNT; zone++) {
+      long peakWatts =
+          SampledSearchTest.findFeasiblePeakWatts(
+              homes.subList(zone * ZONE_SIZE, (zone + 1) * ZONE_SIZE));
+      nodes.add(createNode("t" + zone, peakWatts, zone < infeasibleCount, random));
+    }
+    Grid grid = new Grid(nodes, IntStream.range(0, ZONE_COUNT).boxed().toList());
+    var model =
+        new SearchModel(
+            homes,
+            homes.size(),
+            PEAK,
+            TreeSettings.create(12, 512, 32, seed),
+            grid,
+            agent -> agent / ZONE_SIZE,
+            IntStream.range(0, ZONE_COUNT).map(zone -> 5).toArray());
+    model.enableDisclosureRule();
+    return new City(homes, grid, model, infeasibleCount);
   }
 
   /** An infeasible node has too low a limit, or six hours of other load above its limit. */
