@@ -7,7 +7,10 @@ A model tester saw 0.2 s per amendment grow to 7 s by 15:00, with new plans ever
 **Fix.** A member resolves all its seen digests once per run, in one search. Submissions and splices are both in order of time, so the pairs that were used form a path, which `PlanSearch` follows from each match.
 A cache across runs was rejected: a restart would still need the search, and a host of stand-ins would hold every seen plan.
 
-@X4@
+**Measured** with four homes of 64 candidates, `min_movers` 2 and overloaded cores, twice: 0.2-0.4 s until 12:40, and 0.7 s at 13:53 in the first run.
+The second went on: 0.5 s at 15:00, 1.2 s at 17:40 and about 3 s from 21:00. It also had two amendments of 5 and 26 s that are not traced, the second with a home offline.
+So the stall is gone, but the 96th amendment is not within twice the first. From about noon, four homes are too few for a split and wait, and the host searches again for their ever older counted plan at each read of the instruction.
+The search now tries diagonals first, which that case follows; its gain is not measured. A cache of the round in force would end the repetition.
 
 **Test.** `PlanSearchTest`.
 

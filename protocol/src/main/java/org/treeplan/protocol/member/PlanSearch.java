@@ -16,7 +16,10 @@ import org.treeplan.core.plan.PlanSet;
  * has used form a path, which the search follows from each match. It tries no pair twice.
  */
 final class PlanSearch {
-  /** {@code distance} is the number of steps from the nearest match. */
+  /** A home that keeps waiting adds one plan set and one splice per run, so diagonals come first. */
+  private static final int SIDE_STEP = 4;
+
+  /** {@code distance} is the length of the steps from the nearest match. */
   private record Pair(int versionIndex, int groupIndex, int distance) {}
 
   private PlanSearch() {}
@@ -57,9 +60,10 @@ final class PlanSearch {
           }
         }
       }
-      int distance = found.size() > foundCount ? 1 : pair.distance() + 1;
-      pending.add(new Pair(pair.versionIndex() + 1, pair.groupIndex(), distance));
-      pending.add(new Pair(pair.versionIndex(), pair.groupIndex() + 1, distance));
+      int distance = found.size() > foundCount ? 0 : pair.distance();
+      pending.add(new Pair(pair.versionIndex() + 1, pair.groupIndex() + 1, distance + 1));
+      pending.add(new Pair(pair.versionIndex() + 1, pair.groupIndex(), distance + SIDE_STEP));
+      pending.add(new Pair(pair.versionIndex(), pair.groupIndex() + 1, distance + SIDE_STEP));
     }
     return found;
   }

@@ -1,5 +1,6 @@
 package org.treeplan.testkit.field;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -71,14 +72,23 @@ class FieldTest {
   /** Fewer than {@code min_movers} homes may be left, and each attempt awaits some for 8 s. */
   @Test
   void homesThatKeepFailingKeepNoOthersOut() {
-    List<PlanSet> plans =
-        IntStream.range(0, 1000).mapToObj(agent -> HomeGenerator.generateHome(1, agent)).toList();
-
-    Map<String, Number> figures = new SimulatedField(4, plans).withRepeatedFailures().execute();
+    Map<String, Number> figures = executeWithRepeatedFailures();
 
     assertThat(figures.get("failing").intValue()).isGreaterThan(100);
     assertThat(figures.get("not_counted_exactly").intValue()).isLessThan(64);
     assertThat(figures.get("gap_percent").doubleValue()).isLessThan(4);
+  }
+
+  @Test
+  @ExpectedToFail(value = "the last few homes wait", withExceptions = AssertionError.class)
+  void aRunWithHomesThatKeepFailingEndsWithinOnePercent() {
+    assertThat(executeWithRepeatedFailures().get("gap_percent").doubleValue()).isLessThan(1);
+  }
+
+  private static Map<String, Number> executeWithRepeatedFailures() {
+    List<PlanSet> plans =
+        IntStream.range(0, 1000).mapToObj(agent -> HomeGenerator.generateHome(1, agent)).toList();
+    return new SimulatedField(4, plans).withRepeatedFailures().execute();
   }
 
   private static SimulatedField createWithDefaults(long seed) {
