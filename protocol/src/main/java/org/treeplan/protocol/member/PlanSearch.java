@@ -16,7 +16,9 @@ import org.treeplan.core.plan.PlanSet;
  * has used form a path, which the search follows from each match. It tries no pair twice.
  */
 final class PlanSearch {
-  /** A home that keeps waiting adds one plan set and one splice per run, so diagonals come first. */
+  /**
+   * A home that keeps waiting adds one plan set and one splice per run, so diagonals come first.
+   */
   private static final int SIDE_STEP = 4;
 
   /** {@code distance} is the length of the steps from the nearest match. */

@@ -1,6 +1,5 @@
 package org.treeplan.testkit.field;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,6 +12,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.cli.generate.HomeGenerator;
 import org.treeplan.core.grid.Grid;
 import org.treeplan.core.plan.PlanSet;
