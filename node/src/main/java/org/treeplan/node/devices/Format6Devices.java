@@ -2,6 +2,7 @@ package org.treeplan.node.devices;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneId;
@@ -140,9 +141,16 @@ record Format6Devices(
   private static Session convertSession(EventSession stored, RegularSessions regular) {
     boolean isPluggedCar =
         stored.event == DeviceEvent.Type.CHARGE_NOW && regular.description() instanceof Car;
+    // A running appliance was stored with the rest of its run, but always needs its duration.
+    Duration elapsed =
+        regular.description() instanceof Appliance appliance && stored.wattMinutes > 0
+            ? appliance
+                .duration()
+                .minus(Session.computeDuration(stored.wattMinutes, appliance.computeMaxWatts()))
+            : Duration.ZERO;
     return new Session(
         stored.start,
-        stored.start,
+        stored.start.minus(elapsed.isNegative() ? Duration.ZERO : elapsed),
         stored.start,
         stored.end,
         stored.wattMinutes,

@@ -123,6 +123,26 @@ class DeviceLogTest {
         .isEqualTo(converted);
   }
 
+  @Test
+  void format6CountsWhatAnApplianceHadRunBeforeAnEvent() {
+    String json =
+        """
+        {'home':{'next_number':1,'forecasts':{},'devices':[{'name':'boiler','number':0,'described_at':'%s','event_sessions':[%s],
+        'description':{'type':'shiftable','power_watts':2000,'duration':'PT2H','from':'13:00','until':'23:00'}}]},
+        'changed_millis_by_part':{'description/boiler':1,'events/boiler':%s}}
+        """
+            .formatted(
+                toInstant(0),
+                formatSession("charge_now 14.5 15 1"),
+                toInstant(14.5).toEpochMilli());
+    Device boiler = StoredDevices.parse(toJson(json), ZONE).toHome(ZONE).devices().get(0);
+    var run = new Dispatch(toInstant(13), toInstant(15), 2000);
+
+    var needs = new DeviceNeeds(boiler, toInstant(14.75), ZONE, (device, range) -> List.of(run));
+
+    assertThat(needs.listNeeds(TestDevice.DATE).get(0).range().end()).isEqualTo(run.end());
+  }
+
   private static String formatSession(String text) {
     String[] words = text.split(" ", -1);
     return "{'start':'%s','end':'%s','watt_minutes':%s,'event':'%s','follows_described_energy':false,'follows_described_end':false}"
