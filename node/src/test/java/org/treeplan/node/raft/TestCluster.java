@@ -359,8 +359,23 @@ final class TestCluster implements Closeable {
   }
 
   void assertConfirmedCommands(int index) throws Exception {
-    waitUntil(() -> awaitSuccess(getLog(index).awaitReadBarrier()));
+    try {
+      waitUntil(() -> awaitSuccess(getLog(index).awaitReadBarrier()));
+    } catch (InterruptedException e) {
+      printThreads();
+      throw new AssertionError(
+          "replica "
+              + index
+              + " served no read: "
+              + logs.values().stream().map(RatisLog::getHealth).toList(),
+          e);
+    }
     assertThat(getState(index).getIds()).as("replica %d", index).isEqualTo(confirmedIds);
+  }
+
+  private static void printThreads() {
+    Thread.getAllStackTraces()
+        .forEach((thread, stack) -> System.err.println(thread.getName() + " " + List.of(stack)));
   }
 
   int getConfirmedCount() {
