@@ -1,6 +1,7 @@
 package org.treeplan.node.raft;
 
 import java.util.Set;
+import org.treeplan.node.raft.ReplicaProtocol.History;
 import org.treeplan.node.raft.ReplicaProtocol.LogCondition;
 import org.treeplan.node.raft.ReplicaProtocol.LogPosition;
 import org.treeplan.node.raft.ReplicaProtocol.LogSummary;
@@ -27,8 +28,20 @@ final class SoleVoterRule {
     int order = Long.compare(other.history().getPrecedence(), log.history().getPrecedence());
     // A restore with --replicas starts a ledger of its own, which ends only those of its replicas.
     return order == 0
-        ? getChangePosition(other).compareTo(getChangePosition(log)) > 0
+        ? !isUnorderedRestore(log.history(), other.history())
+            && getChangePosition(other).compareTo(getChangePosition(log)) > 0
         : order > 0 && other.namesReplica(replica);
+  }
+
+  /**
+   * An earlier release recorded neither when it started a restore, nor whether with {@code
+   * --replicas}. Only a backup that has not started, and has no such list, is known to be
+   * unconfirmed.
+   */
+  private static boolean isUnorderedRestore(History history, History other) {
+    return history.getPrecedence() == 0
+        && !history.equals(other)
+        && !(history.isPending() && history.restoredReplicas().isEmpty());
   }
 
   /** The entry that adds a second voter proves nothing: the first may have lost it in a crash. */
