@@ -235,6 +235,12 @@ final class StoredDeployment implements AutoCloseable {
           ((ObjectNode) body).remove("has_newer_plans");
         }
         JsonNode actual = clients.get(expected.get("server").asText()).getJson(path);
+        if (path.contains("/plans/")
+            && !fixture.toString().contains("ledger-7")
+            && isOptedOut(path.replace("/plans/", "/selection/"))) {
+          // Earlier releases omitted the other candidates during an opt-out.
+          actual.withArrayProperty("plans").removeIf(plan -> !plan.get("default").asBoolean());
+        }
         if (path.endsWith("/devices") && hasMoveOfOpenRun(expected.get("server").asText())) {
           Stream.of(actual, body).forEach(this::removeDispatchesOfOpenDate);
         }
