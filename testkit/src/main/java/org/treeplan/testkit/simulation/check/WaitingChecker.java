@@ -216,7 +216,13 @@ final class WaitingChecker implements Observer {
             .map(CountedPlan.Candidate::getWatts)
             .map(watts -> Arrays.stream(slots).anyMatch(slot -> watts[slot] != counted[slot]))
             .collect(Collectors.toSet());
-    return outcomes.size() == 1 ? outcomes.stream().findAny() : Optional.empty();
+    // A home that has joined under a freeze cannot tell that it equals its standard profile there.
+    int[] profile = run.resolveToken(agent, Token.STANDARD_PROFILE).getWatts();
+    boolean equalsProfile =
+        slots.length > 0
+            && outcomes.contains(false)
+            && Arrays.stream(slots).allMatch(slot -> counted[slot] == profile[slot]);
+    return outcomes.size() == 1 && !equalsProfile ? outcomes.stream().findAny() : Optional.empty();
   }
 
   /**
