@@ -110,11 +110,18 @@ final class CommandQueue {
     SessionState session = devices.getDevice(agent, name).session();
     if (session != null
         && isRepetition(event, session)
+        && !isArrival(name, event)
         && (event.energyKwh() == null || devices.isLatestEvent(agent, name, event))) {
       return "repeated";
     }
     devices.applyEvent(agent, name, event);
     return "accepted";
+  }
+
+  /** A {@code charge_now} gives a session the state {@code plugged_in} also without the car. */
+  private boolean isArrival(String name, DeviceEvent event) {
+    return event.type() == DeviceEvent.Type.PLUGGED_IN
+        && devices.findDevice(agent, name).filter(each -> each.progress().isPlugged()).isEmpty();
   }
 
   /** A bare {@code charge_now} after its charge has ended asks for another. */

@@ -5,16 +5,20 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.treeplan.node.config.AgentConfig;
+import org.treeplan.node.devices.Appliance;
+import org.treeplan.node.devices.Car;
 import org.treeplan.node.devices.Device;
 import org.treeplan.node.devices.DeviceState;
 import org.treeplan.node.devices.Dispatch;
@@ -40,67 +44,116 @@ final class MissedRuns {
   /** Exceeds the longest session. */
   private static final Duration MAX_GAP = Duration.ofDays(8);
 
+  /** One sector, which a power loss does not tear. */
+  private static final int FILE_BYTES = 512;
+
+  /** What {@link #FILE_BYTES} holds, at 21 bytes per time. */
+  private static final int MAX_GAP_COUNT = 11;
+
   private final DeviceControl devices;
   private final Path file;
+  private final List<TimeRange> unreportedGaps = new ArrayList<>();
 
   /** Null on a disk that has never published. */
   private @Nullable Instant publishedUntil;
 
-  private boolean isInterrupted = true;
-
-  /** The {@link #publishedUntil} that the file has yet to get. */
-  private @Nullable Instant unstoredTime;
-
-  private @Nullable TimeRange unreportedGap;
+  private boolean hasPublished;
+  private boolean needsWrite;
 
   MissedRuns(DeviceControl devices, Path dataDirectory) {
     this.devices = devices;
     file = dataDirectory.resolve(FILE_NAME);
     try {
-      publishedUntil = Files.exists(file) ? Instant.parse(Files.readString(file)) : null;
+      if (Files.exists(file)) {
+        List<Instant> times =
+            Arrays.stream(Files.readString(file).strip().split(" ", -1))
+                .map(Instant::parse)
+                .toList();
+        publishedUntil = times.get(0);
+        for (int index = 1; index + 1 < times.size(); index += 2) {
+          unreportedGaps.add(new TimeRange(times.get(index), times.get(index + 1)));
+        }
+      }
     } catch (IOException | DateTimeParseException e) {
       LOG.warn("Cannot read {}, so no missed run is made up: {}", file, e.toString());
     }
   }
 
-  synchronized void recordInterruption() {
-    isInterrupted = true;
-  }
-
-  /** The states are those of {@code time}; {@code hasSwitched} if a setpoint has changed. */
+  /**
+   * The states are those of {@code time}; {@code hasSwitched} if a setpoint has changed. Every poll
+   * publishes, so a long interval is a gap, whether an outage, a pause or a clock step caused it.
+   */
   synchronized void recordPublication(Instant time, boolean hasSwitched) {
-    if (isInterrupted && publishedUntil != null) {
-      Instant start = unreportedGap == null ? publishedUntil : unreportedGap.start();
-      unreportedGap =
-          new TimeRange(
-              TimeRange.findLater(start, time.minus(MAX_GAP)),
-              time.truncatedTo(ChronoUnit.SECONDS));
+    Instant end = time.truncatedTo(ChronoUnit.SECONDS);
+    Instant previous = publishedUntil;
+    if (previous != null && !end.isBefore(previous.plus(MIN_LOSS))) {
+      if (unreportedGaps.size() >= MAX_GAP_COUNT) {
+        unreportedGaps.remove(0);
+      }
+      unreportedGaps.add(new TimeRange(TimeRange.findLater(previous, end.minus(MAX_GAP)), end));
+      needsWrite = true;
     }
-    unstoredTime = hasSwitched || isInterrupted ? time : unstoredTime;
-    isInterrupted = false;
-    publishedUntil = time;
+    // A stale clock must not turn published runs into a gap when it is corrected.
+    if (previous == null || end.isAfter(previous) || (hasSwitched && hasPublished)) {
+      publishedUntil = end;
+    }
+    needsWrite |= hasSwitched || !hasPublished;
+    hasPublished = true;
   }
 
   /** Blocks on disk I/O. What fails is repeated by the next call. */
   void storeProgress(List<AgentConfig> agents) throws IOException {
-    TimeRange gap;
-    Instant time;
+    writeChanges();
+    List<TimeRange> gaps;
     synchronized (this) {
-      gap = unreportedGap;
-      time = unstoredTime;
+      gaps = List.copyOf(unreportedGaps);
     }
-    if (time == null || (gap != null && devices.awaitsBackups())) {
+    if (gaps.isEmpty() || devices.awaitsBackups()) {
       return;
     }
-    if (gap != null && gap.countSeconds() >= MIN_LOSS.toSeconds()) {
+    for (TimeRange gap : gaps) {
       for (AgentConfig agent : agents) {
         reportGap(agent, gap);
       }
+      synchronized (this) {
+        unreportedGaps.remove(gap);
+        needsWrite = true;
+      }
     }
-    DurableFiles.writeAtomically(file, time.toString().getBytes(US_ASCII));
+    writeChanges();
+  }
+
+  /** The file has {@link #publishedUntil}, and then the start and end of each unreported gap. */
+  private void writeChanges() throws IOException {
+    var text = new StringBuilder();
     synchronized (this) {
-      unreportedGap = Objects.equals(gap, unreportedGap) ? null : unreportedGap;
-      unstoredTime = time.equals(unstoredTime) ? null : unstoredTime;
+      if (!needsWrite) {
+        return;
+      }
+      needsWrite = false;
+      text.append(publishedUntil);
+      unreportedGaps.forEach(
+          gap -> text.append(' ').append(gap.start()).append(' ').append(gap.end()));
+    }
+    try {
+      overwriteFile(
+          (text + " ".repeat(Math.max(0, FILE_BYTES - text.length()))).getBytes(US_ASCII));
+    } catch (IOException e) {
+      synchronized (this) {
+        needsWrite = true;
+      }
+      // The next process would repeat every run that has been published since the stale time.
+      Files.deleteIfExists(file);
+      throw e;
+    }
+  }
+
+  /** Needs no free block once the file exists, unless the file system copies on write. */
+  private void overwriteFile(byte[] content) throws IOException {
+    if (Files.exists(file)) {
+      Files.write(file, content, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+    } else {
+      DurableFiles.writeAtomically(file, content);
     }
   }
 
@@ -109,7 +162,7 @@ final class MissedRuns {
       for (DeviceState state : devices.listDevices(agent)) {
         Device device = devices.findDevice(agent, state.name()).orElse(null);
         if (device != null
-            && state.session() != null
+            && (device.description() instanceof Car || device.description() instanceof Appliance)
             && !devices.getChargers().hasCharger(agent, state.name())) {
           reportRuns(agent, device, gap);
         }

@@ -80,18 +80,14 @@ public final class MqttPublisher implements AutoCloseable {
     this.devices = devices;
     acceptsCommands = config.acceptsCommands();
     availabilityTopic = "treeplan/host-" + hostConfig.number() + "/" + Entity.AVAILABILITY;
-    var runs = new MissedRuns(devices, dataDirectory);
-    missedRuns = runs;
+    missedRuns = new MissedRuns(devices, dataDirectory);
     broker =
         new BrokerConnection(
             config,
             configDirectory,
             "treeplan-" + hostConfig.number(),
             availabilityTopic,
-            () -> {
-              runs.recordInterruption();
-              needsDiscovery.set(true);
-            });
+            () -> needsDiscovery.set(true));
     discovery = new Discovery(broker, config, availabilityTopic, dataDirectory);
     for (AgentConfig agent : agents) {
       var commands = new CommandQueue(agent, devices, acceptsCommands);
@@ -169,8 +165,6 @@ public final class MqttPublisher implements AutoCloseable {
       updateConnection();
       if (broker.isConnected()) {
         publishEntities();
-      } else {
-        missedRuns.recordInterruption();
       }
     } catch (RuntimeException e) {
       LOG.error("Cannot serve the MQTT broker; report this stack trace as a bug", e);

@@ -3,12 +3,16 @@ package org.treeplan.node.hostapi;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.node.devices.Dispatch;
 import org.treeplan.node.mqtt.TestPublications;
 
@@ -42,7 +46,6 @@ class MissedRunsTest extends HomeRoutesFixture {
       api.checkTime();
       startPublisher();
     } else {
-      publications.disconnectBroker();
       publications.publishStates(now, true);
     }
 
@@ -73,6 +76,98 @@ class MissedRunsTest extends HomeRoutesFixture {
     startPublisher();
 
     assertThat(countPlannedMinutes()).isZero();
+  }
+
+  /** A full disk accepts no new file. The hard link retains only writes to the existing one. */
+  @Test
+  void aRunThatIsPublishedWithAFullDiskIsNotRepeated() throws IOException {
+    TestPublications publications = startPublisher();
+    Path file = directory.resolve("mqtt-published-until");
+    Path link = Files.createLink(directory.resolve("link"), file);
+    setHour(10);
+    publications.publishStates(now.minusSeconds(60), true);
+    Files.move(link, file, StandardCopyOption.REPLACE_EXISTING);
+    setHour(13);
+
+    startPublisher();
+
+    assertThat(countPlannedMinutes()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a start is stored up to 2 s after its publication",
+      withExceptions = AssertionError.class)
+  void aRunIsNotRepeatedAfterAKillBetweenItsPublicationAndTheWrite() throws IOException {
+    TestPublications publications = startPublisher();
+    setHour(10);
+    publications.publishWithoutStoring(now.minusSeconds(60));
+    setHour(13);
+
+    startPublisher();
+
+    assertThat(countPlannedMinutes()).isZero();
+  }
+
+  @Test
+  void aRunThatIsPublishedBetweenTwoUnreportedGapsIsNotRepeated() throws IOException {
+    TestPublications publications = startPublisher();
+    setHour(10);
+    publications.publishWithoutStoring(now.minusSeconds(60));
+    setHour(13);
+
+    publications.publishStates(now, true);
+
+    assertThat(countPlannedMinutes()).isZero();
+  }
+
+  @Test
+  void anUnreportedGapOutlastsARestart() throws IOException {
+    startPublisher();
+    setHour(13);
+    host.hasQuorum = false;
+    startPublisher();
+    host.hasQuorum = true;
+
+    startPublisher();
+
+    assertThat(countPlannedMinutes()).isBetween(120L, 121L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"9, 120", "10, 0"})
+  void aBootWithAStaleClockMakesUpOnlyAnUnpublishedRun(int lastHour, int expectedMinutes)
+      throws IOException {
+    TestPublications publications = startPublisher();
+    setHour(lastHour);
+    publications.publishStates(now, true);
+    var rebooted = new TestPublications(AGENT, api.getDeviceControl(), directory);
+    rebooted.publishStates(TODAY.getStart().plus(Duration.ofHours(9)), true);
+    setHour(13);
+
+    rebooted.publishStates(now, false);
+
+    assertThat(countPlannedMinutes()).isBetween((long) expectedMinutes, expectedMinutes + 1L);
+  }
+
+  @Test
+  void aChargeWithoutASessionIsMadeUp() throws IOException {
+    sendRequest(
+        "PUT",
+        "devices/car",
+        """
+        {"type": "ev", "max_power_watts": 7400,
+         "sessions": [{"weekdays": [6], "from": "18:00", "until": "07:00", "energy_kwh": 7.4}]}\
+        """);
+    startPublisher();
+    setHour(10);
+    sendRequest("POST", "devices/car/events", "{\"type\": \"charge_now\"}");
+    setHour(13);
+
+    startPublisher();
+
+    List<Dispatch> runs = api.getDeviceControl().getDevice(AGENT, "car").plannedDispatches();
+    assertThat(Dispatch.sumWattMinutes(runs, now, now.plusSeconds(7200))).isEqualTo(7400 * 60);
   }
 
   private TestPublications startPublisher() throws IOException {

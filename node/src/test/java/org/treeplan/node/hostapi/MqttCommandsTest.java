@@ -65,6 +65,19 @@ class MqttCommandsTest extends HomeRoutesFixture {
   }
 
   @Test
+  void anArrivalAfterAChargeNowOfAnAbsentCarIsANewEvent() throws IOException {
+    sendCommands("{'type':'unplugged'}");
+    sendCommands(CHARGE_NOW);
+    setHour(23);
+
+    assertThat(sendCommands("{'type':'plugged_in'}")).isEqualTo("accepted");
+
+    assertThat(sendRequest("GET", "devices/car", "").at("/session/remaining_kwh").asDouble())
+        .isEqualTo(22.2);
+    assertThat(sendCommands("{'type':'plugged_in'}")).isEqualTo("repeated");
+  }
+
+  @Test
   void anotherValueOrAnEndedChargeMakesANewEvent() throws IOException {
     sendCommands(PLUGGED_IN);
     assertThat(sendCommands(PLUGGED_IN.replace("06:30", "05:30"))).isEqualTo("accepted");

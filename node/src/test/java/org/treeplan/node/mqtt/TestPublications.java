@@ -17,12 +17,12 @@ public final class TestPublications {
     runs = new MissedRuns(devices, dataDirectory);
   }
 
+  public void publishWithoutStoring(Instant time) {
+    runs.recordPublication(time, true);
+  }
+
   public void publishStates(Instant time, boolean hasSwitched) throws IOException {
     runs.recordPublication(time, hasSwitched);
     runs.storeProgress(List.of(agent));
-  }
-
-  public void disconnectBroker() {
-    runs.recordInterruption();
   }
 }
