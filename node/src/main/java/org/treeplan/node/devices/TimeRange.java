@@ -53,12 +53,12 @@ public record TimeRange(Instant start, Instant end) {
     return intersect(other).countSeconds() > 0;
   }
 
-  TimeRange intersect(TimeRange other) {
+  public TimeRange intersect(TimeRange other) {
     return new TimeRange(findLater(start, other.start), findEarlier(end, other.end));
   }
 
   /** Returns the parts of this range outside of the disjoint, ascending {@code others}. */
-  List<TimeRange> subtract(List<TimeRange> others) {
+  public List<TimeRange> subtract(List<TimeRange> others) {
     var parts = Stream.<TimeRange>builder();
     Instant first = start;
     for (TimeRange other : others) {

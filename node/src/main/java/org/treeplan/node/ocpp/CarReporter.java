@@ -7,6 +7,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,6 +52,9 @@ final class CarReporter {
   /** Follows only the charger, so that it overrides no event of the member. Null while unknown. */
   private @Nullable Boolean isReportedPlugged;
 
+  /** The latest missed departure, from its time to its report, until the arrival. */
+  private @Nullable TimeRange missedDeparture;
+
   private boolean hasSeenCar;
   private Instant lossReportTime = Instant.EPOCH;
 
@@ -77,24 +81,42 @@ final class CarReporter {
     }
     hasSeenCar = car.isPresent();
     Instant departureTime = state.departureTime;
-    List<DeviceEvent> laterEvents = List.of();
     if (departureTime != null && !Boolean.FALSE.equals(isReportedPlugged)) {
       Instant awaySince = state.awaySince;
       boolean isMissed =
           state.hasLongAbsence
               || (awaySince != null
                   && !awaySince.plus(ConnectorTracker.MAX_REPLUG_DELAY).isAfter(now));
-      laterEvents = isMissed ? listRequests(departureTime) : List.of();
+      missedDeparture = isMissed ? new TimeRange(departureTime, now) : null;
       applyReport(isMissed ? ChargerReport.MISSED_DEPARTURE : ChargerReport.DEPARTURE);
       isReportedPlugged = false;
+    } else if (state.hasLongAbsence && car.filter(each -> hasJustLeft(each, now)).isPresent()) {
+      // The log counts the absence from the report of the departure, which may have been late.
+      applyReport(ChargerReport.MISSED_DEPARTURE);
     }
     state.departureTime = null;
     state.hasLongAbsence = false;
     if (Boolean.TRUE.equals(state.isPlugged) && !Boolean.TRUE.equals(isReportedPlugged)) {
       applyReport(ChargerReport.ARRIVAL);
       isReportedPlugged = true;
-      // The log has the departure only now, but these events concern the stay after it.
-      for (DeviceEvent event : laterEvents) {
+      replayRequests(now);
+    }
+  }
+
+  private static boolean hasJustLeft(Device car, Instant now) {
+    Instant awaySince = car.progress().awaySince();
+    return awaySince != null && awaySince.plus(ConnectorTracker.MAX_REPLUG_DELAY).isAfter(now);
+  }
+
+  /**
+   * The log has a missed departure after the member's events that concern the next stay. They apply
+   * again if the arrival may be from the same queue of messages.
+   */
+  private void replayRequests(Instant now) throws IOException {
+    TimeRange missed = missedDeparture;
+    missedDeparture = null;
+    if (missed != null && missed.end().plus(ConnectorTracker.MAX_QUEUE_DELAY).isAfter(now)) {
+      for (DeviceEvent event : listRequests(missed.start())) {
         applyChange(() -> devices.applyEvent(agent, name, event));
       }
     }
@@ -104,12 +126,15 @@ final class CarReporter {
    * Has the energy planned again that {@code session} was told to get and the charger has not
    * allowed. An arrival makes its whole energy due anyway, so an absent car has none.
    *
+   * @param session null if none is due by the end of tomorrow; an extra charge can still have a
+   *     loss
    * @param isDelivering whether the charger would carry out a new plan
    */
-  void reportUndelivered(Instant now, SessionState session, boolean isDelivering)
+  void reportUndelivered(Instant now, @Nullable SessionState session, boolean isDelivering)
       throws IOException {
     Device car = devices.findDevice(agent, name).filter(Device::isPlugged).orElse(null);
-    boolean isUrgent = isDelivering || now.plus(ONGOING_LOSS_INTERVAL).isAfter(session.end());
+    boolean isUrgent =
+        isDelivering || (session != null && now.plus(ONGOING_LOSS_INTERVAL).isAfter(session.end()));
     if (car == null
         || TimeRange.of(lossReportTime, isUrgent ? MIN_LOSS : ONGOING_LOSS_INTERVAL)
             .contains(now)) {
@@ -117,9 +142,16 @@ final class CarReporter {
     }
     DeviceProgress progress = car.progress();
     Session touched = progress.session();
-    Instant countStart =
-        touched != null && touched.end().isAfter(now) ? touched.countedFrom() : session.start();
     DeviceProgress.ImmediateCharge immediate = progress.immediate();
+    Instant countStart;
+    if (session != null) {
+      countStart =
+          touched != null && touched.end().isAfter(now) ? touched.countedFrom() : session.start();
+    } else if (immediate != null) {
+      countStart = immediate.start();
+    } else {
+      return;
+    }
     var range =
         new TimeRange(
             immediate == null ? countStart : TimeRange.findEarlier(countStart, immediate.start()),
@@ -134,11 +166,33 @@ final class CarReporter {
             immediate == null ? countStart : TimeRange.findLater(countStart, immediate.start()));
     if (losses.stream().mapToLong(TimeRange::countSeconds).sum() >= MIN_LOSS.toSeconds()) {
       lossReportTime = now;
-      for (TimeRange loss : losses) {
-        LOG.info("The charger of {} has not followed the plan in {}", name, loss);
-        applyChange(() -> devices.applyUndelivered(agent, name, loss));
-        history.recordReport(loss);
+      LOG.info("The charger of {} has not followed the plan in {}", name, losses);
+      reportLosses(
+          losses,
+          immediate == null
+              ? new TimeRange(now, now)
+              : new TimeRange(immediate.start(), immediate.end()));
+    }
+  }
+
+  /**
+   * A loss in {@code immediateRange} restarts the immediate charge, which no earlier loss then
+   * intersects. Its power is constant, so its losses become one range of their total duration.
+   */
+  private void reportLosses(List<TimeRange> losses, TimeRange immediateRange) throws IOException {
+    for (TimeRange loss : losses) {
+      for (TimeRange part : loss.subtract(TimeRange.mergeRanges(Stream.of(immediateRange)))) {
+        applyChange(() -> devices.applyUndelivered(agent, name, part));
+        history.recordReport(part);
       }
+    }
+    List<TimeRange> parts = TimeRange.mergeRanges(losses.stream().map(immediateRange::intersect));
+    if (!parts.isEmpty()) {
+      Instant end = parts.get(parts.size() - 1).end();
+      long lostSeconds = parts.stream().mapToLong(TimeRange::countSeconds).sum();
+      var combined = new TimeRange(end.minusSeconds(lostSeconds), end);
+      applyChange(() -> devices.applyUndelivered(agent, name, combined));
+      parts.forEach(history::recordReport);
     }
   }
 

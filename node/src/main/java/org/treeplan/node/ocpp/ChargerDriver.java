@@ -146,13 +146,11 @@ final class ChargerDriver {
       }
       DeviceState car = findCar().orElse(null);
       if (car != null) {
-        if (car.session() != null) {
-          boolean isDelivering =
-              connection != null
-                  && profile.isConfirmed()
-                  && history.findTransactionState().orElse(true);
-          reporter.reportUndelivered(now, car.session(), isDelivering);
-        }
+        boolean isDelivering =
+            connection != null
+                && profile.isConfirmed()
+                && history.findTransactionState().orElse(true);
+        reporter.reportUndelivered(now, car.session(), isDelivering);
         reporter.fitDescription(car.description());
       }
       reportFailure = null;

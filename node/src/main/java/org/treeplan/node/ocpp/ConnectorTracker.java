@@ -28,7 +28,7 @@ final class ConnectorTracker {
   private static final Duration MAX_DETECTION_DELAY = Duration.ofMinutes(3);
 
   /** A later message of a connection is live, whatever the charger's clock says. */
-  private static final Duration MAX_QUEUE_DELAY = Duration.ofMinutes(5);
+  static final Duration MAX_QUEUE_DELAY = Duration.ofMinutes(5);
 
   /** Separates the messages that describe one change from those of the next. */
   private static final Duration QUIET_PERIOD = Duration.ofSeconds(1);
@@ -115,7 +115,12 @@ final class ConnectorTracker {
         history.getLimitWatts(time) == 0
             && (history.getLimitWatts(justBefore) > 0
                 || history.getTransitionTime(justBefore).isAfter(justBefore));
-    history.recordTransaction(time, false);
+    // Other reasons can have that stamp too, and the silence before a boot may be a power loss.
+    boolean mayBeBootTime =
+        hasBooted && (cause == Reason.Reboot || findQueuedTime(now, timestamp).isEmpty());
+    history.recordTransaction(
+        mayBeBootTime ? TimeRange.findEarlier(time, history.getTransitionTime(silenceStart)) : time,
+        false);
     switch (cause) {
       case PowerLoss, Reboot, HardReset, SoftReset -> {}
       case EVDisconnected -> recordPresence(false, time);
@@ -220,14 +225,17 @@ final class ConnectorTracker {
 
   private void recordPresence(boolean isPlugged, Instant time) {
     Instant awaySince = state.awaySince;
+    // A stop ends with its stay, also if the charger sends it after the departure.
+    if (!isPlugged || awaySince != null) {
+      state.localStopTime = null;
+      hasStoppedAtZero = false;
+    }
     if (isPlugged) {
       state.hasLongAbsence |= awaySince != null && !awaySince.plus(MAX_REPLUG_DELAY).isAfter(time);
       state.awaySince = null;
     } else if (awaySince == null) {
       state.awaySince = time;
       state.departureTime = Objects.requireNonNullElse(state.departureTime, time);
-      state.localStopTime = null;
-      hasStoppedAtZero = false;
     }
     state.isPlugged = isPlugged;
   }

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.treeplan.node.ocpp.ChargerModel;
 import org.treeplan.node.ocpp.TestCharger;
 
@@ -174,7 +175,144 @@ class ChargerEventsTest extends HomeRoutesFixture {
     assertThat(fetchRemainingKwh()).isCloseTo(expectedKwh, within(0.01));
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"Local", "Remote", "UnlockCommand"})
+  void aStopAfterTheDepartureDoesNotBlockTheNextStart(Reason reason) {
+    var model = new ChargerModel(() -> now);
+    TestCharger charger = connectCharger(model);
+    sendStatus(charger, ChargePointStatus.SuspendedEVSE);
+    int transactionId = charger.startTransaction(1, now);
+    setHour(12);
+    charger.sendStatus(ChargePointStatus.Available);
+    charger.stopTransaction(transactionId, now, reason);
+    pollDriver(charger);
+    setHour(18.5);
+
+    sendStatus(charger, ChargePointStatus.Preparing);
+
+    assertThat(model.startRequestCount).isOne();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"22.45, false, 0", "22.85, false, 22.2", "22.85, true, 9"})
+  void anAbsenceCountsFromTheQueuedStop(double returnHour, boolean isStated, double expectedKwh)
+      throws IOException {
+    TestCharger charger = connectCharger();
+    sendStatus(charger, ChargePointStatus.SuspendedEVSE);
+    int transactionId = charger.startTransaction(1, now);
+    setHour(22);
+    sendStatus(charger, ChargePointStatus.SuspendedEVSE);
+    Instant departure = now;
+    charger.closeConnection();
+    setHour(22.4);
+    charger.openConnection();
+    charger.stopTransaction(transactionId, departure, Reason.EVDisconnected);
+    sendStatus(charger, ChargePointStatus.Available);
+    setHour(returnHour);
+    if (isStated) {
+      postEvent("{\"type\": \"plugged_in\", \"energy_kwh\": 9}");
+    }
+
+    sendStatus(charger, ChargePointStatus.Preparing);
+
+    assertThat(fetchRemainingKwh()).isEqualTo(expectedKwh);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"Reboot, 0", "Reboot, 10", "Other, 0"})
+  void aStopThatIsStampedAtBootDatesFromTheSilence(Reason reason, int connectionDelayMinutes)
+      throws IOException {
+    TestCharger charger = connectCharger();
+    sendStatus(charger, ChargePointStatus.SuspendedEVSE);
+    int transactionId = charger.startTransaction(1, now);
+    setHour(17);
+    postEvent("{\"type\": \"plugged_in\", \"energy_kwh\": 9}");
+    sendStatus(charger, ChargePointStatus.SuspendedEVSE);
+    charger.closeConnection();
+    setHour(23);
+    charger.openConnection();
+    charger.sendBoot();
+
+    charger.stopTransaction(transactionId, now.minusSeconds(60L * connectionDelayMinutes), reason);
+    sendStatus(charger, ChargePointStatus.Preparing);
+
+    assertThat(fetchRemainingKwh()).isCloseTo(9, within(0.2));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, 40", "7200, 22.2"})
+  void aSlowlyReplayedQueueKeepsTheStatedEnergy(int arrivalDelaySeconds, double expectedKwh)
+      throws IOException {
+    TestCharger charger = connectCharger();
+    sendStatus(charger, ChargePointStatus.SuspendedEVSE);
+    int transactionId = charger.startTransaction(1, now);
+    charger.closeConnection();
+    setHour(13);
+    Instant departure = now;
+    setHour(22.1);
+    postEvent("{\"type\": \"plugged_in\", \"energy_kwh\": 40}");
+    setHour(22.5);
+    charger.openConnection();
+    charger.stopTransaction(transactionId, departure, Reason.EVDisconnected);
+    sendStatus(charger, ChargePointStatus.Available);
+    setTime(now.plusSeconds(arrivalDelaySeconds));
+
+    sendStatus(charger, ChargePointStatus.Preparing);
+
+    assertThat(fetchRemainingKwh()).isEqualTo(expectedKwh);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "true, true", "false, true"})
+  void anExtraChargeMakesUpAllOfItsLosses(boolean hasSession, boolean hasShortLoss)
+      throws IOException {
+    setHour(11);
+    if (!hasSession) {
+      sendRequest(
+          "PUT",
+          "devices/car",
+          """
+          {"type": "ev", "max_power_watts": 7400,
+           "sessions": [{"weekdays": [%s], "from": "18:00", "until": "07:00", "energy_kwh": 9}]}\
+          """
+              .formatted(now.atZone(ZONE).getDayOfWeek().plus(3).getValue()));
+    }
+    TestCharger charger = connectCharger();
+    sendStatus(charger, ChargePointStatus.SuspendedEVSE);
+    int transactionId = charger.startTransaction(1, now);
+    setHour(12);
+    if (hasSession) {
+      postEvent("{\"type\": \"skip\"}");
+    }
+    postEvent("{\"type\": \"charge_now\", \"energy_kwh\": 22.2}");
+    sendStatus(charger, ChargePointStatus.Charging);
+    if (hasShortLoss) {
+      setHour(12.2);
+      sendStatus(charger, ChargePointStatus.SuspendedEVSE);
+      sendStatus(charger, ChargePointStatus.Charging);
+    }
+    setHour(12.5);
+    sendStatus(charger, ChargePointStatus.Charging);
+    charger.closeConnection();
+    setHour(16);
+    charger.openConnection();
+    charger.sendBoot();
+
+    charger.stopTransaction(transactionId, now, Reason.PowerLoss);
+    sendStatus(charger, ChargePointStatus.Preparing);
+
+    assertThat(fetchRemainingKwh()).isCloseTo(18.5, within(0.3));
+  }
+
+  private void postEvent(String event) throws IOException {
+    sendRequest("POST", "devices/car/events", event);
+  }
+
   private TestCharger connectCharger() {
+    return connectCharger(new ChargerModel(() -> now));
+  }
+
+  private TestCharger connectCharger(ChargerModel responder) {
     var charger =
         new TestCharger(
             AGENT,
@@ -182,7 +320,7 @@ class ChargerEventsTest extends HomeRoutesFixture {
             directory.resolve("CP-1.json"),
             null,
             () -> now,
-            new ChargerModel(() -> now));
+            responder);
     charger.openConnection();
     return charger;
   }
