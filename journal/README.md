@@ -36,7 +36,7 @@ This index has the key decisions. Most other entries record single fixes.
 | Naming a faulty device | [0172](0172-naming-the-right-device.md), [1402](1402-accusations.md) |
 | Masks from fixed-key AES | [0241](0241-fixed-key-masks.md), [0360](0360-fixed-key-masks-reviewed.md) |
 | When a run's horizon is fixed | [0200](0200-lookahead-horizon.md), [0201](0201-lookahead-peak.md) |
-| **A budget of repeated changes;** the night; bounds and proofs | [2325](2325-the-night.md), [2326](2326-bounds-and-proofs.md) |
+| **A budget of repeated changes;** the night; bounds and proofs | [2321](2321-change-budget.md), [2325](2325-the-night.md), [2326](2326-bounds-and-proofs.md) |
 | Withheld runs open no update | [2297](2297-withheld-runs-open-no-update.md) |
 | One definition of waiting | [2350](2350-waiting-table.md) |
 

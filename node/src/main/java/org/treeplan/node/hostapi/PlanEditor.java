@@ -362,10 +362,11 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
                             options.overlap()),
                         same,
                         options.overlap()));
+    // With a backup's number, generated plans would inherit the index 0 of its only candidate.
     var source =
         new VersionTerms.Source(
             known
-                .filter(PlanVersion::isRestored)
+                .filter(version -> version.isRestored() && !isGenerated)
                 .map(backup -> backup.getTerms().source().submittedMillis())
                 .orElse(requestMillis),
             digest,
