@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.cost.Weights;
 import org.treeplan.core.optimize.SearchSettings;
@@ -65,6 +66,27 @@ class ReserveTest {
     date.cluster.awaitFinalRuns();
 
     assertThat(date.countWaitingAgents()).isEqualTo(expectedWaitingCount);
+  }
+
+  /** Home 0 never submits, and the reserve's homes use 1 kW more than they have declared. */
+  @Test
+  @ExpectedToFail(
+      value = "round 0 is below every true selection, so the gate's update is reverted",
+      withExceptions = AssertionError.class)
+  void isCountedIfItsLoadExceedsItsProfiles() {
+    List<PlanSet> homes =
+        WorkloadRun.generateHomes(120).stream()
+            .map(plans -> SimulatedDate.createPlans(plans.getWatts(0)))
+            .toList();
+    var date = SimulatedDate.createEnrolled(homes, 1);
+    date.raisePlans(IntStream.rangeClosed(1, RESERVE_SIZE), 1000);
+
+    executeRunWithGate(date);
+
+    assertThat(date.streamWaitingAgents())
+        .as("punctual agents that are waiting")
+        .filteredOn(agent -> agent > 0)
+        .isEmpty();
   }
 
   /** The run starts at once, so the first statements are about the delivery day only. */
