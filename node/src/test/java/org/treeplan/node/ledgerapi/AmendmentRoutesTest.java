@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.search.StopReason;
 import org.treeplan.core.search.StopReport;
@@ -380,6 +381,45 @@ class AmendmentRoutesTest {
 
     replica.reportStatements(DATE + "-2", 1, new Statement(Deviation.NONE, false));
     setClock("17:38");
+
+    assertThat(replica.listRunIds("?date=" + DATE)).hasSize(3);
+  }
+
+  @Test
+  @ExpectedToFail(value = "no amendment opens", withExceptions = AssertionError.class)
+  void searchesForAShortfallAgainAfterARevisionThatKeepsTheCountedPlan() {
+    var unchanged = new Statement(Deviation.NONE, false);
+    setSchedule();
+    setFeederLimit(1);
+    setClock("17:08");
+    replica.recordAttendance(
+        new AttendanceUpdate.Change(AgentCondition.HAS_PLANS, "", new int[] {0}));
+    replica.commitLatestTotal(
+        Optional.empty(), Optional.of(new StopReport(StopReason.BUDGET, List.of())));
+    setClock("17:10");
+    replica.reportStatements(DATE + "-2", 1, unchanged);
+    setClock("17:23");
+    assertThat(replica.listRunIds("?date=" + DATE)).as("before the revision").hasSize(2);
+
+    replica.reportStatements(DATE + "-2", 1, unchanged);
+    setClock("17:38");
+
+    assertThat(replica.listRunIds("?date=" + DATE)).as("after the revision").hasSize(3);
+  }
+
+  @Test
+  @ExpectedToFail(value = "no amendment opens", withExceptions = AssertionError.class)
+  void amendsAgainForWaitingHomesIfTheCutoffHasPassedBeforeTheFirstRound() {
+    setSchedule();
+    replica.reportRevisions(FIRST, 40);
+    setClock("17:08");
+    replica.recordAttendance(
+        new AttendanceUpdate.Change(
+            AgentCondition.HAS_PLANS, "", IntStream.range(0, 40).toArray(), Deviation.COUNTABLE));
+    setClock("17:10");
+
+    replica.reportRevisions(DATE + "-2", 40);
+    setClock("17:23");
 
     assertThat(replica.listRunIds("?date=" + DATE)).hasSize(3);
   }
