@@ -107,7 +107,7 @@ final class RollingAmendments {
   private static boolean needsAmendment(LedgerState state, RunStatus result, RunRequest request) {
     UpdateDemand demand = state.getUpdateDemand(result.id());
     Map<String, Long> shortfallWatts = new HashMap<>(state.computeInheritedShortfalls(request));
-    if (!demand.hasReturnedAgents()) {
+    if (!demand.hasChangedAgents()) {
       findSearchedShortfalls(result).forEach(shortfallWatts::remove);
     }
     return hasWaitingZone(result, demand) || !shortfallWatts.isEmpty();

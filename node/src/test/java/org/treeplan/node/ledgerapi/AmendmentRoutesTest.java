@@ -20,7 +20,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.search.StopReason;
 import org.treeplan.core.search.StopReport;
@@ -321,6 +320,7 @@ class AmendmentRoutesTest {
     replica.recordAttendance(
         new AttendanceUpdate.Change(
             condition, "", IntStream.range(0, 40).toArray(), Deviation.COUNTABLE));
+    replica.commitLatestTotal(Optional.empty(), Optional.empty());
     setClock("17:02");
     for (int count = 1; count < expectedStatementCount; count++) {
       replica.reportRevisions(DATE + "-2", 40);
@@ -386,7 +386,6 @@ class AmendmentRoutesTest {
   }
 
   @Test
-  @ExpectedToFail(value = "no amendment opens", withExceptions = AssertionError.class)
   void searchesForAShortfallAgainAfterARevisionThatKeepsTheCountedPlan() {
     var unchanged = new Statement(Deviation.NONE, false);
     setSchedule();
@@ -408,7 +407,6 @@ class AmendmentRoutesTest {
   }
 
   @Test
-  @ExpectedToFail(value = "no amendment opens", withExceptions = AssertionError.class)
   void amendsAgainForWaitingHomesIfTheCutoffHasPassedBeforeTheFirstRound() {
     setSchedule();
     replica.reportRevisions(FIRST, 40);

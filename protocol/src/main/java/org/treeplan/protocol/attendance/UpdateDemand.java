@@ -7,6 +7,7 @@ import java.util.BitSet;
  *
  * @param agentCounts by zone, the agents with {@link Deviation#COUNTABLE} that can take part
  * @param changedZones those in which such an agent has revised or reconnected since the result
- * @param hasReturnedAgents whether an agent that the result could not reach has reconnected
+ * @param hasChangedAgents whether any agent has revised or reconnected since the result, even if it
+ *     still follows its counted plan
  */
-public record UpdateDemand(int[] agentCounts, BitSet changedZones, boolean hasReturnedAgents) {}
+public record UpdateDemand(int[] agentCounts, BitSet changedZones, boolean hasChangedAgents) {}

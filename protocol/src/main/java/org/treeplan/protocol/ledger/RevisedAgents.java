@@ -86,17 +86,24 @@ record RevisedAgents(
     return counts;
   }
 
-  UpdateDemand computeDemand(RunSpec spec, RunAttendance polled) {
+  /**
+   * Returns what an amendment of the run could count.
+   *
+   * @param wasInterrupted whether the run has reached its cutoff before its root committed a round;
+   *     each statement then counts as a reconnection
+   */
+  UpdateDemand computeDemand(RunSpec spec, RunAttendance polled, boolean wasInterrupted) {
+    BitSet changed = wasInterrupted ? statedAgents : changedAgents;
+    boolean hasChangedAgents =
+        statedAgents.stream().anyMatch(agent -> !polled.getCondition(agent).isInContact())
+            || changedAgents.stream().anyMatch(agent -> !polled.getStatus(agent).needsRepair());
     var demand =
-        new UpdateDemand(
-            new int[spec.getGrid().getZoneCount()],
-            new BitSet(),
-            statedAgents.stream().anyMatch(agent -> !polled.getCondition(agent).isInContact()));
+        new UpdateDemand(new int[spec.getGrid().getZoneCount()], new BitSet(), hasChangedAgents);
     for (int agent = 0; agent < polled.getSize(); agent++) {
       if (getLatestDeviation(agent, polled) == Deviation.COUNTABLE
           && !polled.getStatus(agent).needsRepair()) {
         demand.agentCounts()[spec.getZone(agent)]++;
-        if (changedAgents.get(agent)) {
+        if (changed.get(agent)) {
           demand.changedZones().set(spec.getZone(agent));
         }
       }

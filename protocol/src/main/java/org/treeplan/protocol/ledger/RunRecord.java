@@ -623,7 +623,9 @@ final class RunRecord {
   }
 
   UpdateDemand computeUpdateDemand() {
-    return revisedAgents.computeDemand(spec, getAttendance());
+    boolean wasInterrupted =
+        rounds.getLatestId() == 0 && finalizedAtMillis >= spec.getFinalizeAtMillis();
+    return revisedAgents.computeDemand(spec, getAttendance(), wasInterrupted);
   }
 
   /** Records how many agents have revised the night of {@code previous}, until round 0 exists. */

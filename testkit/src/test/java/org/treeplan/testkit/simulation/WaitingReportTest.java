@@ -18,12 +18,14 @@ import org.treeplan.core.optimize.SearchSettings;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.attendance.AgentStatus;
 import org.treeplan.protocol.attendance.RunAttendance;
+import org.treeplan.protocol.attendance.UpdateDemand;
 import org.treeplan.protocol.ledger.LedgerState;
 import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.run.Amendment;
 import org.treeplan.protocol.run.RunGrid;
 import org.treeplan.protocol.run.RunRequest;
+import org.treeplan.protocol.run.RunTerms;
 import org.treeplan.protocol.run.TreeSettings;
 import org.treeplan.testkit.simulation.check.CheckedCluster;
 import org.treeplan.testkit.simulation.check.RunTruth;
@@ -115,6 +117,29 @@ class WaitingReportTest {
     assertThat(listWaitingHomes()).hasSize(10).isEqualTo(listDeviatingHomes(0));
     assertThat(getState().getUpdateDemand(cluster.getLatestRun().getId()).agentCounts())
         .containsExactly(0);
+  }
+
+  /** Otherwise the schedule would open an amendment in each interval. */
+  @Test
+  void aCompletedRollingAmendmentCausesNoDemandUntilAHomeRevises() {
+    completeFirstRun(1);
+    revisePlans(IntStream.range(0, 10), 0, SLOT_COUNT);
+    simulation.getEvents().runFor(5 * SECOND);
+    IntStream.range(0, 5).forEach(home -> simulation.getHost(home).killFor(1000 * SECOND));
+    RunTerms terms = RunTerms.create(RunTerms.Condition.ALWAYS, "", /* isRolling= */ true);
+    cluster.openRun(createRequest(true).withTerms(terms), 0);
+    simulation.getEvents().runFor(150 * SECOND);
+    assertThat(getUpdateDemand().agentCounts()).containsExactly(10);
+    assertThat(getUpdateDemand().changedZones().cardinality()).isZero();
+    assertThat(getUpdateDemand().hasChangedAgents()).isFalse();
+
+    int home = 20;
+    int[] followedWatts = simulation.getHost(home).getFollowedWatts(home, date);
+    simulation.submitPlans(home, date, SimulatedDate.createPlans(followedWatts));
+    simulation.getEvents().runFor(10 * SECOND);
+
+    assertThat(getUpdateDemand().agentCounts()).containsExactly(10);
+    assertThat(getUpdateDemand().hasChangedAgents()).isTrue();
   }
 
   /** Homes and replicas fail at random times. Every run is checked once all homes know it. */
@@ -237,6 +262,10 @@ class WaitingReportTest {
 
   private RunAttendance getAttendance() {
     return getState().getAttendance(cluster.getLatestRun().getId());
+  }
+
+  private UpdateDemand getUpdateDemand() {
+    return getState().getUpdateDemand(cluster.getLatestRun().getId());
   }
 
   private LedgerState getState() {
