@@ -13,3 +13,5 @@ Model testers who had not written the changes read them. These checks are weaker
 | `DemotionTest.remainingReplicasRestartInTurnBeforeTheTimeout` | Replicas behind a proxy, which accepts connections while they are stopped |
 | `ChargerEventsTest` | The row `PowerLoss` does not tell made-up energy from a new arrival |
 | `DevicesTest.aNewDepartureOnTheSecondNightIsAnArrival` | It allows a repeated charge |
+
+Not yet reviewed: the set-up of `AmendmentRoutesTest.amendsAgainForWaitingHomesOnceOneHasRevisedOrReconnected` now commits a round.
