@@ -23,6 +23,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.treeplan.core.calendar.DeliveryDay;
@@ -38,6 +40,7 @@ import org.treeplan.node.config.Endpoint;
  * setpoints, no elapsed value has changed, and a selection equals its counted plan. Minutes count
  * from the start of the first day.
  */
+@Execution(ExecutionMode.CONCURRENT)
 class HomeHistoryTest extends HomeRoutesFixture {
   private static final int DAY_COUNT = 3;
   private static final int DEFAULT_SEED_COUNT = 15;
