@@ -119,7 +119,7 @@ public final class CsvPlans {
     PlanSeries series =
         readRows(table, column, timeline, decimal, unit, maxWatts, values::add).toPlan(followed);
     if (unit.isEnergy() && !isDeclared(table)) {
-      PlanColumns.refuseCumulativeEnergy(values);
+      PlanColumns.refuseCumulativeEnergy(values, series.startSecond() == 0);
     }
     String cost =
         table

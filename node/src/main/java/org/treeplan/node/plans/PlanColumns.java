@@ -30,8 +30,9 @@ final class PlanColumns {
     return plans;
   }
 
-  static void refuseCumulativeEnergy(List<Double> energies) {
-    if (MeterRegisters.mayBeOneWayRegister(energies)) {
+  static void refuseCumulativeEnergy(List<Double> energies, boolean coversDay) {
+    if (MeterRegisters.mayBeOneWayRegister(energies)
+        || (coversDay && MeterRegisters.driftsLikeARegister(energies))) {
       throw createRegisterError(DECLARATION_STEP);
     }
   }

@@ -15,12 +15,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.Stream;
+import java.util.function.IntUnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.core.calendar.Horizon;
 import org.treeplan.core.plan.PlanSet;
@@ -215,9 +215,6 @@ class CsvPlansTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a net register rises and falls as a load does",
-      withExceptions = AssertionError.class)
   void refusesANetRegisterThatFallsForHours() {
     String sheet =
         "time;value (Wh)\n"
@@ -228,6 +225,22 @@ class CsvPlansTest {
 
     assertThatThrownBy(() -> parseSheet(WINTER, sheet, NO_OPTIONS))
         .hasMessageContaining("cumulative");
+  }
+
+  /** Each shape ends the day at another level than it began at, or has no step above noise. */
+  @Test
+  void acceptsSmoothForecastsAndLoadsThatRunAtMidnight() {
+    List<IntUnaryOperator> shapes =
+        List.of(
+            slot -> (int) (200 + 150 * Math.sin(slot * Math.PI / 48)),
+            slot -> (int) (100 - 900 * Math.max(0, Math.sin((slot - 24) * Math.PI / 48))),
+            slot -> 100 + 10 * (slot % 2) + 900 * Math.max(0, (slot - 80) / 4));
+    for (IntUnaryOperator shape : shapes) {
+      String sheet =
+          "time;value (Wh)\n" + formatRows(WINTER, "HH:mm", slot -> ";" + shape.applyAsInt(slot));
+      assertThat(parseSheet(WINTER, sheet, NO_OPTIONS).plans().getWatts(0)[95])
+          .isEqualTo(4 * shape.applyAsInt(95));
+    }
   }
 
   @Test
