@@ -239,7 +239,8 @@ final class RunWarnings {
     addHomes(
         "offline",
         AgentStatus.OFFLINE,
-        attendance.hasReport() || run.latestRound().isPresent()
+        attendance.countAgents(AgentCondition.UNREPORTED) < attendance.getSize()
+                || run.latestRound().isPresent()
             ? attendance.countAgents(AgentStatus.OFFLINE)
             : 0,
         "offline",
@@ -252,8 +253,16 @@ final class RunWarnings {
           attendance.countAgents(AgentStatus.NO_PLANS),
           "online without plans",
           "Have the household check that its energy manager submits plans before the start.");
-      checkWaitingHomes(waitingCount);
+      checkWaitingHomes(awaitsGateClosure() ? 0 : waitingCount);
     }
+  }
+
+  /** Until the gate's update, the reserve waits by design, and no home is late. */
+  private boolean awaitsGateClosure() {
+    return run.phase().isActive()
+        && run.gateClosureMillis() > run.startedAtMillis()
+        && run.health().iterationCount() == 0
+        && run.latestRound().filter(round -> round.number() == 0).isPresent();
   }
 
   private void checkWaitingHomes(int waitingCount) {

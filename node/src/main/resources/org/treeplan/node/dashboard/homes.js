@@ -29,14 +29,23 @@ function renderHomes(agents, timeZone) {
   updateChildren("home-note", [agents.length === 0 ? "No home matches." : limitNote]);
 }
 
+/** Returns why `run` has no statuses to list, if so. The API lists a home as offline until it answers. */
+function describeEmptyList(run) {
+  if (run.state === "discarded") return "A discarded run has counted no home.";
+  const awaitsAnswers = run.state === "joining" && run.status_counts.offline === run.agent_count
+    && !run.warnings.some((warning) => warning.code === "offline");
+  return awaitsAnswers ? "No home has answered this run yet." : undefined;
+}
+
 async function refreshHomes() {
   const owner = session;
   const { run } = owner.overview;
   const query = `${createHomeQuery()}&details=true&limit=${owner.homeLimit + 1}`;
   const path = `${getRunPath(run.id)}/agents?${query}`;
-  if (run.state === "discarded") {
+  const emptyNote = describeEmptyList(run);
+  if (emptyNote) {
     renderHomes([], run.time_zone);
-    updateChildren("home-note", ["A discarded run has counted no home."]);
+    updateChildren("home-note", [emptyNote]);
     owner.pendingHomePath = null;
     return;
   }

@@ -78,6 +78,40 @@ class OperatorRoutesTest {
     assertThat(run.at("/warnings/3/next_step").asText()).contains("at least 64 homes");
   }
 
+  @Test
+  void warnsOfNoOfflineHomeBeforeTheFirstAnswer() {
+    openRun(12);
+    replica.recordAttendance(createHealth(0));
+    assertThat(replica.getJson(RUN).get("warnings")).isEmpty();
+
+    replica.recordAttendance(createChange(AgentCondition.HAS_PLANS, "1.0", 0));
+    assertThat(replica.getJson(RUN).findValuesAsText("message")).contains("199 homes offline.");
+  }
+
+  @Test
+  void warnsOfWaitingHomesOnlyOnceTheSearchHasBegun() {
+    readSuccess(
+        replica.sendRequest(
+            "POST",
+            "/v1/runs",
+            "{'date': '2027-01-12', 'start_at': '2027-01-11T14:30Z', 'gate_closure': '2027-01-11T14:45Z', 'cutoff': '2027-01-11T15:00Z'}"));
+    replica.advanceClock("2027-01-11T14:30:00Z");
+    replica.joinFirstAgent();
+    replica.recordAttendance(createChange(AgentCondition.HAS_PLANS, "1.0", 0, 1, 2));
+    JsonNode run = replica.getJson(RUN);
+    assertThat(run.get("offset_count").asInt()).isEqualTo(2);
+    assertThat(run.findValuesAsText("code")).doesNotContain("waiting");
+
+    replica.advanceClock("2027-01-11T14:45:10Z");
+    replica.recordAttendance(createHealth(1));
+    assertThat(replica.getJson(RUN).findValuesAsText("code")).contains("waiting");
+  }
+
+  private static TreeHealth createHealth(int iterationCount) {
+    return new TreeHealth(
+        0, new int[0], 2, 0, 0, 3, 0, iterationCount, false, new int[0], false, 0, false);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 2})
   void reportsARiseThatDoesNotFitWithItsHomesAndTheNextStep(int revertedCount) {

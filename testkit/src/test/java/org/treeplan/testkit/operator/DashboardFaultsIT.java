@@ -46,6 +46,7 @@ class DashboardFaultsIT {
       browser.signIn(cluster.manifest.operatorToken());
       verifyUnmetLimitsAndCostAxis();
       verifyRoundsOfALostRunAreDropped();
+      verifyNoHomeIsOfflineBeforeTheFirstAnswer();
       verifyEmptyRunOnALongDay();
       verifySavingsOfTwoDays();
       verifyKilledHostIsListed();
@@ -118,6 +119,18 @@ class DashboardFaultsIT {
 
     page.unrouteAll();
     PlaywrightAssertions.assertThat(page.locator("#tiles")).not().containsText("123.456");
+  }
+
+  private void verifyNoHomeIsOfflineBeforeTheFirstAnswer() throws Exception {
+    var run = (ObjectNode) cluster.ledger.getJson("/v1/runs/" + FIRST_RUN);
+    run.put("state", "joining").putArray("warnings");
+    run.withObject("status_counts").put("offline", 400);
+    page.route(
+        "**/v1/runs?*",
+        route -> route.fulfill(new Route.FulfillOptions().setBody("{\"runs\":[" + run + "]}")));
+    page.reload();
+    browser.assertText("#home-note", "No home has answered this run yet.");
+    page.unrouteAll();
   }
 
   private void verifyEmptyRunOnALongDay() {
