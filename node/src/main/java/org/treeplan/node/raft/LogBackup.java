@@ -114,7 +114,11 @@ public final class LogBackup {
           failure = "No replica provided an intact copy of the log: " + e.getMessage();
         }
       } else if (!hasQuorum) {
-        throw new IOException(failure);
+        throw new IOException(
+            client
+                .describeIncompatibleReplicas()
+                .map(reason -> "Cannot take the backup: " + reason + "; take it with their release")
+                .orElse(failure));
       }
       if (isLastAttempt) {
         throw new IOException(failure);

@@ -144,7 +144,11 @@ final class Recovery {
         .filter(report -> firstBoots.contains(report.bootNonce()))
         .forEach(report -> absent.remove(report.health().index()));
     if (!absent.isEmpty()) {
-      replica.setRecoveryDetail(describeAbsentVoters(absent));
+      replica.setRecoveryDetail(
+          client
+              .describeIncompatibleReplicas()
+              .map(reason -> reason + "; run the same release at every replica")
+              .orElseGet(() -> describeAbsentVoters(absent)));
       return Optional.empty();
     }
     if (!scope.voters().contains(config.replicaIndex())) {

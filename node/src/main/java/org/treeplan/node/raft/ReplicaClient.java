@@ -2,7 +2,7 @@ package org.treeplan.node.raft;
 
 import java.io.Closeable;
 import java.io.IOException;
-import java.net.ConnectException;
+import java.nio.channels.ClosedChannelException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
@@ -15,11 +15,13 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.ratis.grpc.GrpcTlsConfig;
 import org.apache.ratis.grpc.GrpcUtil;
 import org.apache.ratis.thirdparty.com.google.common.base.Throwables;
@@ -34,6 +36,7 @@ import org.apache.ratis.thirdparty.io.grpc.netty.NettyChannelBuilder;
 import org.apache.ratis.thirdparty.io.grpc.stub.ClientCalls;
 import org.apache.ratis.thirdparty.io.netty.handler.ssl.SslContext;
 import org.apache.ratis.util.function.CheckedConsumer;
+import org.jspecify.annotations.Nullable;
 import org.treeplan.node.raft.ReplicaProtocol.DownloadRequest;
 import org.treeplan.node.raft.ReplicaProtocol.FileChunk;
 import org.treeplan.node.raft.ReplicaProtocol.History;
@@ -48,6 +51,7 @@ import org.treeplan.node.raft.ReplicaProtocol.TermReport;
 import org.treeplan.node.tls.Certificates;
 import org.treeplan.node.tls.Credentials;
 import org.treeplan.node.tls.Tls;
+import org.treeplan.protocol.ledger.LedgerFormat;
 import org.treeplan.protocol.registry.ReplicaRecord;
 
 /** Calls the {@link ReplicaProtocol} of every replica. Thread-safe. */
@@ -71,6 +75,7 @@ final class ReplicaClient implements Closeable {
   private record Connection(String address, ManagedChannel channel) {}
 
   private final Map<Integer, Connection> connections = new ConcurrentHashMap<>();
+  private final Set<Integer> incompatibleNumbers = new ConcurrentSkipListSet<>();
   private final SslContext sslContext;
   private final Optional<Voters.Peer> caller;
   private final Set<Integer> configuredNumbers;
@@ -179,6 +184,8 @@ final class ReplicaClient implements Closeable {
                 .map(
                     replica ->
                         callUnary(replica, ReplicaProtocol.GET_REPORT, request, timeout)
+                            .whenComplete(
+                                (report, failure) -> recordCompatibility(replica, failure))
                             .thenAccept(
                                 report -> {
                                   // The address of a removed replica may belong to another.
@@ -190,7 +197,30 @@ final class ReplicaClient implements Closeable {
         .handle((ignored, failure) -> reports);
   }
 
-  /** Blocks, and returns whether the machine of {@code replica} answers that no process listens. */
+  private void recordCompatibility(int replica, @Nullable Throwable failure) {
+    if (failure != null && Status.fromThrowable(failure).getCode() == Status.Code.UNIMPLEMENTED) {
+      incompatibleNumbers.add(replica);
+    } else {
+      incompatibleNumbers.remove(replica);
+    }
+  }
+
+  /** Names the replicas that answered their last poll without this release's service, if any. */
+  Optional<String> describeIncompatibleReplicas() {
+    return Optional.of(List.copyOf(incompatibleNumbers))
+        .filter(numbers -> !numbers.isEmpty())
+        .map(
+            numbers ->
+                "the replicas "
+                    + numbers
+                    + " run a release with another ledger format than "
+                    + LedgerFormat.VERSION);
+  }
+
+  /**
+   * Blocks, and returns whether no process listens at {@code replica}: its machine refuses the
+   * connection, or a proxy closes it. A paused or partitioned replica gives no answer instead.
+   */
   boolean isConnectionRefused(int replica) {
     return callUnary(
             replica,
@@ -201,11 +231,15 @@ final class ReplicaClient implements Closeable {
             (report, failure) ->
                 failure != null
                     && Throwables.getCausalChain(failure).stream()
-                        .anyMatch(
-                            cause ->
-                                cause instanceof ConnectException
-                                    && String.valueOf(cause.getMessage()).contains("refused")))
+                        .anyMatch(ReplicaClient::isRefusal))
         .join();
+  }
+
+  private static boolean isRefusal(Throwable cause) {
+    String message = String.valueOf(cause.getMessage());
+    return cause instanceof ClosedChannelException
+        || (cause instanceof IOException
+            && Stream.of("refused", "reset", "Broken pipe").anyMatch(message::contains));
   }
 
   /** Blocks, and returns whether a quorum of running voters confirms {@code leader}'s term. */

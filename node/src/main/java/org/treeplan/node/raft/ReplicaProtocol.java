@@ -11,12 +11,18 @@ import java.util.Optional;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.thirdparty.io.grpc.MethodDescriptor;
+import org.treeplan.protocol.ledger.LedgerFormat;
 import org.treeplan.protocol.registry.ReplicaRecord;
 import org.treeplan.protocol.schema.Codec;
 
 /** The gRPC methods that replicas serve beside Ratis's own, on the same port. */
 public final class ReplicaProtocol {
-  static final String SERVICE_NAME = "treeplan.replica.v2";
+  /**
+   * Replicas of different ledger formats get no report from each other. One that is upgraded alone
+   * therefore stays in recovery, where it appends nothing that the others cannot read.
+   */
+  static final String SERVICE_NAME = "treeplan.replica.format" + LedgerFormat.VERSION;
+
   static final int MAX_COMMAND_BYTES = 64 << 20;
   static final int MAX_MESSAGE_BYTES = MAX_COMMAND_BYTES + (1 << 20);
 

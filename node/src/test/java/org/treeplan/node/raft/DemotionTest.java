@@ -33,10 +33,20 @@ class DemotionTest {
 
   @ClusterTest
   void remainingReplicasRestartInTurnBeforeTheTimeout() throws Exception {
+    startCluster(3, VoterManager.SILENCE_TIMEOUT);
+    restartInTurnBesideAStoppedReplica();
+  }
+
+  @ClusterTest
+  void remainingReplicasWithoutProxiesRestartInTurnBeforeTheTimeout() throws Exception {
     cluster = new TestCluster(directory, 3, /* usesProxies= */ false);
     cluster.startReplicas();
     cluster.commitCommands(0);
     cluster.assertConfirmedCommands();
+    restartInTurnBesideAStoppedReplica();
+  }
+
+  private void restartInTurnBesideAStoppedReplica() throws Exception {
     cluster.stopReplica(2);
     for (int index : new int[] {1, 0, 1}) {
       cluster.terminateReplica(index);

@@ -88,8 +88,10 @@ class RestoreTest {
     DurableFiles.deleteRecursively(cluster.getConfig(1).dataDirectory());
     cluster.startReplicas();
     cluster.assertRecoveryBlocks(2, "different restores {0=format ");
+    String origins = ".*different restores \\{0=format \\p{XDigit}+, 2=restore \\p{XDigit}+};.*";
+    assertThat(cluster.getLog(2).getHealth().detail()).matches(origins);
     assertThatThrownBy(() -> cluster.createBackup(directory.resolve("stale.zip"), true))
-        .hasMessageContaining("different restores");
+        .hasMessageMatching(origins);
   }
 
   @ClusterTest

@@ -8,6 +8,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.time.LocalDate;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -97,6 +98,38 @@ class RunHistoryTest {
     assertThat(attendance.getSize()).isZero();
     assertThat(attendance.countWaitingAgents(run.getSpec().runGrid())).containsExactly(3);
     assertThat(attendance.countAgents(AgentStatus.OFFLINE)).isOne();
+  }
+
+  @Test
+  void keepsTheBackupsOfAResultThatARestoreHasHidden() {
+    RunRecord run = ledger.completeFirstRun(ledger.createRequest(DATE), 9, 9, 9, 9);
+    storeBackup(DATE, run.getSpec().key(), 10);
+    storeBackup(Command.StoreBackups.DEVICES, Command.StoreBackups.NO_RUN, 20);
+    ledger.openRun(ledger.createRequest(DATE));
+    ledger.execute(new Command.MarkRestored(1));
+
+    long expiryMillis = Duration.ofDays(LocalDate.parse(DATE).toEpochDay() + 2).toMillis();
+    ledger.advanceClock(Duration.ofMillis(expiryMillis - 1 - ledger.nowMillis));
+    applyRetentionAfter(0);
+    assertThat(listBackups(DATE)).containsExactly("1=10");
+
+    applyRetentionAfter(5);
+    assertThat(listBackups(Command.StoreBackups.DEVICES)).containsExactly("1=20");
+  }
+
+  private void storeBackup(String date, long run, int content) {
+    ledger.execute(
+        new Command.StoreBackups(
+            date, run, List.of(new Command.Backup(1, 1, new byte[] {(byte) content}))));
+  }
+
+  private List<String> listBackups(String date) {
+    return ledger
+        .state
+        .readRuns(runs -> runs.getBackups().getBackups(date, new int[] {0, 1, 2, 3}))
+        .stream()
+        .map(backup -> backup.agent() + "=" + backup.ciphertext()[0])
+        .toList();
   }
 
   @Test
