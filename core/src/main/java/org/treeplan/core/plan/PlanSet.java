@@ -146,21 +146,4 @@ public final class PlanSet {
         defaultIndex,
         beta);
   }
-
-  /**
-   * Returns the plan that is nearest to {@code other} in the slots that pass {@code isCompared},
-   * preferably the default.
-   */
-  public int findNearestPlan(int[] other, IntPredicate isCompared) {
-    return IntStream.concat(IntStream.of(defaultIndex), IntStream.range(0, watts.length))
-        .boxed()
-        .min(
-            Comparator.comparingLong(
-                index ->
-                    IntStream.range(0, Math.min(other.length, getSlotCount()))
-                        .filter(isCompared)
-                        .mapToLong(slot -> Math.abs(watts[index][slot] - other[slot]))
-                        .sum()))
-        .orElseThrow();
-  }
 }

@@ -18,10 +18,6 @@ public final class LinearChecksum {
 
   private LinearChecksum() {}
 
-  public static long getCoefficient(int index) {
-    return COEFFICIENTS[index];
-  }
-
   public static long compute(long[] words) {
     return compute(words, 0, words.length);
   }
