@@ -1,10 +1,8 @@
 package org.treeplan.core.plan;
 
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.Optional;
 import java.util.function.IntFunction;
-import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.treeplan.core.validation.Arguments;
 

@@ -334,7 +334,7 @@ paths:
   /v1/replicas:
     get:
       operationId: listReplicas
-      summary: Poll every replica (needs no quorum)
+      summary: Poll every replica (needs no quorum, once this replica has had one)
       responses:
         "200":
           description: The replicas in number order.
