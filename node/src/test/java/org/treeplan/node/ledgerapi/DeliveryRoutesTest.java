@@ -6,12 +6,14 @@ import static org.treeplan.node.http.TestServer.readSuccess;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.treeplan.protocol.ledger.LedgerFormat;
@@ -54,6 +56,22 @@ class DeliveryRoutesTest {
     assertThat(day.get("unreached_home_count")).isEqualTo(day.get("home_count"));
     assertThat(day.findValues("actual_watts")).hasSize(96).allMatch(JsonNode::isNull);
     assertThat(replica.listRunIds("")).containsExactly("2027-01-12-1");
+  }
+
+  /**
+   * Only d1a85489 has such runs, whose round 0 is optimized already. The fixture's is 13 January.
+   */
+  @Test
+  void aDateWithAConditionalFirstRunHasNoBaseline(@TempDir Path directory) throws IOException {
+    advanceClock("11T16:00");
+    replica.restartFromFormat7(
+        Path.of("src/test/fixtures-ledger-7-conditional-first-run.gz"), directory);
+
+    JsonNode days = replica.getJson("/v1/delivery?from=2027-01-12&to=2027-01-13").get("days");
+
+    assertThat(days.get(0).findValues("baseline_watts")).hasSize(96).allMatch(JsonNode::isNumber);
+    assertThat(days.get(1).findValues("baseline_watts")).hasSize(96).allMatch(JsonNode::isNull);
+    assertThat(days.get(1).get("ordered_watt_hours").isNull()).isTrue();
   }
 
   @Test

@@ -5,6 +5,8 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneId;
@@ -17,15 +19,18 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
+import java.util.zip.GZIPInputStream;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.grid.Grid;
 import org.treeplan.core.optimize.Certificate;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.core.search.StopReport;
+import org.treeplan.migration.MigratingStateMachine;
 import org.treeplan.node.config.ClusterConfig;
 import org.treeplan.node.config.Endpoint;
 import org.treeplan.node.http.TestServer;
 import org.treeplan.node.raft.ReplicaHealth;
+import org.treeplan.node.storage.FileBuffer;
 import org.treeplan.node.tls.CertificateAuthority;
 import org.treeplan.protocol.attendance.AttendanceUpdate;
 import org.treeplan.protocol.attendance.Deviation;
@@ -354,6 +359,18 @@ final class TestReplica implements ReplicatedLog, AutoCloseable {
     LedgerState restored = new LedgerState(new Registry(), HOST_COUNT);
     restored.readSnapshot(new ByteArrayInputStream(snapshot));
     startApi(restored);
+  }
+
+  /** Restarts from a gzipped snapshot that the {@code TestReplica} of d1a85489 has captured. */
+  void restartFromFormat7(Path snapshotFile, Path bufferDirectory) throws IOException {
+    close();
+    LedgerState converted = new LedgerState(new Registry(), HOST_COUNT);
+    var machine = new MigratingStateMachine(converted, () -> new FileBuffer(bufferDirectory));
+    try (var snapshot = new GZIPInputStream(Files.newInputStream(snapshotFile))) {
+      machine.readSnapshot(snapshot);
+    }
+    machine.apply(MigratingStateMachine.createConversionEntry(), now.toEpochMilli());
+    startApi(converted);
   }
 
   @Override
