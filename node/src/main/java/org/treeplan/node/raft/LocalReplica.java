@@ -120,6 +120,7 @@ final class LocalReplica implements Closeable {
             builder
                 .permitKeepAliveTime(ReplicaClient.KEEPALIVE_SECONDS / 2, TimeUnit.SECONDS)
                 .intercept(appends)
+                .intercept(new CommitIndexInterceptor())
                 .intercept(new VoteReplyInterceptor())
                 .intercept(
                     new SnapshotOfferInterceptor(

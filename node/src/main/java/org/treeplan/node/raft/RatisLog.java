@@ -218,6 +218,11 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     return replica.getHealth();
   }
 
+  /** Throws {@link IllegalStateException} until Raft has started. */
+  RaftControl getControl() {
+    return replica.getControl();
+  }
+
   Voters getVoters() {
     return replica.getVoters();
   }

@@ -266,6 +266,30 @@ class DemotionTest {
   @ClusterTest
   @Tag("slow")
   void replicaThatCannotCatchUpDoesNotBlockARemoval() throws Exception {
+    startStalledPromotion();
+    Thread.sleep(2 * OBSERVATION_MILLIS);
+    cluster.removeReplica(1);
+    cluster.awaitVoters(0);
+  }
+
+  @ClusterTest
+  @Tag("slow")
+  void stalledPromotionStartsAgainInALaterTerm() throws Exception {
+    startStalledPromotion();
+    waitUntil(() -> cluster.getLog(2).getHealth().role() == ReplicaHealth.Role.FOLLOWER);
+    long term = cluster.getLog(2).getHealth().term();
+
+    // Only a leader that promotes the replica tells it the term.
+    waitUntil(() -> cluster.getLog(2).getHealth().term() > term);
+
+    cluster.awaitVoters(0, 1);
+    cluster.commitCommands(0);
+    cluster.stallDisks();
+    cluster.awaitVoters(0, 1, 2);
+    cluster.assertConfirmedCommands();
+  }
+
+  private void startStalledPromotion() throws Exception {
     startCluster(3, SHORT_SILENCE_TIMEOUT);
     cluster.isolateReplicas(2);
     waitUntil(() -> !cluster.getLog(2).isLeader());
@@ -273,10 +297,6 @@ class DemotionTest {
     cluster.commitCommands(0, 1100, 10);
     cluster.stallDisks(2);
     cluster.isolateReplicas();
-    Thread.sleep(2 * OBSERVATION_MILLIS);
-    cluster.removeReplica(1);
-
-    cluster.awaitVoters(0);
   }
 
   /** The recovering replica sees two of four voters, and their barrier times out. */

@@ -66,7 +66,9 @@ class FollowerAcknowledgmentTest {
     GrpcConfigKeys.Server.setServicesCustomizer(
         parameters,
         (builder, types) ->
-            builder.intercept(new DurableReplyInterceptor(() -> log.getFlushIndex())));
+            builder
+                .intercept(new DurableReplyInterceptor(() -> log.getFlushIndex()))
+                .intercept(new CommitIndexInterceptor()));
     server =
         RaftServer.newBuilder()
             .setServerId(LocalReplica.getPeerId(0))
@@ -132,6 +134,29 @@ class FollowerAcknowledgmentTest {
     assertThat(reply.get().getResult()).isEqualTo(AppendEntriesReplyProto.AppendResult.SUCCESS);
   }
 
+  /** A heartbeat has no previous entry while a batch is in transit. */
+  @Test
+  void heartbeatDoesNotCommitTheFirstEntryOfAnEarlierLeader() throws Exception {
+    fsync.complete(null);
+    sendEntry(1).get();
+
+    sendAppend(createAppend(2).setLeaderCommit(0)).get();
+
+    assertThat(sendEntry(2).get().getResult())
+        .isEqualTo(AppendEntriesReplyProto.AppendResult.SUCCESS);
+    assertThat(log.getLastEntryTermIndex()).isEqualTo(TermIndex.valueOf(2, 0));
+  }
+
+  @Test
+  void firstBatchDoesNotCommitTheEntryAfterIt() throws Exception {
+    fsync.complete(null);
+    sendAppend(createAppend(1).addEntries(createEntry(1, 0)).addEntries(createEntry(1, 1))).get();
+
+    sendAppend(createAppend(2).addEntries(createEntry(1, 0)).setLeaderCommit(1)).get();
+
+    assertThat(log.getLastCommittedIndex()).isZero();
+  }
+
   /** Asks for a vote in {@code term} for replica {@code term}, whose log is empty. */
   private boolean requestVote(int term) {
     return RaftServerProtocolServiceGrpc.newBlockingStub(channel)
@@ -161,19 +186,29 @@ class FollowerAcknowledgmentTest {
 
   /** Sends the entry at index 0 from the leader of {@code term}, which is replica {@code term}. */
   private CompletableFuture<AppendEntriesReplyProto> sendEntry(int term) {
+    return sendAppend(createAppend(term).addEntries(createEntry(term, 0)));
+  }
+
+  private AppendEntriesRequestProto.Builder createAppend(int term) {
+    return AppendEntriesRequestProto.newBuilder()
+        .setServerRequest(createHeader(term))
+        .setLeaderTerm(term)
+        .setLeaderCommit(-1);
+  }
+
+  private static LogEntryProto.Builder createEntry(int term, int index) {
+    return LogEntryProto.newBuilder()
+        .setTerm(term)
+        .setIndex(index)
+        .setMetadataEntry(MetadataProto.getDefaultInstance());
+  }
+
+  private CompletableFuture<AppendEntriesReplyProto> sendAppend(
+      AppendEntriesRequestProto.Builder request) {
     var reply = new CompletableFuture<AppendEntriesReplyProto>();
     RaftServerProtocolServiceGrpc.newStub(channel)
         .appendEntries(new FutureObserver<>(reply))
-        .onNext(
-            AppendEntriesRequestProto.newBuilder()
-                .setServerRequest(createHeader(term))
-                .setLeaderTerm(term)
-                .setLeaderCommit(-1)
-                .addEntries(
-                    LogEntryProto.newBuilder()
-                        .setTerm(term)
-                        .setMetadataEntry(MetadataProto.getDefaultInstance()))
-                .build());
+        .onNext(request.build());
     return reply;
   }
 }

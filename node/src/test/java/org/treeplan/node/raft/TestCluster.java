@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -19,8 +20,10 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.ratis.server.RaftServer;
 import org.treeplan.node.storage.DurableFiles;
 import org.treeplan.node.tls.CertificateAuthority;
 import org.treeplan.node.tls.Certificates;
@@ -32,6 +35,7 @@ import org.treeplan.protocol.registry.ReplicaRecord;
 /** Replicas in this JVM, with real files and TLS, and a {@link TcpProxy} on every link. */
 final class TestCluster implements Closeable {
   private static final String LOOPBACK = "127.0.0.1";
+  private static final Set<TestCluster> OPEN_CLUSTERS = ConcurrentHashMap.newKeySet();
 
   final CertificateAuthority authority = CertificateAuthority.create();
   private final List<RaftConfig> configs = new ArrayList<>();
@@ -70,6 +74,7 @@ final class TestCluster implements Closeable {
           new RaftConfig(
               index, addresses, LOOPBACK, directory.resolve("data-" + index), credentials));
     }
+    OPEN_CLUSTERS.add(this);
   }
 
   /** Returns three running replicas that have applied some commands. */
@@ -96,11 +101,40 @@ final class TestCluster implements Closeable {
     return proxy.getPort();
   }
 
-  /** Polls until the test's own timeout interrupts it. */
+  /**
+   * Polls until the test's own timeout interrupts it. The error then has the state of every open
+   * cluster, and the test's output has the threads.
+   */
   static void waitUntil(Callable<Boolean> condition) throws Exception {
-    while (!condition.call()) {
-      Thread.sleep(20);
+    try {
+      while (!condition.call()) {
+        Thread.sleep(20);
+      }
+    } catch (InterruptedException e) {
+      Thread.getAllStackTraces()
+          .forEach((thread, stack) -> System.err.println(thread.getName() + " " + List.of(stack)));
+      throw new AssertionError(
+          OPEN_CLUSTERS.stream().map(TestCluster::describeState).collect(Collectors.joining()), e);
     }
+  }
+
+  private String describeState() {
+    var text = new StringBuilder("\ncluster " + directory + ", isolated " + isolated);
+    for (RatisLog log : logs.values()) {
+      text.append("\n  ").append(log.getHealth());
+      try {
+        RaftServer.Division division = log.getControl().division();
+        text.append("\n    ").append(division);
+        text.append("\n    flush index ").append(division.getRaftLog().getFlushIndex());
+        text.append(", followers' match indexes ")
+            .append(Arrays.toString(division.getInfo().getFollowerMatchIndices()));
+        text.append(", next indexes ")
+            .append(Arrays.toString(division.getInfo().getFollowerNextIndices()));
+      } catch (IllegalStateException notRunning) {
+        text.append("\n    ").append(notRunning.getMessage());
+      }
+    }
+    return text.toString();
   }
 
   static boolean awaitSuccess(CompletableFuture<?> future) {
@@ -359,23 +393,8 @@ final class TestCluster implements Closeable {
   }
 
   void assertConfirmedCommands(int index) throws Exception {
-    try {
-      waitUntil(() -> awaitSuccess(getLog(index).awaitReadBarrier()));
-    } catch (InterruptedException e) {
-      printThreads();
-      throw new AssertionError(
-          "replica "
-              + index
-              + " served no read: "
-              + logs.values().stream().map(RatisLog::getHealth).toList(),
-          e);
-    }
+    waitUntil(() -> awaitSuccess(getLog(index).awaitReadBarrier()));
     assertThat(getState(index).getIds()).as("replica %d", index).isEqualTo(confirmedIds);
-  }
-
-  private static void printThreads() {
-    Thread.getAllStackTraces()
-        .forEach((thread, stack) -> System.err.println(thread.getName() + " " + List.of(stack)));
   }
 
   int getConfirmedCount() {
@@ -402,6 +421,7 @@ final class TestCluster implements Closeable {
 
   @Override
   public void close() throws IOException {
+    OPEN_CLUSTERS.remove(this);
     stallDisks();
     slowDownDisk();
     for (TcpProxy proxy : proxies) {
