@@ -30,6 +30,10 @@ public record SlotLimits(
     return new SlotLimits(importWatts, exportWatts, otherLoadWatts, watts);
   }
 
+  public int countValues() {
+    return importWatts.length + exportWatts.length + otherLoadWatts.length + estimatedWatts.length;
+  }
+
   SlotLimits dropFirstSlots(int slotCount) {
     UnaryOperator<long[]> drop =
         watts -> Arrays.copyOfRange(watts, Math.min(slotCount, watts.length), watts.length);

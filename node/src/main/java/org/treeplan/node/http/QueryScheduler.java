@@ -6,8 +6,10 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -46,35 +48,47 @@ public final class QueryScheduler {
   private final Map<Object, Client> clients = new HashMap<>();
 
   /** Runs {@code query} on {@code executor}, holding {@code lock}. */
-  public synchronized <T> CompletableFuture<T> submitQuery(
+  public <T> CompletableFuture<T> submitQuery(
       Object clientKey, Object lock, Executor executor, Supplier<T> query) {
+    return submitSteps(clientKey, lock, executor, () -> Optional.of(query.get()));
+  }
+
+  /** Repeats {@code step} until it returns a result, and releases {@code lock} in between. */
+  public synchronized <T> CompletableFuture<T> submitSteps(
+      Object clientKey, Object lock, Executor executor, Supplier<Optional<T>> step) {
     clients.values().removeIf(idle -> idle.queries.isEmpty() && idle.computeDebtNanos() == 0);
     Client client = clients.computeIfAbsent(clientKey, unused -> new Client());
     RefusedException.Reason.UNAVAILABLE.require(
         client.queries.size() < MAX_QUEUED_QUERIES,
         "this client has %d pending requests; retry later",
         client.queries.size());
-    return CompletableFuture.supplyAsync(
-        () -> {
-          synchronized (lock) {
-            // Unlike elapsed time, this does not charge the client for a pause of the process.
-            long startNanos = THREADS.getCurrentThreadCpuTime();
-            try {
-              return query.get();
-            } finally {
-              finishQuery(client, THREADS.getCurrentThreadCpuTime() - startNanos);
-            }
-          }
-        },
-        task -> {
-          client.queries.add(new Query(task, executor));
-          if (client.queries.size() == 1) {
-            scheduleQuery(client);
-          }
-        });
+    var result = new CompletableFuture<T>();
+    client.queries.add(new Query(() -> runStep(client, lock, step, result), executor));
+    if (client.queries.size() == 1) {
+      scheduleQuery(client);
+    }
+    return result;
   }
 
-  private synchronized void finishQuery(Client client, long durationNanos) {
+  private <T> void runStep(
+      Client client, Object lock, Supplier<Optional<T>> step, CompletableFuture<T> result) {
+    // Unlike elapsed time, this does not charge the client for a pause of the process.
+    long startNanos = THREADS.getCurrentThreadCpuTime();
+    Optional<T> value;
+    try {
+      synchronized (lock) {
+        value = step.get();
+      }
+    } catch (RuntimeException | Error e) {
+      finishStep(client, THREADS.getCurrentThreadCpuTime() - startNanos, /* isLast= */ true);
+      result.completeExceptionally(new CompletionException(e));
+      return;
+    }
+    finishStep(client, THREADS.getCurrentThreadCpuTime() - startNanos, value.isPresent());
+    value.ifPresent(result::complete);
+  }
+
+  private synchronized void finishStep(Client client, long durationNanos, boolean isLast) {
     long delayedCount =
         clients.values().stream()
             .filter(other -> other.computeDebtNanos() > MAX_DEBT_NANOS / 2)
@@ -83,7 +97,9 @@ public final class QueryScheduler {
         System.nanoTime()
             + client.computeDebtNanos()
             + durationNanos * COST_FACTOR * Math.max(1, delayedCount);
-    client.queries.remove();
+    if (isLast) {
+      client.queries.remove();
+    }
     if (!client.queries.isEmpty()) {
       scheduleQuery(client);
     }

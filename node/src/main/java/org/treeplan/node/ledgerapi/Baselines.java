@@ -44,8 +44,8 @@ record Baselines(LedgerState state, NodeAccess access) {
   private BaselineView createBaseline(RunStatus run, RunGrid tree) {
     RunStatus first = findFirstRun(run);
     Optional<RunStatus> previous = findPreviousResult(first);
-    Map<String, long[]> wattsById = sumByNode(first, listRoundZeroTotals(first), tree);
-    RunStart start = state.getStart(first.id());
+    Map<String, long[]> wattsById = sumByNode(first, listRoundZeroTotals(first, tree), tree);
+    RunStart start = state.getSummedStart(first.id());
     int revisedCount = previous.isPresent() ? start.revisedNightCount() : 0;
     long maxCancelledWatts = revisedCount * (start.limitWatts() / Math.max(1, first.joinedCount()));
     previous.ifPresent(result -> subtractCarriedLoad(wattsById, result, tree, maxCancelledWatts));
@@ -72,8 +72,7 @@ record Baselines(LedgerState state, NodeAccess access) {
   /** Subtracts what {@code previous} has moved into the date's round 0, {@code wattsById}. */
   private void subtractCarriedLoad(
       Map<String, long[]> wattsById, RunStatus previous, RunGrid tree, long maxCancelledWatts) {
-    Map<String, long[]> plannedById =
-        sumByNode(previous, previous.latestRound().orElseThrow().listZoneTotals(), tree);
+    Map<String, long[]> plannedById = sumByNode(previous, listLatestTotals(previous, tree), tree);
     int daySlotCount = previous.request().getDaySlotCount();
     computeCarriedWatts(listAmendedRuns(previous), tree)
         .forEach(
@@ -144,7 +143,7 @@ record Baselines(LedgerState state, NodeAccess access) {
         conversion
             .map(Conversion::repeatsMorning)
             .orElse(!runs.get(runs.size() - 1).health().hasOnlyLongPlans() && !hasOnlyPrices);
-    long[] total = result.latestRound().orElseThrow().total();
+    long[] total = result.latestTotal().orElseThrow();
     Map<String, long[]> wattsById = sumMovedWatts(runs, tree);
     conversion
         .map(Conversion::movedTotals)
@@ -161,8 +160,10 @@ record Baselines(LedgerState state, NodeAccess access) {
   private Map<String, long[]> sumMovedWatts(List<RunStatus> runs, RunGrid tree) {
     Map<String, long[]> sums = new HashMap<>();
     for (RunStatus run : runs) {
-      Map<String, long[]> before = sumByNode(run, state.getStart(run.id()).zoneTotals(), tree);
-      sumByNode(run, run.latestRound().orElseThrow().listZoneTotals(), tree)
+      RunStart first =
+          tree.grid().isEmpty() ? state.getSummedStart(run.id()) : state.getStart(run.id());
+      Map<String, long[]> before = sumByNode(run, first.zoneTotals(), tree);
+      sumByNode(run, listLatestTotals(run, tree), tree)
           .forEach(
               (id, after) -> {
                 long[] start = Objects.requireNonNull(before.get(id));
@@ -173,8 +174,19 @@ record Baselines(LedgerState state, NodeAccess access) {
     return sums;
   }
 
-  private List<long[]> listRoundZeroTotals(RunStatus run) {
-    return state.getRounds(run.id()).get(0).listZoneTotals();
+  /**
+   * Without nodes in {@code tree}, this and the next method give the sum, which is never on disk.
+   */
+  private List<long[]> listRoundZeroTotals(RunStatus run, RunGrid tree) {
+    return tree.grid().isEmpty()
+        ? List.of(state.getFirstTotal(run.id()))
+        : state.getRounds(run.id()).get(0).listZoneTotals();
+  }
+
+  private static List<long[]> listLatestTotals(RunStatus run, RunGrid tree) {
+    return tree.grid().isEmpty()
+        ? List.of(run.latestTotal().orElseThrow())
+        : run.latestRound().orElseThrow().listZoneTotals();
   }
 
   /**

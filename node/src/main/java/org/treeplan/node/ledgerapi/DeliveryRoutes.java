@@ -20,11 +20,7 @@ record DeliveryRoutes(Ledger ledger, InstantSource clock) {
 
   void registerRoutes(RoutesConfig routes) {
     var access = new LedgerAccess(ledger);
-    routes.get(
-        "/v1/delivery",
-        context ->
-            Requests.sendJson(
-                context, access.readState(context, Role.GRID, state -> listDays(state, context))));
+    routes.get("/v1/delivery", context -> Requests.sendJson(context, listDays(context)));
     routes.get(
         RUNS_PATH,
         context ->
@@ -90,16 +86,27 @@ record DeliveryRoutes(Ledger ledger, InstantSource clock) {
     return state.listDeliveryRuns(date).stream();
   }
 
-  private static DeliveryView.Listing listDays(LedgerState state, Context context) {
+  private CompletableFuture<DeliveryView.Listing> listDays(Context context) {
     String nodeId = context.queryParam("node");
-    NodeAccess access = NodeAccess.forCaller(context, state);
-    return new DeliveryView.Listing(
-        SavingsView.listResults(
-                state,
-                SummaryRoutes.parseDate(context, "from"),
-                SummaryRoutes.parseDate(context, "to"))
-            .stream()
-            .flatMap(result -> DeliveryView.create(state, result, nodeId, access).stream())
-            .toList());
+    return new LedgerAccess(ledger)
+        .readItems(
+            context,
+            Role.GRID,
+            state ->
+                SavingsView.listResults(
+                        state,
+                        SummaryRoutes.parseDate(context, "from"),
+                        SummaryRoutes.parseDate(context, "to"))
+                    .stream()
+                    .map(result -> result.request().date())
+                    .toList(),
+            (date, state) ->
+                state.listResults(List.of(date)).stream()
+                    .findAny()
+                    .flatMap(
+                        result ->
+                            DeliveryView.create(
+                                state, result, nodeId, NodeAccess.forCaller(context, state))))
+        .thenApply(DeliveryView.Listing::new);
   }
 }

@@ -14,7 +14,6 @@ import org.treeplan.core.plan.Aggregate;
 import org.treeplan.core.plan.Flexibility;
 import org.treeplan.protocol.attendance.DeliveryCounts;
 import org.treeplan.protocol.ledger.LedgerState;
-import org.treeplan.protocol.run.Round;
 import org.treeplan.protocol.run.RunGrid;
 import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.run.RunRequest;
@@ -80,7 +79,7 @@ public record DeliveryView(
    */
   static Optional<DeliveryView> create(
       LedgerState state, RunStatus result, @Nullable String nodeId, NodeAccess access) {
-    RunGrid grid = result.runGrid();
+    RunGrid grid = nodeId == null ? RunGrid.NONE : result.runGrid();
     int node = nodeId == null ? Grid.NO_NODE : grid.findExactNode(nodeId);
     if (nodeId != null && (node == Grid.NO_NODE || !access.canReadTotal(grid, node))) {
       return Optional.empty();
@@ -149,10 +148,12 @@ public record DeliveryView(
   }
 
   private static long[] selectTotal(RunStatus run, int node) {
-    Round round = run.latestRound().orElseThrow();
     return node == Grid.NO_NODE
-        ? round.total()
-        : run.runGrid().grid().computeNodeTotals(round.listZoneTotals()).get(node);
+        ? run.latestTotal().orElseThrow()
+        : run.runGrid()
+            .grid()
+            .computeNodeTotals(run.latestRound().orElseThrow().listZoneTotals())
+            .get(node);
   }
 
   private static Slot createSlot(

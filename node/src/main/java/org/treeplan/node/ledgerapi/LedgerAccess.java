@@ -1,13 +1,17 @@
 package org.treeplan.node.ledgerapi;
 
 import io.javalin.http.Context;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.treeplan.node.http.QueryScheduler;
 import org.treeplan.node.http.Requests;
 import org.treeplan.protocol.ledger.Ledger;
@@ -36,28 +40,59 @@ public final class LedgerAccess {
   public <T> CompletableFuture<T> readState(
       Context context, Role role, Function<LedgerState, T> reader) {
     String token = Requests.getBearerToken(context);
-    return readState(token, role, Requests.getExecutor(context), reader);
+    return readInSteps(
+        token, role, Requests.getExecutor(context), state -> Optional.of(reader.apply(state)));
+  }
+
+  /**
+   * Like {@link #readState} for a list, with the ledger's lock free between its items. {@code
+   * readItem} returns empty to omit one.
+   */
+  <K, T> CompletableFuture<List<T>> readItems(
+      Context context,
+      Role role,
+      Function<LedgerState, List<K>> listKeys,
+      BiFunction<K, LedgerState, Optional<T>> readItem) {
+    List<T> items = new ArrayList<>();
+    var reader =
+        new Function<LedgerState, Optional<List<T>>>() {
+          private @Nullable Iterator<K> keys;
+
+          @Override
+          public Optional<List<T>> apply(LedgerState state) {
+            if (keys == null) {
+              keys = listKeys.apply(state).iterator();
+            }
+            if (keys.hasNext()) {
+              readItem.apply(keys.next(), state).ifPresent(items::add);
+            }
+            return keys.hasNext() ? Optional.empty() : Optional.of(items);
+          }
+        };
+    return readInSteps(
+        Requests.getBearerToken(context), role, Requests.getExecutor(context), reader);
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // thenCompose unwraps both nested futures.
-  private <T> CompletableFuture<T> readState(
-      String token, Role role, Executor executor, Function<LedgerState, T> reader) {
+  private <T> CompletableFuture<T> readInSteps(
+      String token, Role role, Executor executor, Function<LedgerState, Optional<T>> reader) {
     LedgerState state = ledger.getLocalState();
-    Supplier<CompletableFuture<T>> query =
+    Supplier<Optional<CompletableFuture<T>>> query =
         () -> {
           // The credential can have been revoked while the query waited.
           requireCredential(state, token, role);
           return state.findUnconfirmedRun().isEmpty()
-              ? CompletableFuture.completedFuture(reader.apply(state))
-              : CompletableFuture.supplyAsync(ledger::confirmFinalRun)
-                  .thenCompose(confirmation -> confirmation)
-                  .thenCompose(confirmed -> readState(token, role, executor, reader));
+              ? reader.apply(state).map(CompletableFuture::completedFuture)
+              : Optional.of(
+                  CompletableFuture.supplyAsync(ledger::confirmFinalRun)
+                      .thenCompose(confirmation -> confirmation)
+                      .thenCompose(confirmed -> readInSteps(token, role, executor, reader)));
         };
     return ledger
         .read(latest -> requireCredential(latest, token, role))
         .thenCompose(
             credential ->
-                SCHEDULER.submitQuery(List.of(ledger, credential.name()), state, executor, query))
+                SCHEDULER.submitSteps(List.of(ledger, credential.name()), state, executor, query))
         .thenCompose(result -> result);
   }
 

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
@@ -26,6 +27,9 @@ import org.treeplan.protocol.runtime.RefusedException.Reason;
 
 /** The routes under {@code /v1/runs}. */
 final class RunRoutes {
+  /** A response is built in memory, and a node takes about 400 bytes of it. */
+  private static final int MAX_LISTED_NODE_COUNT = 200_000;
+
   private final Ledger ledger;
   private final LedgerAccess access;
   private final ClusterConfig cluster;
@@ -91,37 +95,48 @@ final class RunRoutes {
     Optional<String> date =
         Optional.ofNullable(context.queryParam("date"))
             .map(text -> Requests.parseDate("date", text).toString());
+    var nodeCount = new AtomicInteger();
     Requests.sendJson(
         context,
-        access.readState(
-            context,
-            Role.GRID,
-            state ->
-                createListing(
-                    state,
-                    date,
-                    rolling.equals("all"),
-                    limit,
-                    NodeAccess.forCaller(context, state))));
+        access
+            .readItems(
+                context,
+                Role.GRID,
+                state -> selectRuns(state, date, rolling.equals("all"), limit),
+                (listed, state) -> {
+                  // Retention may have deleted the run since it was listed.
+                  Optional<RunView> view =
+                      state.listRuns(listed.date()).stream()
+                          .filter(run -> run.id().equals(listed.id()))
+                          .findAny()
+                          .map(
+                              run ->
+                                  RunViews.createRunView(
+                                      run, state, NodeAccess.forCaller(context, state)));
+                  Reason.INVALID.require(
+                      nodeCount.addAndGet(view.map(run -> run.nodes().size()).orElse(0))
+                          <= MAX_LISTED_NODE_COUNT,
+                      "the runs have more than %d grid nodes in all; select fewer with date, limit or rolling",
+                      MAX_LISTED_NODE_COUNT);
+                  return view;
+                })
+            .thenApply(RunView.Listing::new));
   }
 
-  private static RunView.Listing createListing(
-      LedgerState state,
-      Optional<String> date,
-      boolean includesReplacedRolling,
-      int limit,
-      NodeAccess nodeAccess) {
-    return new RunView.Listing(
-        date.map(state::listRuns).orElseGet(state::listRuns).stream()
-            .filter(
-                run ->
-                    includesReplacedRolling
-                        || !run.request().terms().isRolling()
-                        || state.findReplacement(run.id()).isEmpty())
-            .sorted(Comparator.comparingInt(RunStatus::number).reversed())
-            .limit(limit)
-            .map(run -> RunViews.createRunView(run, state, nodeAccess))
-            .toList());
+  private record ListedRun(String date, String id) {}
+
+  private static List<ListedRun> selectRuns(
+      LedgerState state, Optional<String> date, boolean includesReplacedRolling, int limit) {
+    return date.map(state::listRuns).orElseGet(state::listRuns).stream()
+        .sorted(Comparator.comparingInt(RunStatus::number).reversed())
+        .filter(
+            run ->
+                includesReplacedRolling
+                    || !run.request().terms().isRolling()
+                    || state.findReplacement(run.id()).isEmpty())
+        .limit(limit)
+        .map(run -> new ListedRun(run.request().date(), run.id()))
+        .toList();
   }
 
   private void listRounds(Context context) {

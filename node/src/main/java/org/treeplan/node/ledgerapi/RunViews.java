@@ -241,7 +241,7 @@ final class RunViews {
     }
     long[] latestTotal = run.latestRound().orElseThrow().total();
     int slotCount = run.request().getSlotCount();
-    long[] before = Arrays.copyOf(state.getRounds(defaults.get().run()).get(0).total(), slotCount);
+    long[] before = Arrays.copyOf(state.getFirstTotal(defaults.get().run()), slotCount);
     System.arraycopy(defaults.get().totalWatts(), 0, before, 0, run.request().getDaySlotCount());
     return PeakWarnings.listWarnings(
         before, Arrays.copyOf(latestTotal, slotCount), run.request().search().objective().limits());
@@ -290,7 +290,7 @@ final class RunViews {
 
   private static LoadChange computeChange(RunStatus base, Round round) {
     return LoadChange.compute(
-        base.latestRound().orElseThrow().total(),
+        base.latestTotal().orElseThrow(),
         round.total(),
         base.request().getSlotCount(),
         base.request().slotSeconds());

@@ -80,7 +80,7 @@ public record SavingsView(
 
   private static Day createDay(RunStatus run, BaselineView baseline) {
     RunRequest request = run.request();
-    long[] after = run.latestRound().orElseThrow().total();
+    long[] after = run.latestTotal().orElseThrow();
     return new Day(
         LocalDate.parse(request.date()),
         run.id(),

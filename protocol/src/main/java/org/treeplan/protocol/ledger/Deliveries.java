@@ -60,7 +60,9 @@ record Deliveries(RunCatalog runs) {
             createId(date, earlier),
             nowMillis,
             createRequest(command, result.getRequest(), nowMillis)
-                .withAmendment(new Amendment(base.getSpec().key(), result.getSpec().key(), true)),
+                .withAmendment(
+                    new Amendment(
+                        base.getResidentSpec().key(), result.getResidentSpec().key(), true)),
             result.getSpec().roster(),
             result.getSpec().runGrid());
     RunRecord run =
@@ -78,7 +80,7 @@ record Deliveries(RunCatalog runs) {
   RunRecord selectBase(Command.OpenDelivery command, long nowMillis) {
     String date = command.date();
     RunRecord result = requireResult(command, nowMillis);
-    long resultKey = result.getSpec().key();
+    long resultKey = result.getResidentSpec().key();
     RunRecord base =
         streamRuns(date)
             .filter(run -> run.getPhase() == RunPhase.FINAL && getResultKey(run) == resultKey)
@@ -86,7 +88,7 @@ record Deliveries(RunCatalog runs) {
     CONFLICT.require(
         result.hasSelections() && base.hasSelections(),
         "the selections of run %s are past retention, so no more readings can be counted for %s",
-        result.getSpec().id(),
+        result.getResidentSpec().id(),
         date);
     return base;
   }
@@ -107,7 +109,7 @@ record Deliveries(RunCatalog runs) {
 
   RunRecord getRun(int number) {
     return runs.streamByKind(RunKind.DELIVERY)
-        .filter(run -> run.getSpec().number() == number)
+        .filter(run -> run.getResidentSpec().number() == number)
         .findAny()
         .orElseThrow();
   }
@@ -115,7 +117,7 @@ record Deliveries(RunCatalog runs) {
   /** Only the new run's tokens are needed from now on. */
   void finalizeRun(RunRecord run, long nowMillis) {
     run.finalizeRun(nowMillis);
-    run.getRoundLog().discardEarlierRounds();
+    run.discardEarlierRounds();
     String date = run.getRequest().date();
     streamRuns(date)
         .filter(other -> !other.equals(run) && other.hasSelections())
@@ -167,12 +169,12 @@ record Deliveries(RunCatalog runs) {
     CONFLICT.require(
         !result.isConverted() && !request.search().isClassic(),
         "run %s is classic or was stored by an earlier release, so no readings can be counted for it",
-        result.getSpec().id());
+        result.getResidentSpec().id());
     for (RunRecord other : runs.listUnfinished()) {
       CONFLICT.require(
           other.getKind() != RunKind.DELIVERY && !other.getRequest().date().equals(date),
           "run %s is unfinished; wait until it is final",
-          other.getSpec().id());
+          other.getResidentSpec().id());
     }
     return result;
   }
@@ -183,7 +185,8 @@ record Deliveries(RunCatalog runs) {
     return prefix
         + (1
             + earlier.stream()
-                .mapToInt(run -> Integer.parseInt(run.getSpec().id().substring(prefix.length())))
+                .mapToInt(
+                    run -> Integer.parseInt(run.getResidentSpec().id().substring(prefix.length())))
                 .max()
                 .orElse(0));
   }

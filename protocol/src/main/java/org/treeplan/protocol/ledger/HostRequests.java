@@ -46,6 +46,11 @@ final class HostRequests {
       BackupContent.MAX_HOME_STATE_BYTES + 3 * Integer.BYTES * PlanSet.MAX_SLOT_COUNT;
   private static final int MAX_NAME_LENGTH = 256;
 
+  /**
+   * About five times what loading takes, so that no host can keep the coordinator from the lock.
+   */
+  private static final long PAUSE_NANOS_PER_LOADED_BYTE = 25;
+
   private record RunIndex(Roster compactRoster, ZoneIndex zones) {}
 
   private final LruCache<Long, RunIndex> indexesByRun =
@@ -54,12 +59,14 @@ final class HostRequests {
   private final LedgerState state;
   private final BackupQueue backupQueue;
   private final ReplicaEnvironment environment;
+  private long nextLoadNanos = Long.MIN_VALUE;
 
   HostRequests(ReplicaEnvironment environment) {
     this.environment = environment;
     Ledger ledger = environment.ledger();
     barrier = new QueryBarrier(environment.scheduler(), ledger);
     state = ledger.getLocalState();
+
     backupQueue = new BackupQueue(environment.scheduler(), ledger::execute);
   }
 
@@ -338,11 +345,23 @@ final class HostRequests {
             .filter(run -> run.getPhase() != RunPhase.ABANDONED)
             .flatMapToLong(RunRecord::streamKeys)
             .toArray(),
-        runs.findResult(date).map(run -> run.getSpec().key()),
+        runs.findResult(date).map(run -> run.getResidentSpec().key()),
         state.getDateOrder().isLookaheadFrozen(date));
   }
 
+  /** Refuses to read {@code run} from disk soon after another. Hosts repeat the query. */
+  private void admitLoad(RunRecord run) {
+    long byteCount = run.getUnloadedBytes();
+    if (byteCount > 0) {
+      long nowNanos = environment.scheduler().getNanoTime();
+      RefusedException.Reason.UNAVAILABLE.require(
+          nowNanos >= nextLoadNanos, "this replica is reading other earlier runs; retry");
+      nextLoadNanos = nowNanos + byteCount * PAUSE_NANOS_PER_LOADED_BYTE;
+    }
+  }
+
   private Reply describeJoin(RunRecord run, int agent) {
+    admitLoad(run);
     RunSpec spec = run.getSpec();
     int index = run.getRosterIndex().findIndex(agent);
     long nowMillis = environment.wallClockMillis().getAsLong();
@@ -360,11 +379,15 @@ final class HostRequests {
     Query.RoundSelector selector = query.selector();
     RunRecord run =
         selector.byDate() ? runs.getByDate(selector.name()) : runs.getById(selector.name());
+    if (selector.round().isPresent() && run.hasEarlierRounds()) {
+      admitLoad(run);
+    }
     Round round = run.getRoundWithTokens(selector.round());
-    RunSpec spec = run.getSpec();
-    if (round.isFinal() && query.cachedRun().equals(Optional.of(spec.key()))) {
+    if (round.isFinal() && query.cachedRun().equals(Optional.of(run.getResidentSpec().key()))) {
       return new Reply.Done();
     }
+    admitLoad(run);
+    RunSpec spec = run.getSpec();
     RosterIndex roster = run.getRosterIndex();
     int[] numbers = listAgentNumbers(hosts, roster);
     int[] indexes = Arrays.stream(numbers).map(roster::findIndex).toArray();
@@ -384,7 +407,7 @@ final class HostRequests {
         round.isFinal() || (run.isClosed() && selector.round().isEmpty()),
         selectRows(numbers, agent -> runs.getBackups().hasBackup(run, agent)),
         numbers.length == 0 ? new int[0] : getAgent(numbers[0]).fallbackWatts(),
-        Aggregate.getWatts(run.getRoundLog().entries().get(0).round().total()),
+        Aggregate.getWatts(run.getFirstTotal()),
         selectRows(indexes, index -> spec.isDayOnly(spec.getZone(index))),
         Arrays.stream(numbers).map(run.getProfiles()::getFirstCountedSlot).toArray(),
         state.getDateOrder().isLookaheadFrozen(spec.request().date()),

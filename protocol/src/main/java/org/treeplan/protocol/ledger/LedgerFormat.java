@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.function.Supplier;
 import org.treeplan.protocol.grid.GridDefinition;
@@ -25,10 +24,11 @@ import org.treeplan.protocol.schema.WireWriter;
  *
  * <pre>
  * entry:    | version (1 byte) | Command |
- * snapshot: | version (1 byte) | length, Head without tables | 4 tables | backups | run count | run | ...
+ * snapshot: | version (1 byte) | length, Head without tables | 4 tables | backups | run count | run | ... | pages |
  * table:    | row count | length, row | ...    hosts, pending and closed invitations, histories
  * run:      | length, run |
  * backups:  | {@link BackupCatalog} |
+ * pages:    | {@link BlockStore} |
  * </pre>
  */
 public final class LedgerFormat {
@@ -59,7 +59,8 @@ public final class LedgerFormat {
   }
 
   /** A snapshot as it was read, with the registry that its runs refer to. */
-  record Loaded(Head head, Registry registry, BackupCatalog backups, List<RunRecord> runs) {}
+  record Loaded(
+      Head head, Registry registry, BackupCatalog backups, RunPager pager, List<RunRecord> runs) {}
 
   static final Codec<Reply> REPLY = Codec.of(Reply.class);
 
@@ -92,10 +93,11 @@ public final class LedgerFormat {
     return RUN.decode(block);
   }
 
-  static ReplicatedLog.Snapshot captureSnapshot(
-      Head head, BackupCatalog backups, Collection<RunRecord> records) {
-    ReplicatedLog.Snapshot tables = backups.captureTables();
-    List<RunRecord.Snapshot> runs = records.stream().map(RunRecord::createSnapshot).toList();
+  static ReplicatedLog.Snapshot captureSnapshot(Head head, RunCatalog catalog) {
+    ReplicatedLog.Snapshot tables = catalog.getBackups().captureTables();
+    ReplicatedLog.Snapshot pages = catalog.getBlocks().captureBlocks();
+    List<RunRecord.Snapshot> runs =
+        catalog.getAll().stream().map(RunRecord::createSnapshot).toList();
     return stream -> {
       DataOutputStream output = new DataOutputStream(stream);
       output.writeByte(VERSION);
@@ -106,6 +108,7 @@ public final class LedgerFormat {
       for (RunRecord.Snapshot run : runs) {
         writeBlock(output, writer, RUN, run);
       }
+      pages.writeTo(output);
       output.flush();
     };
   }
@@ -119,11 +122,13 @@ public final class LedgerFormat {
     Registry registry = new Registry(head.registry());
     var backups = new BackupCatalog(bufferFactory);
     backups.readTables(input);
+    var pager = new RunPager(new BlockStore(bufferFactory));
     List<RunRecord> runs = new ArrayList<>();
     for (int remaining = input.readInt(); remaining > 0; remaining--) {
-      runs.add(new RunRecord(readBlock(input, RUN), registry));
+      runs.add(new RunRecord(readBlock(input, RUN), registry, pager));
     }
-    return new Loaded(head, registry, backups, runs);
+    pager.getBlocks().readBlocks(input);
+    return new Loaded(head, registry, backups, pager, runs);
   }
 
   /** The tables are written by row, so that no array has the size of the state. */

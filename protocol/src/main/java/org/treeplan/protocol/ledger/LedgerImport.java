@@ -38,10 +38,11 @@ public final class LedgerImport {
     Registry registry = new Registry(head.registry());
     BackupCatalog backups = state.createBackupCatalog();
     expiredBackups.forEachOrdered(block -> backups.importBackups(DEVICES, NO_RUN, block));
+    RunPager pager = state.createPager();
     List<RunRecord> records = new ArrayList<>();
     runs.forEachOrdered(
         run -> {
-          var record = new RunRecord(LedgerFormat.decodeRun(run.snapshot()), registry);
+          var record = new RunRecord(LedgerFormat.decodeRun(run.snapshot()), registry, pager);
           record.setTotalCaps(run.totalCapWatts());
           run.backups()
               .forEachOrdered(
@@ -56,7 +57,7 @@ public final class LedgerImport {
     records.stream()
         .filter(run -> run.isWithheld() && run.getState() == RunState.JOINING)
         .forEach(RunRecord::cancelRun);
-    state.replaceContent(new LedgerFormat.Loaded(head, registry, backups, records));
+    state.replaceContent(new LedgerFormat.Loaded(head, registry, backups, pager, records));
   }
 
   private static LedgerFormat.Head decodeHead(byte[] bytes) {

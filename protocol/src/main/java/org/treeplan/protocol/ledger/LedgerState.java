@@ -12,10 +12,10 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -56,12 +56,20 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
 
   private static final String REVISION_KEY = "revision.v1";
 
+  private static final long MIN_BUDGET_BYTES = 256L << 20;
+
+  /** Holds the selections of one run a day for the retention periods. */
+  private static final long BUDGET_BYTES_PER_AGENT = 1280;
+
   private final Map<String, String> settings = new TreeMap<>();
 
   /** The latest heartbeat of each run. Advisory and not replicated. */
   private final Map<Long, Message.Heartbeat> heartbeats = new HashMap<>();
 
   private final Supplier<AppendBuffer> bufferFactory;
+
+  /** Gives the heap for finished runs from the number of agents. */
+  private final IntToLongFunction computeBudgetBytes;
 
   /** The initial registry holds the stand-in hosts, and every later host has enrolled itself. */
   private final int firstEnrolledHost;
@@ -77,18 +85,31 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
   private WriteOutcomes writeOutcomes = new WriteOutcomes();
   private volatile int revocationHash;
 
-  /** Creates a state that keeps encrypted backups on the heap. */
+  /** Creates a state without a disk, which pages out every run that is not in use. */
   public LedgerState(Registry initialRegistry, int firstEnrolledHost) {
-    this(initialRegistry, firstEnrolledHost, HeapBuffer::new);
+    this(initialRegistry, firstEnrolledHost, HeapBuffer::new, agentCount -> 0);
   }
 
   /** Creates the state before the first command. All replicas start from equal registries. */
   public LedgerState(
       Registry initialRegistry, int firstEnrolledHost, Supplier<AppendBuffer> bufferFactory) {
+    this(
+        initialRegistry,
+        firstEnrolledHost,
+        bufferFactory,
+        agentCount -> Math.max(MIN_BUDGET_BYTES, BUDGET_BYTES_PER_AGENT * agentCount));
+  }
+
+  public LedgerState(
+      Registry initialRegistry,
+      int firstEnrolledHost,
+      Supplier<AppendBuffer> bufferFactory,
+      IntToLongFunction computeBudgetBytes) {
+    this.computeBudgetBytes = computeBudgetBytes;
     this.firstEnrolledHost = firstEnrolledHost;
     this.bufferFactory = bufferFactory;
     registry = initialRegistry;
-    runs = new RunCatalog(createBackupCatalog(), false, 0);
+    runs = new RunCatalog(createBackupCatalog(), createPager(), false, 0);
   }
 
   @Override
@@ -120,26 +141,29 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
             runs.listHistories(),
             runs.getRestoredAtMillis(),
             List.copyOf(floors.values())),
-        runs.getBackups(),
-        runs.getAll());
+        runs);
   }
 
   @Override
   public synchronized void readSnapshot(InputStream input) throws IOException {
     // The heap need not hold two states. A replica that cannot read its snapshot stops.
-    runs.getBackups().clear();
-    runs = new RunCatalog(createBackupCatalog(), false, 0);
+    runs.clear();
+    runs = new RunCatalog(createBackupCatalog(), createPager(), false, 0);
     registry = new Registry();
     replaceContent(LedgerFormat.readSnapshot(input, bufferFactory));
   }
 
   @Override
   public synchronized long getBulkBytes() {
-    return runs.getBackups().getLiveByteCount();
+    return runs.getBackups().getLiveByteCount() + runs.getBlocks().getLiveByteCount();
   }
 
   BackupCatalog createBackupCatalog() {
     return new BackupCatalog(bufferFactory);
+  }
+
+  RunPager createPager() {
+    return new RunPager(new BlockStore(bufferFactory));
   }
 
   synchronized void replaceContent(LedgerFormat.Loaded snapshot) {
@@ -149,16 +173,19 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
     snapshot.head().settings().forEach(setting -> settings.put(setting.key(), setting.value()));
     floors.clear();
     snapshot.head().floors().forEach(floor -> floors.put(floor.host(), floor));
-    runs.getBackups().clear();
+    runs.clear();
     runs =
         new RunCatalog(
-            snapshot.backups(), snapshot.head().isRestored(), snapshot.head().restoredAtMillis());
+            snapshot.backups(),
+            snapshot.pager(),
+            snapshot.head().isRestored(),
+            snapshot.head().restoredAtMillis());
     clocks = snapshot.head().clocks();
 
     writeOutcomes = new WriteOutcomes(snapshot.head().writeOutcomes());
     grid = snapshot.head().grid();
     snapshot.runs().forEach(runs::add);
-    snapshot.head().histories().forEach(stored -> runs.putHistory(stored.key(), stored.history()));
+    snapshot.head().histories().forEach(runs::addHistory);
   }
 
   /** Returns the newest run of each id, oldest first. */
@@ -198,7 +225,7 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
 
   private List<RunStatus> listStatuses(Stream<RunRecord> records) {
     Map<String, RunRecord> runsById = new HashMap<>();
-    records.forEach(run -> runsById.put(run.getSpec().id(), run));
+    records.forEach(run -> runsById.put(run.getResidentSpec().id(), run));
     return runsById.values().stream()
         .map(this::getStatus)
         .sorted(Comparator.comparingInt(RunStatus::number))
@@ -223,7 +250,7 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
   public synchronized Optional<Long> findUnconfirmedRun() {
     return runs.getAll().stream()
         .filter(RunRecord::awaitsConfirmation)
-        .map(run -> run.getSpec().key())
+        .map(run -> run.getResidentSpec().key())
         .findAny();
   }
 
@@ -240,24 +267,23 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
   }
 
   public synchronized String getRunId(long run) {
-    return runs.getByKey(run).getSpec().id();
+    return runs.getByKey(run).getResidentSpec().id();
   }
 
   /** Returns the final run that stands for each of the ISO {@code dates} that has one. */
   public synchronized List<RunStatus> listResults(List<String> dates) {
     return dates.stream()
-        .map(runs.getResultsByDate()::get)
-        .filter(Objects::nonNull)
+        .flatMap(date -> runs.findResult(date).stream())
         .map(this::getStatus)
         .toList();
   }
 
   /** Returns the id of the newest final run of the same date that follows run {@code id}. */
   public synchronized Optional<String> findReplacement(String id) {
-    RunSpec spec = runs.getById(id).getSpec();
+    RunSpec spec = runs.getById(id).getResidentSpec();
     return runs.findNewest(spec.request().date(), RunPhase.FINAL::equals)
-        .filter(run -> run.getSpec().number() > spec.number())
-        .map(run -> run.getSpec().id());
+        .filter(run -> run.getResidentSpec().number() > spec.number())
+        .map(run -> run.getResidentSpec().id());
   }
 
   /** Returns whether run {@code id} is an abandoned run that has left the result in force. */
@@ -279,8 +305,8 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
     RunRecord run = runs.getById(id);
     Collection<RunRecord> earlier =
         runs.getResultsByDate().headMap(run.getRequest().date(), false).descendingMap().values();
-    return Stream.concat(Stream.of(run), earlier.stream())
-        .map(RunRecord::getAttendance)
+    return Stream.concat(
+            Stream.of(run.getAttendance()), earlier.stream().map(RunRecord::getCachedAttendance))
         .takeWhile(attendance -> attendance.getSize() > 0)
         .toList();
   }
@@ -374,6 +400,18 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
     return runs.getById(id).getStart();
   }
 
+  /**
+   * Like {@link #getStart}, with the sum of the zones. Reads no disk, like {@link #getFirstTotal}.
+   */
+  public synchronized RunStart getSummedStart(String id) {
+    return runs.getById(id).getSummedStart();
+  }
+
+  /** Returns the total of round 0, which must exist. */
+  public synchronized long[] getFirstTotal(String id) {
+    return runs.getById(id).getFirstTotal();
+  }
+
   public synchronized Optional<Assessment> findAssessment(String id) {
     return runs.getById(id).findAssessment();
   }
@@ -460,7 +498,7 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
 
   /** Returns {@link RunSpec#omittedHomeCount} of run {@code id}. */
   public synchronized int getOmittedHomeCount(String id) {
-    return runs.getById(id).getSpec().omittedHomeCount();
+    return runs.getById(id).getResidentSpec().omittedHomeCount();
   }
 
   synchronized <T> T readRuns(Function<RunCatalog, T> reader) {
@@ -481,10 +519,10 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
   }
 
   synchronized TreeHealth getHealth(RunRecord run) {
-    return findHeartbeat(run.getSpec().key())
+    return findHeartbeat(run.getResidentSpec().key())
         .filter(heartbeat -> run.getPhase().isActive())
         .map(Message.Heartbeat::health)
-        .orElse(run.getAttendanceTable().getHealth());
+        .orElse(run.getHealth());
   }
 
   private synchronized Reply applyCommand(Command command, long nowMillis) {
@@ -494,7 +532,7 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
       return openRun(open.request(), nowMillis);
     } else if (command instanceof Command.OpenDelivery open) {
       return new Reply.Opened(
-          new Deliveries(runs).openRun(open, registry, nowMillis).getSpec().id());
+          new Deliveries(runs).openRun(open, registry, nowMillis).getResidentSpec().id());
     } else if (command instanceof Command.Write write) {
       applyWrite(write, nowMillis);
     } else if (command instanceof Command.Administer administer) {
@@ -597,7 +635,7 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
       new RunLifecycle(admission).openRun(request);
     }
     applyRetention(nowMillis);
-    return new Reply.Opened(runs.findByNonce(request.nonce()).orElseThrow().getSpec().id());
+    return new Reply.Opened(runs.findByNonce(request.nonce()).orElseThrow().getResidentSpec().id());
   }
 
   private void applyReconfigure(Command.Reconfigure change, long nowMillis) {
@@ -627,7 +665,11 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
   }
 
   private void applyRetention(long nowMillis) {
-    runs.applyRetention(getConfirmedMillis(nowMillis), registry.getAgentCount());
+    runs.applyRetention(
+        getConfirmedMillis(nowMillis), computeBudgetBytes.applyAsLong(registry.getAgentCount()));
+    heartbeats
+        .keySet()
+        .removeIf(key -> runs.findByKey(key).filter(run -> run.getPhase().isActive()).isEmpty());
   }
 
   private void putSetting(Command.PutSetting setting) {

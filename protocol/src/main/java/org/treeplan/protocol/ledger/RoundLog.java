@@ -4,11 +4,13 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntFunction;
 import org.treeplan.core.optimize.Certificate;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.core.search.StopReport;
 import org.treeplan.protocol.run.Round;
 import org.treeplan.protocol.run.RunSpec;
+import org.treeplan.protocol.run.ZoneTotals;
 import org.treeplan.protocol.token.TokenTable;
 
 /**
@@ -45,6 +47,19 @@ record RoundLog(List<Entry> entries) {
 
   RoundLog copy() {
     return new RoundLog(new ArrayList<>(entries));
+  }
+
+  /**
+   * Returns a copy in which each entry has the zone totals that {@code getTotals} gives for its
+   * index.
+   */
+  RoundLog withZoneTotals(IntFunction<ZoneTotals> getTotals) {
+    List<Entry> mapped = new ArrayList<>();
+    for (Entry entry : entries) {
+      Round round = entry.round.withZoneTotals(getTotals.apply(mapped.size()));
+      mapped.add(new Entry(round, entry.id, entry.changedAgents, entry.replacedTokens));
+    }
+    return new RoundLog(mapped);
   }
 
   Optional<Entry> findLatest() {

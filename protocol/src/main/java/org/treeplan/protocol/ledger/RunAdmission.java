@@ -166,7 +166,7 @@ record RunAdmission(
                 CONFLICT.require(
                     !isExclusive && !includesEnrolledHomes(other.getSpec()),
                     "run %s is unfinished; amend its result once it is final",
-                    other.getSpec().id()));
+                    other.getResidentSpec().id()));
   }
 
   private void validateAmendment(RunRecord base, RunRequest request) {
@@ -187,7 +187,7 @@ record RunAdmission(
 
   /** A new round 0 changes every slot of {@code result}, which enrolled homes follow. */
   private void validateReplacement(RunRecord result, RunRequest request) {
-    String id = result.getSpec().id();
+    String id = result.getResidentSpec().id();
     CONFLICT.require(
         request.amendment().isEmpty(),
         "run %s cannot be continued: an earlier release has stored it; set fresh to replace its result",
@@ -256,7 +256,7 @@ record RunAdmission(
   private Optional<TreeSettings> findEnrolledTree(String date) {
     return runs.streamByDate(date)
         .filter(run -> run.getPhase() == RunPhase.FINAL && run.countsPlans())
-        .map(RunRecord::getSpec)
+        .map(RunRecord::getResidentSpec)
         .filter(this::includesEnrolledHomes)
         .map(spec -> spec.request().tree())
         .max(Comparator.comparingInt(TreeSettings::minMovers));

@@ -4,6 +4,7 @@ import static org.treeplan.protocol.runtime.RefusedException.Reason.NOT_FOUND;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
@@ -27,14 +28,20 @@ import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.runtime.RefusedException;
+import org.treeplan.protocol.schema.Codec;
 
 /**
  * All runs in the order of opening, and their seen histories: lookup and retention. The lookups by
  * date, id and filter find planning runs, unless they take a {@link RunKind}.
  */
 final class RunCatalog {
-  /** {@code key} is that of the run which began {@code history}. */
-  record StoredHistory(long key, SeenHistory history) {}
+  /**
+   * @param key that of the run which began {@code history}
+   * @param blockId if set, that block has the history, and {@code history} has only its count
+   */
+  record StoredHistory(long key, SeenHistory history, long blockId) {}
+
+  private static final Codec<SeenHistory> HISTORY = Codec.createStrict(SeenHistory.class);
 
   static final int MAX_UNFINISHED_RUNS = 4;
 
@@ -48,10 +55,9 @@ final class RunCatalog {
   private static final long OPENING_RETENTION_MILLIS = Duration.ofMinutes(10).toMillis();
 
   private static final long DAILY_LEAD_MILLIS = Duration.ofHours(25).toMillis();
-  private static final long MIN_BUDGET_BYTES = 256L << 20;
 
-  /** Holds one run a day for the retention periods. */
-  private static final long BUDGET_BYTES_PER_AGENT = 1280;
+  /** Bounds the time for which one command blocks the ledger. The next one continues. */
+  private static final long MAX_PAGED_BYTES_PER_COMMAND = 256L << 20;
 
   private final Map<Long, RunRecord> runsByKey = new LinkedHashMap<>();
   private final Map<String, List<RunRecord>> runsByDate = new HashMap<>();
@@ -63,9 +69,10 @@ final class RunCatalog {
   private int openedCount;
 
   /** A run without an entry has an incomplete history. */
-  private final Map<Long, SeenHistory> historiesByKey = new TreeMap<>();
+  private final Map<Long, StoredHistory> historiesByKey = new TreeMap<>();
 
   private final BackupCatalog backups;
+  private final RunPager pager;
 
   /** Whether no run has opened since a restore, which may have lost a run for the same date. */
   private boolean isRestored;
@@ -73,7 +80,8 @@ final class RunCatalog {
   /** The time of the latest restore, or 0. */
   private long restoredAtMillis;
 
-  RunCatalog(BackupCatalog backups, boolean isRestored, long restoredAtMillis) {
+  RunCatalog(BackupCatalog backups, RunPager pager, boolean isRestored, long restoredAtMillis) {
+    this.pager = pager;
     this.backups = backups;
     this.restoredAtMillis = restoredAtMillis;
     this.isRestored = isRestored;
@@ -101,7 +109,9 @@ final class RunCatalog {
   void markRestored(long nowMillis) {
     restoredAtMillis = Math.max(restoredAtMillis, nowMillis);
     isRestored = true;
-    historiesByKey.replaceAll((key, history) -> history.toIncomplete());
+    historiesByKey.replaceAll(
+        (key, stored) ->
+            new StoredHistory(key, stored.history.toIncomplete(), BlockStore.NO_BLOCK));
     getAll().forEach(run -> run.confirmFinal(0));
     for (RunRecord run : listUnfinished()) {
       if (run.getRequest().terms().isDryRun()) {
@@ -125,12 +135,12 @@ final class RunCatalog {
   }
 
   void add(RunRecord run) {
-    runsByKey.put(run.getSpec().key(), run);
+    runsByKey.put(run.getResidentSpec().key(), run);
     runsByDate.computeIfAbsent(run.getRequest().date(), unused -> new ArrayList<>()).add(run);
     if (run.getKind() == RunKind.PLANNING) {
-      runsById.put(run.getSpec().id(), run);
+      runsById.put(run.getResidentSpec().id(), run);
     }
-    openedCount = Math.max(openedCount, run.getSpec().number());
+    openedCount = Math.max(openedCount, run.getResidentSpec().number());
   }
 
   int getOpenedCount() {
@@ -139,22 +149,47 @@ final class RunCatalog {
 
   RunRecord createRun(
       RunSpec spec, AttendanceTable attendance, StandardProfiles profiles, long historyKey) {
-    return new RunRecord(spec, attendance, profiles, historyKey);
+    // An unfinished run reads its history in every iteration.
+    if (historiesByKey.containsKey(historyKey)) {
+      putHistory(historyKey, getHistory(historyKey));
+    }
+    return new RunRecord(spec, attendance, profiles, historyKey, pager);
   }
 
   SeenHistory getHistory(RunRecord run) {
-    return historiesByKey.getOrDefault(
-        run.getHistoryKey(), SeenHistory.createEmpty(Poll.INCOMPLETE_HISTORY));
+    return getHistory(run.getHistoryKey());
+  }
+
+  private SeenHistory getHistory(long key) {
+    StoredHistory stored = historiesByKey.get(key);
+    if (stored == null) {
+      return SeenHistory.createEmpty(Poll.INCOMPLETE_HISTORY);
+    }
+    return stored.blockId == BlockStore.NO_BLOCK
+        ? stored.history
+        : HISTORY.decode(getBlocks().readBlock(stored.blockId));
   }
 
   void putHistory(long key, SeenHistory history) {
-    historiesByKey.put(key, history);
+    addHistory(new StoredHistory(key, history, BlockStore.NO_BLOCK));
+  }
+
+  void addHistory(StoredHistory stored) {
+    historiesByKey.put(stored.key, stored);
   }
 
   List<StoredHistory> listHistories() {
-    return historiesByKey.entrySet().stream()
-        .map(entry -> new StoredHistory(entry.getKey(), entry.getValue()))
-        .toList();
+    return List.copyOf(historiesByKey.values());
+  }
+
+  BlockStore getBlocks() {
+    return pager.getBlocks();
+  }
+
+  /** Releases the files. */
+  void clear() {
+    backups.clear();
+    getBlocks().clear();
   }
 
   void addOpenedRun(RunRecord run) {
@@ -169,7 +204,7 @@ final class RunCatalog {
   long createKey(String date, int number, long nowMillis) {
     long key = (nowMillis << 20) + number;
     long latestKey =
-        getAllOfDate(date).stream().mapToLong(run -> run.getSpec().key()).max().orElse(0);
+        getAllOfDate(date).stream().mapToLong(run -> run.getResidentSpec().key()).max().orElse(0);
     return key > latestKey ? key : latestKey + 1 + Math.floorMod(nowMillis, 1L << 30);
   }
 
@@ -181,7 +216,7 @@ final class RunCatalog {
   }
 
   private static int parseIdNumber(RunRecord run) {
-    String id = run.getSpec().id();
+    String id = run.getResidentSpec().id();
     return Integer.parseInt(id.substring(id.lastIndexOf('-') + 1));
   }
 
@@ -195,7 +230,8 @@ final class RunCatalog {
     int maxNumber = 0;
     for (RunRecord other : streamByDate(run.getRequest().date()).toList()) {
       int number = parseIdNumber(other);
-      if (other.getSpec().number() <= run.getSpec().number() && number != previousNumber) {
+      if (other.getResidentSpec().number() <= run.getResidentSpec().number()
+          && number != previousNumber) {
         // A gap in the ids stands for deleted runs.
         revision += Math.max(1, number - maxNumber);
         previousNumber = number;
@@ -221,7 +257,7 @@ final class RunCatalog {
     return getAllOfDate(date).stream()
         .filter(
             run ->
-                !(run.getKind() == RunKind.PLANNING ? getById(run.getSpec().id()) : run)
+                !(run.getKind() == RunKind.PLANNING ? getById(run.getResidentSpec().id()) : run)
                     .isLostOrReopened())
         .flatMapToLong(RunRecord::streamKeys)
         .toArray();
@@ -295,9 +331,10 @@ final class RunCatalog {
               command,
               storedRun ->
                   storedRun > command.run()
-                      && accepting.stream().anyMatch(run -> run.getSpec().key() == storedRun));
+                      && accepting.stream()
+                          .anyMatch(run -> run.getResidentSpec().key() == storedRun));
       accepting.stream()
-          .filter(run -> run.getSpec().key() == command.run())
+          .filter(run -> run.getResidentSpec().key() == command.run())
           .forEach(run -> recordStatements(run, stored));
     }
   }
@@ -307,7 +344,8 @@ final class RunCatalog {
     run.recordStatements(stored, run);
     listUnfinished().stream()
         .filter(other -> other.getKind().selectsPlans())
-        .filter(other -> other.getRequest().findBase().equals(Optional.of(run.getSpec().key())))
+        .filter(
+            other -> other.getRequest().findBase().equals(Optional.of(run.getResidentSpec().key())))
         .forEach(amendment -> amendment.recordStatements(stored, run));
   }
 
@@ -331,11 +369,13 @@ final class RunCatalog {
     return findNewest(run -> run.getRequest().nonce() == nonce && !run.isLostOrReopened());
   }
 
-  /** Discards old details of final runs, and whole rolling amendments that have been replaced. */
-  void applyRetention(long nowMillis, int agentCount) {
+  /**
+   * Discards old details of final runs, and whole rolling amendments that have been replaced. Then
+   * pages out what exceeds {@code budgetBytes} of heap.
+   */
+  void applyRetention(long nowMillis, long budgetBytes) {
     deleteExpiredBackups(nowMillis);
     deleteEarlierOpenings(nowMillis - OPENING_RETENTION_MILLIS);
-    long budgetBytes = Math.max(MIN_BUDGET_BYTES, BUDGET_BYTES_PER_AGENT * agentCount);
     Set<RunRecord> results = new HashSet<>(getResultsByDate().values());
     // Most late readings arrive within a week. After that, a delivery run displaces no result.
     streamByKind(RunKind.DELIVERY)
@@ -356,45 +396,103 @@ final class RunCatalog {
                 results.contains(run)
                     || (run.getPhase() == RunPhase.FINAL && !run.getRequest().terms().isRolling()))
         .forEach(run -> run.getRequest().findBase().ifPresent(baseKeys::add));
-    // Results come first, so that the many amendments of one date displace no other date.
+    Set<Long> activeHistoryKeys = Set.copyOf(retainedHistoryKeys);
+    for (RunRecord run : getAll().stream().filter(run -> !run.getPhase().isActive()).toList()) {
+      RunSpec spec = run.getResidentSpec();
+      long ageMillis = nowMillis - run.getExpiryMillis();
+      if (ageMillis <= ROUND_RETENTION_MILLIS) {
+        if (run.getKind() == RunKind.PLANNING) {
+          retainedHistoryKeys.add(run.getHistoryKey());
+        }
+      } else if (baseKeys.contains(spec.key()) || !deleteIfReplacedRolling(run)) {
+        run.discardEarlierRounds();
+        if (ageMillis > SELECTION_RETENTION_MILLIS
+            && run.hasSelections()
+            && !amendedKeys.contains(spec.key())) {
+          run.storeAttendanceCounts();
+          run.discardSelections();
+        }
+      }
+    }
+    historiesByKey.keySet().retainAll(retainedHistoryKeys);
+    new Deliveries(this).deleteReplacedRuns(nowMillis - ROUND_RETENTION_MILLIS);
+    results.removeIf(run -> !run.hasSelections());
+    pageOutExcess(
+        budgetBytes,
+        results,
+        run ->
+            amendedKeys.contains(run.getResidentSpec().key())
+                || (results.contains(run) && nowMillis < run.getBackupExpiryMillis()),
+        activeHistoryKeys);
+    deleteUnusedBlocks();
+  }
+
+  private boolean deleteIfReplacedRolling(RunRecord run) {
+    RunSpec spec = run.getResidentSpec();
+    Optional<RunRecord> replacement =
+        Optional.of(spec.request())
+            .filter(request -> request.terms().isRolling() && run.getPhase() == RunPhase.FINAL)
+            .flatMap(request -> findResult(request.date()))
+            .filter(result -> result.getResidentSpec().number() > spec.number());
+    replacement.ifPresent(result -> deleteRun(spec.id(), result));
+    return replacement.isPresent();
+  }
+
+  /** Results come first, so that the many amendments of one date displace no other date. */
+  private void pageOutExcess(
+      long budgetBytes,
+      Set<RunRecord> results,
+      Predicate<RunRecord> isInUse,
+      Set<Long> activeHistoryKeys) {
     Comparator<RunRecord> priority =
         Comparator.<RunRecord, Boolean>comparing(results::contains)
-            .thenComparingInt(run -> run.getSpec().number());
-    long retainedBytes = 0;
+            .thenComparingInt(run -> run.getResidentSpec().number());
+    Set<Long> visitedHistoryKeys = new HashSet<>(activeHistoryKeys);
+    long residentBytes = 0;
+    long pagedBytes = 0;
     for (RunRecord run :
         getAll().stream()
             .filter(other -> !other.getPhase().isActive())
             .sorted(priority.reversed())
             .toList()) {
-      long ageMillis = nowMillis - run.getExpiryMillis();
-      boolean isInUse = nowMillis < run.getBackupExpiryMillis() && results.contains(run);
-      boolean isOverBudget = retainedBytes > budgetBytes;
-      retainedBytes += run.estimateBytes();
-      if (isOverBudget || ageMillis > ROUND_RETENTION_MILLIS) {
-        run.getRoundLog().discardEarlierRounds();
+      long runBytes = run.estimateBytes();
+      StoredHistory stored =
+          visitedHistoryKeys.add(run.getHistoryKey())
+              ? historiesByKey.get(run.getHistoryKey())
+              : null;
+      long historyBytes = stored == null ? 0 : stored.history.estimateBytes();
+      residentBytes += runBytes + historyBytes;
+      if (residentBytes <= budgetBytes
+          || pagedBytes > MAX_PAGED_BYTES_PER_COMMAND
+          || isInUse.test(run)) {
+        continue;
       }
-      boolean isExpired = (isOverBudget && !isInUse) || ageMillis > SELECTION_RETENTION_MILLIS;
-      if (isExpired && run.hasSelections() && !amendedKeys.contains(run.getSpec().key())) {
-        run.storeAttendanceCounts();
-        run.discardSelections();
+      pagedBytes += runBytes + historyBytes;
+      if (runBytes > 0) {
+        run.pageOut(findNewestPage(run.getRequest().date()));
       }
-      boolean needsHistory = isInUse || (!isOverBudget && ageMillis <= ROUND_RETENTION_MILLIS);
-      if (needsHistory
-          && run.getKind() == RunKind.PLANNING
-          && retainedHistoryKeys.add(run.getHistoryKey())) {
-        retainedBytes += getHistory(run).estimateBytes();
-      }
-      if (run.getRequest().terms().isRolling()
-          && run.getPhase() == RunPhase.FINAL
-          && (isOverBudget || ageMillis > ROUND_RETENTION_MILLIS)
-          && !baseKeys.contains(run.getSpec().key())) {
-        findResult(run.getRequest().date())
-            .filter(result -> result.getSpec().number() > run.getSpec().number())
-            .ifPresent(result -> deleteRun(run.getSpec().id(), result));
+      if (stored != null && historyBytes > 0) {
+        long blockId = getBlocks().writeBlock(HISTORY.encode(stored.history), BlockStore.NO_BLOCK);
+        addHistory(new StoredHistory(stored.key, stored.history.toIncomplete(), blockId));
       }
     }
-    historiesByKey.keySet().retainAll(retainedHistoryKeys);
-    new Deliveries(this).deleteReplacedRuns(nowMillis - ROUND_RETENTION_MILLIS);
+  }
+
+  private Optional<RunPager.Page> findNewestPage(String date) {
+    return streamByDate(date)
+        .filter(run -> run.getPhase() == RunPhase.FINAL)
+        .flatMap(run -> run.findPage().stream())
+        .max(Comparator.comparingLong(page -> page.blockIds()[0]));
+  }
+
+  private void deleteUnusedBlocks() {
+    Set<Long> ids = new HashSet<>();
+    getAll().stream()
+        .flatMap(run -> run.findPage().stream())
+        .forEach(page -> Arrays.stream(page.blockIds()).forEach(ids::add));
+    historiesByKey.values().forEach(stored -> ids.add(stored.blockId));
+    ids.remove(BlockStore.NO_BLOCK);
+    getBlocks().retainBlocks(ids);
   }
 
   /**
@@ -405,8 +503,8 @@ final class RunCatalog {
     for (String date : runsByDate.keySet()) {
       List<RunRecord> runs = streamByDate(date).toList();
       for (int index = 1; index < runs.size(); index++) {
-        RunSpec next = runs.get(index).getSpec();
-        if (next.id().equals(runs.get(index - 1).getSpec().id())
+        RunSpec next = runs.get(index).getResidentSpec();
+        if (next.id().equals(runs.get(index - 1).getResidentSpec().id())
             && next.windowStartMillis() < endMillis) {
           deleteRun(runs.get(index - 1), runs.get(index));
         }
@@ -417,7 +515,8 @@ final class RunCatalog {
   /** Deletes the run {@code id} that {@code result} has replaced, and its earlier openings. */
   private void deleteRun(String id, RunRecord result) {
     String date = result.getRequest().date();
-    for (RunRecord run : streamByDate(date).filter(run -> run.getSpec().id().equals(id)).toList()) {
+    for (RunRecord run :
+        streamByDate(date).filter(run -> run.getResidentSpec().id().equals(id)).toList()) {
       deleteRun(run, result);
     }
   }
@@ -425,8 +524,8 @@ final class RunCatalog {
   /** Deletes {@code run}, whose seen totals stay recorded under {@code successor}. */
   void deleteRun(RunRecord run, RunRecord successor) {
     successor.adoptKeys(run);
-    runsByKey.remove(run.getSpec().key());
-    runsById.remove(run.getSpec().id(), run);
+    runsByKey.remove(run.getResidentSpec().key());
+    runsById.remove(run.getResidentSpec().id(), run);
     Objects.requireNonNull(runsByDate.get(run.getRequest().date())).remove(run);
   }
 
@@ -434,7 +533,7 @@ final class RunCatalog {
   BitSet findListedAgents() {
     BitSet numbers = new BitSet();
     getAll().stream()
-        .flatMap(run -> run.getSpec().roster().ranges().stream())
+        .flatMap(run -> run.getResidentSpec().roster().ranges().stream())
         .forEach(range -> numbers.set(range.firstAgent(), range.firstAgent() + range.agentCount()));
     return numbers;
   }
@@ -442,7 +541,7 @@ final class RunCatalog {
   /** A run whose id has passed to another one never had a round, so it hides no result. */
   private boolean decidesResult(RunRecord run) {
     return run.getPhase() == RunPhase.FINAL
-        || (run.isLostOrReopened() && getById(run.getSpec().id()).equals(run));
+        || (run.isLostOrReopened() && getById(run.getResidentSpec().id()).equals(run));
   }
 
   /** An abandoned run hides earlier results, because it may have replaced them after the backup. */

@@ -113,7 +113,10 @@ final class RunLifecycle {
   /** A fresh run of stand-ins beside {@code run} may have become the result since it opened. */
   private boolean hasCurrentBase(RunRecord run) {
     RunRequest request = run.getRequest();
-    return admission.findBase(request).map(base -> base.getSpec().key()).equals(request.findBase());
+    return admission
+        .findBase(request)
+        .map(base -> base.getResidentSpec().key())
+        .equals(request.findBase());
   }
 
   private void openRun(RunRequest request, Roster roster) {
@@ -132,7 +135,7 @@ final class RunLifecycle {
         new RunSpec(
             runs.createKey(request.date(), number, nowMillis),
             number,
-            replaced.map(run -> run.getSpec().id()).orElse(runs.createId(request.date())),
+            replaced.map(run -> run.getResidentSpec().id()).orElse(runs.createId(request.date())),
             selectOpeningMillis(request.date(), replaced),
             resolved,
             roster,
@@ -193,7 +196,7 @@ final class RunLifecycle {
                 run ->
                     isEnrolled
                         && run.getRequest().date().equals(date)
-                        && admission.includesEnrolledHomes(run.getSpec()))
+                        && admission.includesEnrolledHomes(run.getResidentSpec()))
             .or(() -> predecessor)
             .or(() -> runs.findNewest(date, phase -> !isSeparate));
     long key = earlier.map(RunRecord::getHistoryKey).orElse(spec.key());
@@ -208,11 +211,11 @@ final class RunLifecycle {
   /** Hosts compare this time with that of the run after which plans were to take effect. */
   private long selectOpeningMillis(String date, Optional<RunRecord> replaced) {
     return replaced
-        .map(run -> run.getSpec().openedAtMillis())
+        .map(run -> run.getResidentSpec().openedAtMillis())
         .orElseGet(
             () ->
                 runs.streamByDate(date)
-                    .mapToLong(run -> run.getSpec().openedAtMillis() + 1)
+                    .mapToLong(run -> run.getResidentSpec().openedAtMillis() + 1)
                     .reduce(nowMillis, Math::max));
   }
 

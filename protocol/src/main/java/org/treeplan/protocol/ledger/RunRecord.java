@@ -12,6 +12,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,7 @@ import org.treeplan.protocol.registry.Registry;
 import org.treeplan.protocol.run.Assessment;
 import org.treeplan.protocol.run.Conversion;
 import org.treeplan.protocol.run.Round;
+import org.treeplan.protocol.run.RunGrid;
 import org.treeplan.protocol.run.RunKind;
 import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.run.RunRequest;
@@ -44,10 +46,15 @@ import org.treeplan.protocol.runtime.LruCache;
 import org.treeplan.protocol.runtime.RefusedException;
 import org.treeplan.protocol.token.Token;
 import org.treeplan.protocol.token.TokenTable;
+import org.treeplan.protocol.topology.Roster;
 import org.treeplan.protocol.topology.RosterIndex;
 
 /**
  * The replicated state of one run. A method that throws {@link RefusedException} changes nothing.
+ *
+ * <p>A finished run can be <em>paged out</em>. Its fields then have no grid and no per-agent data
+ * except the roster, and only the totals of its first and last round. A read of anything else goes
+ * through {@link #load}, and a change of it follows {@link #pageIn}.
  */
 final class RunRecord {
   /** The current root: its epoch, its agent number and the nonce of its claim. */
@@ -82,12 +89,20 @@ final class RunRecord {
       BitSet revisedAgents,
       Optional<RevisedAgents> statements,
       int revisedNightCount,
-      long[] deletedKeys) {}
+      long[] deletedKeys,
+      Optional<RunPager.Page> page) {}
 
   /** The runs of a date have mostly the same curves, which can take megabytes. */
   private static final Interner<Grid.Node> NODES = new Interner<>();
 
-  private final StandardProfiles profiles;
+  private static final Interner<Roster> ROSTERS = new Interner<>();
+
+  /** The heap that a node takes apart from its curves. */
+  private static final long NODE_BYTES = 200;
+
+  private final RunPager pager;
+  private Optional<RunPager.Page> page = Optional.empty();
+  private StandardProfiles profiles;
 
   /** Names the run's {@link SeenHistory} in the {@link RunCatalog}. */
   private final long historyKey;
@@ -135,23 +150,31 @@ final class RunRecord {
   private long limitWatts;
 
   /** By attendance revision, round count, phase and roster size, on which it depends. */
-  private final LruCache<List<?>, RunAttendance> attendanceViews = new LruCache<>(1);
+  private LruCache<List<?>, RunAttendance> attendanceViews = new LruCache<>(1);
 
   /** Creates a run that counts every agent at its standard profile. */
-  RunRecord(RunSpec spec, AttendanceTable attendance, StandardProfiles profiles, long historyKey) {
-    this.spec = spec.mapNodes(NODES::intern);
+  RunRecord(
+      RunSpec spec,
+      AttendanceTable attendance,
+      StandardProfiles profiles,
+      long historyKey,
+      RunPager pager) {
+    this.spec =
+        spec.withAgents(ROSTERS.intern(spec.roster()), spec.runGrid()).mapNodes(NODES::intern);
+    this.pager = pager;
     this.attendance = attendance;
     this.profiles = profiles;
     this.historyKey = historyKey;
     tokens = TokenTable.create(spec.roster().getAgentCount());
   }
 
-  RunRecord(Snapshot snapshot, Registry registry) {
-    this(
-        snapshot.spec(),
-        snapshot.attendance(),
-        new StandardProfiles(registry, snapshot.addedAgents()),
-        snapshot.historyKey());
+  RunRecord(Snapshot snapshot, Registry registry, RunPager pager) {
+    this(snapshot, new StandardProfiles(registry, snapshot.addedAgents()), pager);
+  }
+
+  private RunRecord(Snapshot snapshot, StandardProfiles profiles, RunPager pager) {
+    this(snapshot.spec(), snapshot.attendance(), profiles, snapshot.historyKey(), pager);
+    page = snapshot.page();
     state = snapshot.state();
     rounds = snapshot.rounds().copy();
     tokens = snapshot.tokens();
@@ -204,7 +227,87 @@ final class RunRecord {
         new BitSet(),
         Optional.of(revisedAgents.copy()),
         revisedNightCount,
-        deletedKeys);
+        deletedKeys,
+        page);
+  }
+
+  Optional<RunPager.Page> findPage() {
+    return page;
+  }
+
+  /**
+   * Moves this finished run to disk, as a difference from {@code similar} where that is smaller.
+   */
+  void pageOut(Optional<RunPager.Page> similar) {
+    var content =
+        new RunPager.Content(
+            spec.runGrid(),
+            tokens,
+            inheritedTotals,
+            rounds,
+            attendance,
+            profiles.getAddedAgents(),
+            revisedAgents,
+            assessment);
+    var stored =
+        new RunPager.Page(
+            pager.writeContent(content, similar),
+            estimateBytes(),
+            hasSelections(),
+            hasEarlierRounds());
+    RoundLog totals = rounds.withZoneTotals(index -> ZoneTotals.NONE);
+    totals.discardEarlierRounds();
+    setContent(
+        new RunPager.Content(
+            RunGrid.NONE,
+            TokenTable.create(0),
+            inheritedTotals.words().length == 0
+                ? inheritedTotals
+                : ZoneTotals.of(getSummedStart().zoneTotals()),
+            totals,
+            attendance.withoutAgents(),
+            List.of(),
+            new RevisedAgents(),
+            Optional.empty()));
+    page = Optional.of(stored);
+  }
+
+  void pageIn() {
+    page.map(pager::readContent).ifPresent(this::setContent);
+  }
+
+  private void setContent(RunPager.Content content) {
+    spec = spec.withAgents(spec.roster(), content.grid()).mapNodes(NODES::intern);
+    tokens = content.tokens();
+    inheritedTotals = content.inheritedTotals();
+    rounds = content.rounds().copy();
+    attendance = content.attendance();
+    profiles = profiles.withAddedAgents(content.addedAgents());
+    revisedAgents = content.statements();
+    assessment = content.assessment();
+    rosterIndex = null;
+    attendanceViews = new LruCache<>(1);
+    page = Optional.empty();
+  }
+
+  /** Returns this run, or a whole copy of it that must not be modified. */
+  private RunRecord load() {
+    return page.map(this::loadPage).orElse(this);
+  }
+
+  private RunRecord loadPage(RunPager.Page stored) {
+    return pager.loadRun(
+        stored,
+        content -> {
+          var copy = new RunRecord(createSnapshot(), profiles, pager);
+          copy.setContent(content);
+          return copy;
+        });
+  }
+
+  /** Returns how much a read of the whole run would have to load from disk. */
+  long getUnloadedBytes() {
+    return page.filter(stored -> !pager.isLoaded(stored)).map(RunPager.Page::byteCount).orElse(0L);
   }
 
   /** Makes this newly opened run start from a result. */
@@ -212,7 +315,7 @@ final class RunRecord {
     state = RunState.INHERITING;
     tokens = inheritance.mapTokens();
     inheritedTotals = ZoneTotals.of(inheritance.addPlanTotals(profiles.sumUnjoined(spec, tokens)));
-    RunRecord base = inheritance.base();
+    RunRecord base = inheritance.base().load();
     limitWatts = base.limitWatts;
     attendance =
         attendance.withInheritedAgents(
@@ -224,20 +327,20 @@ final class RunRecord {
   /** Makes this newly opened delivery run start from the tokens of {@code base}. */
   void inheritTokens(RunRecord base, List<long[]> totals) {
     state = RunState.INHERITING;
-    tokens = base.tokens;
+    tokens = base.getTokens();
     inheritedTotals = ZoneTotals.of(totals);
     limitWatts = base.limitWatts;
   }
 
   /** Returns whether the latest round counts any agent by its plans. */
   boolean countsPlans() {
-    return findLatestRound()
+    return findResidentRound()
         .filter(round -> round.standardProfileCount() < round.agentCount())
         .isPresent();
   }
 
   StandardProfiles getProfiles() {
-    return profiles;
+    return load().profiles;
   }
 
   /** Returns this run's key, and those of the deleted runs that it stands for. */
@@ -271,14 +374,19 @@ final class RunRecord {
   }
 
   RoundLog getRoundLog() {
-    return rounds;
+    return load().rounds;
   }
 
   TokenTable getTokens() {
-    return tokens;
+    return load().tokens;
   }
 
   RunSpec getSpec() {
+    return load().spec;
+  }
+
+  /** Unlike {@link #getSpec}, reads no disk. The result may lack the grid. */
+  RunSpec getResidentSpec() {
     return spec;
   }
 
@@ -286,6 +394,9 @@ final class RunRecord {
    * Returns {@link RunSpec#createRosterIndex}, which takes time in proportion to the removed homes.
    */
   RosterIndex getRosterIndex() {
+    if (page.isPresent()) {
+      return load().getRosterIndex();
+    }
     if (rosterIndex == null) {
       rosterIndex = spec.createRosterIndex();
     }
@@ -393,7 +504,7 @@ final class RunRecord {
   }
 
   Optional<Assessment> findAssessment() {
-    return assessment;
+    return getRequest().terms().isConditional() ? load().assessment : Optional.empty();
   }
 
   /** Returns whether {@code command} announces a new total, and is no repetition. */
@@ -595,13 +706,25 @@ final class RunRecord {
   }
 
   AttendanceTable getAttendanceTable() {
-    return attendance;
+    return load().attendance;
+  }
+
+  TreeHealth getHealth() {
+    return attendance.getHealth();
   }
 
   RunAttendance getAttendance() {
+    return (hasSelections() ? load() : this).getCachedAttendance();
+  }
+
+  /** Like {@link #getAttendance}, but keeps the result in the heap even if the run is paged out. */
+  RunAttendance getCachedAttendance() {
     return attendanceViews.computeIfAbsent(
         List.of(attendance.revision(), rounds.entries().size(), getPhase(), tokens.getSize()),
-        unused -> new RunAttendance(spec.roster(), attendance, tokens, finalizedAtMillis));
+        unused ->
+            page.isPresent() && hasSelections()
+                ? load().getCachedAttendance()
+                : new RunAttendance(spec.roster(), attendance, tokens, finalizedAtMillis));
   }
 
   /**
@@ -609,6 +732,7 @@ final class RunRecord {
    * or its base. A statement about a token that this run has replaced is ignored.
    */
   void recordStatements(List<Command.Backup> backups, RunRecord stated) {
+    pageIn();
     for (Command.Backup backup : backups) {
       int index = backup.statement().isEmpty() ? -1 : getRosterIndex().findIndex(backup.agent());
       if (index >= 0 && findNonce(backup.agent()) == stated.findNonce(backup.agent())) {
@@ -619,24 +743,39 @@ final class RunRecord {
 
   private long findNonce(int agentNumber) {
     int index = getRosterIndex().findIndex(agentNumber);
-    return (index < 0 ? Token.STANDARD_PROFILE : tokens.get(index)).nonce();
+    return (index < 0 ? Token.STANDARD_PROFILE : getTokens().get(index)).nonce();
   }
 
   UpdateDemand computeUpdateDemand() {
     boolean wasInterrupted =
         rounds.getLatestId() == 0 && finalizedAtMillis >= spec.getFinalizeAtMillis();
-    return revisedAgents.computeDemand(spec, getAttendance(), wasInterrupted);
+    return load().revisedAgents.computeDemand(getSpec(), getAttendance(), wasInterrupted);
   }
 
   /** Records how many agents have revised the night of {@code previous}, until round 0 exists. */
   void recordPreviousNight(RunRecord previous) {
     if (state == RunState.JOINING) {
-      revisedNightCount = previous.revisedAgents.nightAgents().cardinality();
+      revisedNightCount = previous.load().revisedAgents.nightAgents().cardinality();
     }
   }
 
   /** Requires a round. */
   RunStart getStart() {
+    return load().createStart();
+  }
+
+  /** Like {@link #getStart}, but with the sum of the zones, which needs no disk. */
+  RunStart getSummedStart() {
+    return new RunStart(
+        List.of(Aggregate.sum(createStart().zoneTotals())), revisedNightCount, limitWatts);
+  }
+
+  /** Returns the total of round 0, which must exist. */
+  long[] getFirstTotal() {
+    return rounds.entries().get(0).round().total();
+  }
+
+  private RunStart createStart() {
     Round first = rounds.entries().get(0).round();
     return new RunStart(
         inheritedTotals.words().length == 0
@@ -647,11 +786,11 @@ final class RunRecord {
   }
 
   int[] countRevisedAgents() {
-    return revisedAgents.countByZone(spec, getAttendance());
+    return load().revisedAgents.countByZone(getSpec(), getAttendance());
   }
 
   RunStatus getStatus(TreeHealth health) {
-    Optional<Round> latest = findLatestRound();
+    Optional<Round> latest = findResidentRound();
     int joinedCount =
         latest
             .map(round -> round.agentCount() - round.standardProfileCount())
@@ -669,12 +808,21 @@ final class RunRecord {
         waitingCount,
         claim.epoch(),
         health,
-        latest,
+        latest.map(Round::total),
         getGateClosureMillis(),
         startedAtMillis,
         finalizedAtMillis,
-        spec.runGrid(),
+        captureDetails(),
         isConverted());
+  }
+
+  private Supplier<RunStatus.Details> captureDetails() {
+    if (page.isPresent()) {
+      RunPager.Page stored = page.get();
+      return () -> loadPage(stored).captureDetails().get();
+    }
+    var details = new RunStatus.Details(findResidentRound(), spec.runGrid());
+    return () -> details;
   }
 
   RunHead getHead(SeenHistory seenHistory) {
@@ -716,7 +864,20 @@ final class RunRecord {
   }
 
   boolean hasSelections() {
-    return tokens.getSize() > 0;
+    return page.map(RunPager.Page::hasSelections).orElse(tokens.getSize() > 0);
+  }
+
+  /** Returns whether {@link #discardEarlierRounds} has anything to discard. */
+  boolean hasEarlierRounds() {
+    return page.map(RunPager.Page::hasEarlierRounds)
+        .orElseGet(() -> !rounds.entries().isEmpty() && rounds.hasEarlierTokens());
+  }
+
+  void discardEarlierRounds() {
+    if (hasEarlierRounds()) {
+      pageIn();
+      rounds.discardEarlierRounds();
+    }
   }
 
   void requireSelections(boolean isRetained) {
@@ -724,7 +885,10 @@ final class RunRecord {
         isRetained && hasSelections(), "the selections of run %s are past retention", spec.id());
   }
 
-  /** Returns a round whose tokens are retained; the latest if {@code number} is empty. */
+  /**
+   * Returns a round whose tokens are retained; the latest if {@code number} is empty. It may lack
+   * its zone totals.
+   */
   Round getRoundWithTokens(Optional<Integer> number) {
     NOT_FOUND.require(!isCancelled, "run %s was cancelled before its first round", spec.id());
     NOT_FOUND.require(
@@ -733,11 +897,10 @@ final class RunRecord {
         spec.id());
     Optional<Round> found =
         number.isEmpty()
-            ? findLatestRound()
-            : rounds.listRounds().stream()
-                .filter(round -> round.number() == number.get())
-                .findAny();
-    requireSelections(found.isEmpty() || found.get().isFinal() || rounds.hasEarlierTokens());
+            ? findResidentRound()
+            : (hasEarlierRounds() ? getRoundLog() : rounds)
+                .listRounds().stream().filter(round -> round.number() == number.get()).findAny();
+    requireSelections(found.isEmpty() || found.get().isFinal() || hasEarlierRounds());
     NOT_FOUND.require(found.isPresent(), "run %s has no round %d", spec.id(), number.orElse(0));
     return found.orElseThrow();
   }
@@ -750,13 +913,13 @@ final class RunRecord {
     TokenTable selected = TokenTable.create(agentNumbers.length);
     for (int row = 0; row < agentNumbers.length; row++) {
       int index = roster.findIndex(agentNumbers[row]);
-      selected.set(row, index < 0 ? Token.STANDARD_PROFILE : tokens.get(index));
+      selected.set(row, index < 0 ? Token.STANDARD_PROFILE : getTokens().get(index));
     }
     return selected.withoutTags();
   }
 
   TokenTable getTokens(Round round, int[] rosterIndexes) {
-    return rounds.selectTokens(tokens, round.number(), rosterIndexes);
+    return getRoundLog().selectTokens(getTokens(), round.number(), rosterIndexes);
   }
 
   /**
@@ -782,17 +945,34 @@ final class RunRecord {
     return request.getSlotStartMillis(request.getSlotCount());
   }
 
+  /** Returns the heap that {@link #pageOut} would free, if no other run shared the curves. */
   long estimateBytes() {
+    if (page.isPresent() || (!hasSelections() && spec.getGrid().isEmpty())) {
+      return 0;
+    }
+    long nodeBytes =
+        spec.getGrid().nodes().stream()
+            .mapToLong(node -> NODE_BYTES + (long) Long.BYTES * node.slots().countValues())
+            .sum();
+    // The profiles cache one total per zone.
+    long profileWordCount =
+        (long) spec.getGrid().getZoneCount() * Aggregate.getWidth(getRequest().getSlotCount());
     return rounds.estimateBytes()
         + 2L * Long.BYTES * tokens.getSize()
         + attendance.estimateBytes()
-        + (long) Long.BYTES * inheritedTotals.words().length;
+        + nodeBytes
+        + spec.runGrid().zoneBits().length() / Byte.SIZE
+        + profiles.getAddedAgents().stream()
+            .mapToLong(added -> added.numbers().length() / Byte.SIZE)
+            .sum()
+        + Long.BYTES * (inheritedTotals.words().length + profileWordCount);
   }
 
   /**
    * Keeps the figures and warnings of this final run for the time after {@link #discardSelections}.
    */
   void storeAttendanceCounts() {
+    pageIn();
     RunAttendance view = getAttendance();
     if (view.countAgents(AgentStatus.SELECTED) < view.getSize()
         || (getKind().countsReadings() && hasSelections())) {
@@ -801,6 +981,7 @@ final class RunRecord {
   }
 
   void discardSelections() {
+    pageIn();
     revisedAgents = new RevisedAgents();
     tokens = TokenTable.create(0);
     claim = new Claim(claim.epoch(), -1, 0);
@@ -809,9 +990,15 @@ final class RunRecord {
     conversion = conversion.map(Conversion::withoutArchive);
     spec = spec.withoutAgents();
     rosterIndex = null;
+    attendanceViews = new LruCache<>(1);
   }
 
   Optional<Round> findLatestRound() {
+    return load().findResidentRound();
+  }
+
+  /** Returns the latest round, which lacks its zone totals if the run is paged out. */
+  private Optional<Round> findResidentRound() {
     return rounds.findLatest().map(RoundLog.Entry::round);
   }
 

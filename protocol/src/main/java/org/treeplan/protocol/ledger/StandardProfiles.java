@@ -40,6 +40,10 @@ final class StandardProfiles {
     this.addedAgents = addedAgents;
   }
 
+  StandardProfiles withAddedAgents(List<AddedAgents> other) {
+    return new StandardProfiles(registry, other);
+  }
+
   List<AddedAgents> getAddedAgents() {
     return addedAgents;
   }

@@ -31,6 +31,21 @@ public record Round(
     return zoneTotals.splitTotal(total);
   }
 
+  public Round withZoneTotals(ZoneTotals other) {
+    return new Round(
+        runId,
+        number,
+        iteration,
+        isFinal,
+        elapsedMillis,
+        total,
+        certificate,
+        agentCount,
+        standardProfileCount,
+        other,
+        stopReport);
+  }
+
   public Round toFinal() {
     return new Round(
         runId,

@@ -2,6 +2,7 @@ package org.treeplan.protocol.run;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.treeplan.core.cost.Limits;
 import org.treeplan.core.search.StopReason;
 import org.treeplan.core.search.StopReport;
@@ -12,6 +13,8 @@ import org.treeplan.core.search.StopReport;
  * @param joinedCount agents that are counted at one of their plans; before round 0, those that are
  *     ready to be
  * @param waitingCount agents whose latest plans lack their counted plan
+ * @param latestTotal that of {@link #latestRound}
+ * @param details may read from disk
  * @param gateClosureMillis when the search begins, unless the root postpones that
  * @param startedAtMillis the time of round 0, or 0
  * @param finalizedAtMillis the time of the final entry, or 0
@@ -27,12 +30,23 @@ public record RunStatus(
     int waitingCount,
     int epoch,
     TreeHealth health,
-    Optional<Round> latestRound,
+    Optional<long[]> latestTotal,
     long gateClosureMillis,
     long startedAtMillis,
     long finalizedAtMillis,
-    RunGrid runGrid,
+    Supplier<Details> details,
     boolean isConverted) {
+  /** The parts that grow with the grid. */
+  public record Details(Optional<Round> latestRound, RunGrid runGrid) {}
+
+  public Optional<Round> latestRound() {
+    return details.get().latestRound();
+  }
+
+  public RunGrid runGrid() {
+    return details.get().runGrid();
+  }
+
   /**
    * Returns why a final run has ended. It has met its deadline unless its search had stopped. A
    * converted run has only the report that it was stored with.
@@ -42,7 +56,7 @@ public record RunStatus(
       return Optional.empty();
     }
     Optional<StopReport> stored =
-        latestRound
+        latestRound()
             .flatMap(Round::stopReport)
             .map(report -> health.hasUncoveredChanges() ? report.withoutClaims() : report);
     if (stored.isPresent() || isConverted) {
@@ -55,15 +69,15 @@ public record RunStatus(
 
   /** Returns those of the latest round; none without one. */
   public List<Shortfall> listShortfalls() {
-    return latestRound
-        .map(round -> Shortfall.listShortfalls(request, runGrid.grid(), round.listZoneTotals()))
+    return latestRound()
+        .map(round -> Shortfall.listShortfalls(request, runGrid().grid(), round.listZoneTotals()))
         .orElse(List.of());
   }
 
   /** Returns the frozen or the unfrozen slots in which the latest total is outside its limits. */
   public List<Limits.Violation> listTotalViolations(boolean isFrozen) {
-    return latestRound
-        .map(round -> Shortfall.listTotalViolations(request, round.total(), isFrozen))
+    return latestTotal
+        .map(total -> Shortfall.listTotalViolations(request, total, isFrozen))
         .orElse(List.of());
   }
 }

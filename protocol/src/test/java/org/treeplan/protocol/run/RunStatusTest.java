@@ -37,11 +37,11 @@ class RunStatusTest {
             0,
             1,
             TreeHealth.UNKNOWN,
-            Optional.of(round),
+            Optional.of(round.total()),
             0,
             1,
             2,
-            RunGrid.NONE,
+            () -> new RunStatus.Details(Optional.of(round), RunGrid.NONE),
             isConverted);
 
     assertThat(run.findStopReport().map(StopReport::reason))

@@ -10,9 +10,9 @@ import org.treeplan.core.plan.Aggregate;
 import org.treeplan.protocol.attendance.AgentCondition;
 import org.treeplan.protocol.attendance.AttendanceUpdate;
 import org.treeplan.protocol.message.Command;
+import org.treeplan.protocol.message.RoundProposal;
 import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.run.TreeHealth;
-import org.treeplan.protocol.run.ZoneTotals;
 import org.treeplan.protocol.token.LinearChecksum;
 import org.treeplan.protocol.token.Token;
 import org.treeplan.protocol.token.TokenUpdate;
@@ -24,16 +24,14 @@ final class SyntheticRun {
 
   private final RunSpec spec;
   private final int agentCount;
-  private final long[] joinedTotal;
-  private final SplittableRandom random = new SplittableRandom(1);
+  private final SplittableRandom random;
   private long roundId;
+  private long joinedBlinding;
 
   SyntheticRun(RunSpec spec) {
     this.spec = spec;
     agentCount = spec.roster().getAgentCount();
-    int slotCount = spec.request().getSlotCount();
-    joinedTotal = new long[Aggregate.getWidth(slotCount)];
-    Arrays.fill(joinedTotal, 0, slotCount, (long) WATTS_PER_AGENT * agentCount);
+    random = new SplittableRandom(spec.key());
   }
 
   static String getAgentId(int index) {
@@ -64,18 +62,58 @@ final class SyntheticRun {
   }
 
   Command createJoins() {
+    int slotCount = spec.request().getSlotCount();
+    long zoneWatts = (long) WATTS_PER_AGENT * agentCount / spec.getGrid().getZoneCount();
+    List<long[]> totals =
+        IntStream.range(0, spec.getGrid().getZoneCount())
+            .mapToObj(
+                zone ->
+                    Arrays.copyOf(
+                        random.longs(slotCount, zoneWatts, 2 * zoneWatts).toArray(),
+                        Aggregate.getWidth(slotCount)))
+            .toList();
+    long[] blindings = totals.stream().mapToLong(total -> -LinearChecksum.compute(total)).toArray();
+    joinedBlinding = Arrays.stream(blindings).sum();
     return new Command.CommitJoins(
-        spec.key(), 0, roundId, createContent(joinedTotal, 100L * WATTS_PER_AGENT * agentCount));
+        spec.key(),
+        0,
+        roundId,
+        createContent(totals, blindings, 100L * WATTS_PER_AGENT * agentCount));
   }
 
-  /** Returns a round that repeats the total of round 0, which includes the standard profiles. */
+  /** Returns a round that lowers the totals of {@code base} in a {@code share} of the zones. */
+  Command createRound(RoundProposal base, double share) {
+    List<long[]> totals = base.zoneTotals().splitTotal(base.total());
+    long[] blindings =
+        spec.getGrid().isEmpty() ? new long[] {base.blinding()} : base.zoneBlindings().clone();
+    for (int zone = 0; zone < totals.size(); zone++) {
+      if (random.nextDouble() < share) {
+        long[] change =
+            Arrays.copyOf(
+                random.longs(spec.request().getSlotCount(), -300, 0).toArray(),
+                base.total().length);
+        Aggregate.add(totals.get(zone), change);
+        blindings[zone] -= LinearChecksum.compute(change);
+      }
+    }
+    return createRound(totals, blindings);
+  }
+
+  /**
+   * Returns a round that repeats round 0 of a run without a grid, including the standard profiles.
+   */
   Command createRound(long[] initialWatts) {
+    long[] total = Arrays.copyOf(initialWatts, Aggregate.getWidth(initialWatts.length));
+    return createRound(List.of(total), new long[] {joinedBlinding});
+  }
+
+  private Command createRound(List<long[]> totals, long[] blindings) {
     return new Command.CommitRound(
         spec.key(),
         0,
         roundId,
         roundId - 1,
-        createContent(Arrays.copyOf(initialWatts, joinedTotal.length), 0),
+        createContent(totals, blindings, 0),
         (int) roundId,
         Optional.empty(),
         new byte[0],
@@ -95,8 +133,13 @@ final class SyntheticRun {
     return IntStream.range(0, agentCount).filter(agent -> agent % UNJOINED_INTERVAL != 1);
   }
 
-  private Command.RoundContent createContent(long[] total, long addedLimitWatts) {
+  private Command.RoundContent createContent(
+      List<long[]> totals, long[] blindings, long addedLimitWatts) {
     return new Command.RoundContent(
-        total, -LinearChecksum.compute(joinedTotal), addedLimitWatts, ZoneTotals.NONE, new long[0]);
+        Aggregate.sum(totals),
+        Arrays.stream(blindings).sum(),
+        addedLimitWatts,
+        spec.runGrid().packTotals(totals),
+        spec.getGrid().isEmpty() ? new long[0] : blindings);
   }
 }

@@ -1,0 +1,161 @@
+package org.treeplan.testkit.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.treeplan.node.storage.FileBuffer;
+import org.treeplan.protocol.ledger.AppendBuffer;
+import org.treeplan.protocol.ledger.LedgerState;
+import org.treeplan.protocol.registry.Registry;
+import org.treeplan.protocol.run.Round;
+import org.treeplan.protocol.run.RunKind;
+import org.treeplan.protocol.run.RunSpec;
+import org.treeplan.protocol.run.RunStatus;
+
+/** A year of runs with a grid, amendments, deliveries and backups, far above the heap budget. */
+class LedgerYearTest {
+  private static final int NODE_COUNT = 10;
+  private static final int AMENDMENT_COUNT = 3;
+
+  /** What a run has when it closes, as hash codes. */
+  private record Content(long key, int curves, List<Integer> rounds, int tokens, int history) {}
+
+  private final Map<String, Content> contentsById = new HashMap<>();
+  private long readCount;
+
+  @TempDir private Path directory;
+
+  @Test
+  void keepsEverythingForItsPeriodInABoundedHeap() throws IOException {
+    LedgerState state = createState();
+    var days = new SyntheticDays(state, new SyntheticDays.Workload(1_000, NODE_COUNT, 100, 1));
+    applyDates(days, state, 65);
+    long earlierBytes = measureResidentBytes(state);
+    applyDates(days, state, 300);
+
+    // A date keeps four runs, each with its request and up to three totals. With the zones and
+    // the curves, one run has 60 KB.
+    assertThat((measureResidentBytes(state) - earlierBytes) / 300).isLessThan(4 * 4_500);
+    assertRoutineQueriesReadNoDisk(state);
+    assertRetainedContent(state);
+    byte[] snapshot = encodeSnapshot(state);
+    LedgerState restored = createState();
+    restored.readSnapshot(new ByteArrayInputStream(snapshot));
+    assertRetainedContent(restored);
+    assertThat(Arrays.mismatch(encodeSnapshot(restored), snapshot)).isEqualTo(-1);
+  }
+
+  private void applyDates(SyntheticDays days, LedgerState state, int count) {
+    for (int index = 0; index < count; index++) {
+      days.applyDate(true, AMENDMENT_COUNT, spec -> recordContent(state, spec));
+    }
+  }
+
+  private void recordContent(LedgerState state, RunSpec spec) {
+    if (spec.request().getKind() == RunKind.PLANNING) {
+      contentsById.put(spec.id(), readContent(state, spec.key(), spec.id()));
+    }
+  }
+
+  private static Content readContent(LedgerState state, long key, String id) {
+    return new Content(
+        key,
+        state.getRun(id).runGrid().grid().hashCode(),
+        state.getRounds(id).stream().map(LedgerYearTest::hashRound).toList(),
+        Arrays.hashCode(state.getCommittedTokens(key).tokens().ciphertexts()),
+        state.getSeenHistory(key).blocks().size());
+  }
+
+  private static int hashRound(Round round) {
+    return Arrays.hashCode(round.zoneTotals().words());
+  }
+
+  private void assertRetainedContent(LedgerState state) {
+    List<RunStatus> runs = state.listRuns();
+    LocalDate lastDate = LocalDate.parse(runs.get(runs.size() - 1).request().date());
+    for (int age = 0; age < 365; age++) {
+      List<RunStatus> dateRuns = state.listRuns(lastDate.minusDays(age).toString());
+      // Only the first run, the result and its base outlast 7 days.
+      assertThat(dateRuns).hasSize(age <= 7 ? 1 + AMENDMENT_COUNT : 3);
+      for (RunStatus run : dateRuns) {
+        Content expected = contentsById.get(run.id());
+        Content actual = readContent(state, expected.key(), run.id());
+        List<Integer> rounds = new ArrayList<>(expected.rounds());
+        if (age > 7) {
+          rounds.subList(1, rounds.size() - 1).clear();
+        }
+        assertThat(actual.curves()).isEqualTo(expected.curves());
+        assertThat(actual.rounds()).isEqualTo(rounds);
+        assertThat(actual.tokens() == expected.tokens()).as(run.id()).isEqualTo(age <= 35);
+        assertThat(actual.history() >= expected.history()).as(run.id()).isEqualTo(age <= 7);
+      }
+    }
+  }
+
+  /** These are the reads of the schedulers, the metrics and the savings of a period. */
+  private void assertRoutineQueriesReadNoDisk(LedgerState state) {
+    long initialCount = readCount;
+    for (RunStatus run : state.listRuns()) {
+      state.listResults(List.of(run.request().date()));
+      state.listDeliveryRuns(run.request().date());
+      state.findReplacement(run.id());
+      state.findBase(run);
+      state.computeRunRevision(run.id());
+      assertThat(state.getSummedStart(run.id()).zoneTotals()).hasSize(1);
+      assertThat(state.getFirstTotal(run.id())).hasSameSizeAs(run.latestTotal().orElseThrow());
+    }
+    assertThat(readCount).isEqualTo(initialCount);
+  }
+
+  /** A snapshot has all that is in the heap, and the bulk that is not. */
+  private static long measureResidentBytes(LedgerState state) throws IOException {
+    return encodeSnapshot(state).length - state.getBulkBytes();
+  }
+
+  private static byte[] encodeSnapshot(LedgerState state) throws IOException {
+    var output = new ByteArrayOutputStream();
+    state.captureSnapshot().writeTo(output);
+    return output.toByteArray();
+  }
+
+  private LedgerState createState() {
+    return new LedgerState(new Registry(), 0, this::createCountingBuffer, agentCount -> 1 << 20);
+  }
+
+  private AppendBuffer createCountingBuffer() {
+    var file = new FileBuffer(directory);
+    return new AppendBuffer() {
+      @Override
+      public void append(byte[] bytes) {
+        file.append(bytes);
+      }
+
+      @Override
+      public byte[] read(long offset, int length) {
+        readCount++;
+        return file.read(offset, length);
+      }
+
+      @Override
+      public void retain() {
+        file.retain();
+      }
+
+      @Override
+      public void close() {
+        file.close();
+      }
+    };
+  }
+}
