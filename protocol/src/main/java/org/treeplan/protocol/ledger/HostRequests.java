@@ -150,9 +150,22 @@ final class HostRequests {
   }
 
   private <T> CompletableFuture<T> readState(Query query, Supplier<T> reader) {
-    return query instanceof Query.Linearizable
+    return query instanceof Query.Linearizable && !isClosedLocally(query)
         ? barrier.awaitLatestState().thenApply(unused -> reader.get())
         : readLocalFirst(reader);
+  }
+
+  /** A barrier would wait for the backups that the first homes send once they have the round. */
+  private boolean isClosedLocally(Query query) {
+    return query instanceof Query.GetTokens tokens
+        && environment.ledger().hasCaughtUp()
+        && state.readRuns(
+            runs ->
+                tokens
+                    .closedRun()
+                    .flatMap(runs::findByKey)
+                    .filter(RunRecord::isClosed)
+                    .isPresent());
   }
 
   /** A pending request and its reply take memory in proportion to the host's own agents. */

@@ -90,7 +90,9 @@ public sealed interface Message {
     /** Returns the query for a host's tokens in the latest round. */
     public Query.GetTokens createTokenQuery() {
       return new Query.GetTokens(
-          new Query.RoundSelector(id, false, Optional.empty()), Optional.empty());
+          new Query.RoundSelector(id, false, Optional.empty()),
+          Optional.empty(),
+          isClosed ? Optional.of(run) : Optional.empty());
     }
 
     private Optional<Query> findNextQuery(Optional<RunSummary> previous) {

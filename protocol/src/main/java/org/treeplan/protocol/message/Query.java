@@ -33,8 +33,17 @@ public sealed interface Query extends Request {
   /**
    * Asks for the tokens of the sender's agents. The reply is {@link Reply.Done} if {@code selector}
    * names the final round of {@code cachedRun}.
+   *
+   * @param closedRun the key of the selected run, if the leader has listed it as closed. Its tokens
+   *     cannot change, so a replica that has applied the close answers without a read barrier. That
+   *     reply may lack the final entry and later backups
    */
-  record GetTokens(RoundSelector selector, Optional<Long> cachedRun) implements Linearizable {}
+  record GetTokens(RoundSelector selector, Optional<Long> cachedRun, Optional<Long> closedRun)
+      implements Linearizable {
+    public GetTokens(RoundSelector selector, Optional<Long> cachedRun) {
+      this(selector, cachedRun, Optional.empty());
+    }
+  }
 
   /**
    * Asks how the newest run for {@code date} counts {@code agent}. Without a run, the reply is

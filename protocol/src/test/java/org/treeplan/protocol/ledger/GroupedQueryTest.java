@@ -10,6 +10,8 @@ import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.Query;
 import org.treeplan.protocol.message.Reply;
+import org.treeplan.protocol.run.RunPhase;
+import org.treeplan.protocol.run.RunSpec;
 
 class GroupedQueryTest {
   private final TestLedger ledger = new TestLedger();
@@ -35,6 +37,25 @@ class GroupedQueryTest {
     assertRepliesAreEqual(createSelectionQuery(first), Reply.Tokens.class);
     assertRepliesAreEqual(createSelectionQuery(ledger.finalizeRun(amendment)), Reply.Tokens.class);
     assertRepliesAreEqual(new Query.GetRuns(TestLedger.DATE), Reply.Runs.class);
+  }
+
+  @Test
+  void onlyTheLastRoundOfAClosedRunNeedsNoReadBarrier() {
+    RunRecord run = ledger.startFirstRun(ledger.createRequest(TestLedger.DATE), 9, 9, 9, 9);
+    RunSpec spec = run.getSpec();
+    Query query =
+        new Message.RunSummary(
+                spec.key(), spec.id(), RunPhase.OPTIMIZING, 16, true, true, Optional.of(0))
+            .createTokenQuery();
+    queries.serveRequest(3, createSelectionQuery(run));
+    queries.stallBarriers();
+
+    assertThat(queries.submitRequest(3, query)).isNotDone();
+    ledger.execute(new Command.CloseRun(spec.key(), run.getEpoch()));
+
+    assertThat(queries.serveRequest(3, query))
+        .isInstanceOfSatisfying(Reply.Tokens.class, tokens -> assertThat(tokens.isLast()).isTrue());
+    assertThat(queries.submitRequest(3, createSelectionQuery(run))).isNotDone();
   }
 
   private static Query createSelectionQuery(RunRecord run) {

@@ -18,6 +18,7 @@ import org.treeplan.protocol.runtime.ReplicatedLog;
 final class TestQueries {
   private final ManualScheduler scheduler = new ManualScheduler();
   private final HostRequests requests;
+  private CompletableFuture<Void> barrier = CompletableFuture.allOf();
 
   TestQueries(TestLedger ledger) {
     requests =
@@ -29,6 +30,17 @@ final class TestQueries {
                 new RecordingNetwork(),
                 () -> ledger.nowMillis,
                 new DropCounter()));
+  }
+
+  /** Lets no later read barrier complete. */
+  void stallBarriers() {
+    barrier = new CompletableFuture<>();
+  }
+
+  CompletableFuture<Reply> submitRequest(int host, Query query) {
+    CompletableFuture<Reply> reply = requests.serveRequest(host, query);
+    scheduler.runFor(Duration.ofSeconds(1));
+    return reply;
   }
 
   Reply serveRequest(int host, Query query) {
@@ -57,7 +69,7 @@ final class TestQueries {
     }
   }
 
-  private static final class ReadOnlyLog implements ReplicatedLog {
+  private final class ReadOnlyLog implements ReplicatedLog {
     @Override
     public CompletableFuture<byte[]> append(byte[] command) {
       throw new UnsupportedOperationException();
@@ -65,7 +77,7 @@ final class TestQueries {
 
     @Override
     public CompletableFuture<Void> awaitReadBarrier() {
-      return CompletableFuture.allOf();
+      return barrier;
     }
 
     @Override
