@@ -10,8 +10,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.LocalDate;
 import java.time.format.DateTimeParseException;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -41,6 +43,8 @@ public final class Requests {
 
   /** Is {@code true} if an earlier attempt with the same key has no known outcome. */
   public static final String IDEMPOTENCY_RETRY_HEADER = "Idempotency-Retry";
+
+  private static final String RESPONSE_EXECUTOR_ATTRIBUTE = "treeplan.responseExecutor";
 
   private static final String BEARER_PREFIX = "Bearer ";
 
@@ -143,11 +147,30 @@ public final class Requests {
   public static <T> void sendResult(
       Context context, CompletableFuture<T> result, Consumer<? super T> respond) {
     // A slow client must not block the Raft or event loop thread that completes the result.
+    Executor executor =
+        task ->
+            Objects.requireNonNullElseGet(
+                    context.<Executor>attribute(RESPONSE_EXECUTOR_ATTRIBUTE),
+                    () -> getExecutor(context))
+                .execute(task);
     context.future(
         () ->
-            result
-                .whenCompleteAsync((value, error) -> {}, getExecutor(context))
-                .thenAccept(respond));
+            result.handleAsync(
+                (value, failure) -> {
+                  if (failure != null) {
+                    throw failure instanceof CompletionException wrapped
+                        ? wrapped
+                        : new CompletionException(failure);
+                  }
+                  respond.accept(value);
+                  return true;
+                },
+                executor));
+  }
+
+  /** Sets where {@link #sendResult} builds the response. Call it before the result completes. */
+  public static void setResponseExecutor(Context context, Executor executor) {
+    context.attribute(RESPONSE_EXECUTOR_ATTRIBUTE, executor);
   }
 
   /** Returns the server's thread pool. */

@@ -39,9 +39,7 @@ public final class LedgerAccess {
    */
   public <T> CompletableFuture<T> readState(
       Context context, Role role, Function<LedgerState, T> reader) {
-    String token = Requests.getBearerToken(context);
-    return readInSteps(
-        token, role, Requests.getExecutor(context), state -> Optional.of(reader.apply(state)));
+    return readInSteps(context, role, state -> Optional.of(reader.apply(state)));
   }
 
   /**
@@ -69,13 +67,14 @@ public final class LedgerAccess {
             return keys.hasNext() ? Optional.empty() : Optional.of(items);
           }
         };
-    return readInSteps(
-        Requests.getBearerToken(context), role, Requests.getExecutor(context), reader);
+    return readInSteps(context, role, reader);
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // thenCompose unwraps both nested futures.
   private <T> CompletableFuture<T> readInSteps(
-      String token, Role role, Executor executor, Function<LedgerState, Optional<T>> reader) {
+      Context context, Role role, Function<LedgerState, Optional<T>> reader) {
+    String token = Requests.getBearerToken(context);
+    Executor executor = Requests.getExecutor(context);
     LedgerState state = ledger.getLocalState();
     Supplier<Optional<CompletableFuture<T>>> query =
         () -> {
@@ -86,13 +85,17 @@ public final class LedgerAccess {
               : Optional.of(
                   CompletableFuture.supplyAsync(ledger::confirmFinalRun)
                       .thenCompose(confirmation -> confirmation)
-                      .thenCompose(confirmed -> readInSteps(token, role, executor, reader)));
+                      .thenCompose(confirmed -> readInSteps(context, role, reader)));
         };
     return ledger
         .read(latest -> requireCredential(latest, token, role))
         .thenCompose(
-            credential ->
-                SCHEDULER.submitSteps(List.of(ledger, credential.name()), state, executor, query))
+            credential -> {
+              Object client = List.of(ledger, credential.name());
+              Requests.setResponseExecutor(
+                  context, SCHEDULER.createResponseExecutor(client, executor));
+              return SCHEDULER.submitSteps(client, state, executor, query);
+            })
         .thenCompose(result -> result);
   }
 

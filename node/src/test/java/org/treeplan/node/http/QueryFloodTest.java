@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -56,6 +59,42 @@ class QueryFloodTest {
     assertThat(scheduler.submitQuery("client", lock, executor, () -> 7).join()).isEqualTo(7);
     assertThat(failed.handle((value, failure) -> failure).join())
         .hasCauseInstanceOf(IllegalStateException.class);
+  }
+
+  @Test
+  void eachResponseIsBuiltBeforeTheClientsNextQuery() {
+    Executor responses = scheduler.createResponseExecutor("client", executor);
+    List<CompletableFuture<Integer>> pendingCounts = new ArrayList<>();
+    synchronized (lock) {
+      for (int index = 0; index < 10; index++) {
+        pendingCounts.add(
+            scheduler
+                .submitQuery("client", lock, executor, answeredCount::get)
+                .thenApplyAsync(builtCount -> runSlowQuery() - builtCount, responses));
+      }
+    }
+
+    assertThat(pendingCounts).map(CompletableFuture::join).containsOnly(1);
+  }
+
+  @Test
+  void theLockIsFreeBetweenTheStepsOfAQuery() {
+    var isStarted = new CompletableFuture<Boolean>();
+    var isObserved = new AtomicBoolean();
+    CompletableFuture<Boolean> result =
+        scheduler.submitSteps(
+            "client",
+            lock,
+            executor,
+            () -> {
+              isStarted.complete(true);
+              return Optional.of(isObserved.get()).filter(observed -> observed);
+            });
+
+    isStarted.join();
+    scheduler.submitQuery("other", lock, executor, () -> isObserved.getAndSet(true)).join();
+
+    assertThat(result.join()).isTrue();
   }
 
   private int runSlowQuery() {
