@@ -25,8 +25,7 @@ final class NodeLimit implements SubsetSearch.Term {
   private final BitSet zones;
   private final Limits limits;
 
-  /** The slots that no round makes worse by themselves, even if another slot is further outside. */
-  private final BitSet keptSlots = new BitSet();
+  private final boolean boundsEachSlot;
 
   /** What no round may exceed. A limit that was met at the start needs none. */
   private Limits bounds = Limits.NONE;
@@ -41,18 +40,14 @@ final class NodeLimit implements SubsetSearch.Term {
    * Creates a limit whose worst slot no round makes worse than in {@code zoneTotals}.
    *
    * @param nodeIndex see {@link LimitProof}
-   * @param keepsMetSlots whether the slots that {@code zoneTotals} meet must also stay met
+   * @param boundsEachSlot whether no round makes any other slot's shortfall worse either
    */
   NodeLimit(
-      int nodeIndex, BitSet zones, Limits limits, List<long[]> zoneTotals, boolean keepsMetSlots) {
+      int nodeIndex, BitSet zones, Limits limits, List<long[]> zoneTotals, boolean boundsEachSlot) {
     this.nodeIndex = nodeIndex;
     this.zones = zones;
     this.limits = limits;
-    if (keepsMetSlots) {
-      long[] total = sumTotals(zoneTotals);
-      keptSlots.set(0, Aggregate.getSlotCount(total));
-      limits.findViolations(total).forEach(violation -> keptSlots.clear(violation.slot()));
-    }
+    this.boundsEachSlot = boundsEachSlot;
     acceptShortfalls(zoneTotals);
   }
 
@@ -109,7 +104,7 @@ final class NodeLimit implements SubsetSearch.Term {
         violations.stream().mapToLong(Limits.Violation::computeDistanceWatts).max().orElseThrow();
     long[] marginWatts = new long[Aggregate.getSlotCount(total)];
     violations.forEach(slot -> marginWatts[slot.slot()] = slot.computeDistanceWatts());
-    Arrays.setAll(marginWatts, slot -> keptSlots.get(slot) ? marginWatts[slot] : worstWatts);
+    Arrays.setAll(marginWatts, slot -> boundsEachSlot ? marginWatts[slot] : worstWatts);
     Limits earlier = bounds.isEmpty() ? limits : bounds;
     long[] lowerWatts = limits.lowerWatts().clone();
     long[] upperWatts = limits.upperWatts().clone();

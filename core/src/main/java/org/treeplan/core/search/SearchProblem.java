@@ -42,6 +42,18 @@ public record SearchProblem(
   /** The Hessian has the square of this many entries. */
   private static final int MAX_ANNEALED_SLOT_COUNT = 400;
 
+  /** Returns this problem under the limits of {@code objective} and {@code otherGrid}. */
+  public SearchProblem withLimits(Objective objective, Grid otherGrid) {
+    return new SearchProblem(
+        settings.withObjective(objective),
+        otherGrid,
+        zoneSizes,
+        zoneCohortCounts,
+        zoneMinMovers,
+        isAmendment,
+        frozenLookaheadCount);
+  }
+
   int countAgents() {
     return getObjective().weights().agentCount();
   }

@@ -281,6 +281,8 @@ public final class Root {
             .proposeRound(
                 task.millisUntilFinal(), isBlocked || isInterrupted || isClosing, withheld)
             .map(condition::screenNotice);
+    // A round that has restored a cap replaces the loop.
+    loop = search.getLoop();
     boolean isStopped = isBlocked || loop.isStopped();
     // An update voids the proofs, so it does not wait for them.
     boolean isOnlyProving = !loop.isSearching() && search.getRounds().isAtLastRound();

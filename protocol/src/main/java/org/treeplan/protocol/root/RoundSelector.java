@@ -2,6 +2,7 @@ package org.treeplan.protocol.root;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -63,6 +64,15 @@ final class RoundSelector {
   void recordUpdate(BitSet zones) {
     updatedZones.or(zones);
     best = null;
+  }
+
+  /** Makes {@code next} the working total, and the best one if {@code order} ranks it before that. */
+  void advanceBy(WorkingTotals next, Comparator<WorkingTotals> order) {
+    working = next;
+    if (best == null || order.compare(next, best) < 0) {
+      best = next;
+      isBestUnannounced = true;
+    }
   }
 
   /**

@@ -1,6 +1,7 @@
 package org.treeplan.protocol.root;
 
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -55,7 +56,12 @@ final class Search {
   private final ClaimRounding rounding;
   private final ZoneCohorts cohorts;
   private final RoundSelector rounds;
-  private final SearchLoop loop;
+  private final SearchProblem problem;
+  private SearchLoop loop;
+
+  /** The problem of {@link #loop} during a {@link CapRestoration}, whose claims are not published. */
+  private Optional<SearchProblem> restoration = Optional.empty();
+
   private int iterationCount;
   private int stalledCount;
   private Optional<StopReport> proposedReport;
@@ -89,6 +95,7 @@ final class Search {
     rounds =
         new RoundSelector(
             WorkingTotals.createFromRound(spec, committed), spec.getGrid().getZoneCount());
+    problem = createProblem(spec, cohorts);
     loop = restoreLoop(isInherited ? new byte[0] : committed.checkpoint());
     loop.revertTotals(rounds.getLast().copyUnfrozenSlots());
     if (baseline.state() == RunState.OPTIMIZING) {
@@ -157,7 +164,24 @@ final class Search {
     BitSet zones = new BitSet();
     sums.forEach(sum -> zones.set(cohorts.getZone(sum.pools()[0])));
     rounds.recordUpdate(zones);
-    restartAt(rounds.getWorking().addSums(sums, cohorts::getZone));
+    WorkingTotals updated = rounds.getWorking().addSums(sums, cohorts::getZone);
+    if (isInherited && spec.request().getKind().hasSearch()) {
+      selectRestoration(updated);
+    }
+    restartAt(updated);
+  }
+
+  private void selectRestoration(WorkingTotals updated) {
+    boolean wasRestoring = restoration.isPresent();
+    restoration =
+        CapRestoration.findProblem(
+            spec.request(),
+            problem,
+            rounds.getLast().copyUnfrozenSlots(),
+            updated.copyUnfrozenSlots());
+    if (wasRestoring || restoration.isPresent()) {
+      replaceLoop();
+    }
   }
 
   /** Announces the last round again, with its tokens, which must be the working ones. */
@@ -188,6 +212,7 @@ final class Search {
     advanceTo(next);
     stalledCount = rounds.isAtBest() && !report.proposals().isEmpty() ? 0 : stalledCount + 1;
     if (spec.request().terms().isRolling()
+        && restoration.isEmpty()
         && iterationCount >= MIN_ROLLING_ITERATION_COUNT
         && stalledCount >= MAX_ROLLING_STALL_COUNT) {
       if (spec.request().terms().reduction().isEmpty()) {
@@ -217,6 +242,9 @@ final class Search {
   Optional<RoundNotice> proposeRound(
       long millisUntilFinal, boolean isBlocked, WithheldRounds withheld) {
     lastRoundMillis = lastRoundMillis == 0 ? millisUntilFinal : lastRoundMillis;
+    if (restoration.isPresent()) {
+      return endRestoration(restoration.get(), millisUntilFinal, isBlocked, withheld);
+    }
     boolean isSettling = isBlocked || !loop.isSearching();
     Optional<RoundNotice.Source> source = Optional.empty();
     if (rounds.hasBest() && (isSettling || isRoundDue(millisUntilFinal))) {
@@ -236,6 +264,32 @@ final class Search {
     return announceRound(source, withheld);
   }
 
+  /** Proposes the best total of {@code relaxed} once it is due, and continues with all limits. */
+  private Optional<RoundNotice> endRestoration(
+      SearchProblem relaxed, long millisUntilFinal, boolean isBlocked, WithheldRounds withheld) {
+    boolean isRestored = relaxed.computeCost(rounds.getWorking().copyUnfrozenSlots()).meetsLimits();
+    if (!isRestored && !isBlocked && !loop.isStopped() && !isOverdue(millisUntilFinal)) {
+      return Optional.empty();
+    }
+    Optional<RoundNotice.Source> source = rounds.publishBest();
+    lastRoundMillis = millisUntilFinal;
+    restoration = Optional.empty();
+    hasPolledOtherTotals = false;
+    hasCertifiedLastRound = false;
+    stalledCount = 0;
+    replaceLoop();
+    return announceRound(source, withheld);
+  }
+
+  private void replaceLoop() {
+    loop = createLoop(Optional.empty());
+    loop.setHasWaitingHomes(memberCounts.waitingCount() > 0);
+  }
+
+  private boolean isOverdue(long millisUntilFinal) {
+    return millisUntilFinal <= (1 - MAX_UNPUBLISHED_SHARE) * lastRoundMillis;
+  }
+
   private boolean isRoundDue(long millisUntilFinal) {
     boolean hasBecomeGood =
         rounds.isAtBest()
@@ -250,7 +304,7 @@ final class Search {
     return !spec.request().tree().toOpeningPolicy().isPrivate()
         || loop.hasEndedPhase()
         || (hasBecomeGood && !awaitsLateReplies)
-        || millisUntilFinal <= (1 - MAX_UNPUBLISHED_SHARE) * lastRoundMillis;
+        || isOverdue(millisUntilFinal);
   }
 
   private void returnToLastRound() {
@@ -295,6 +349,14 @@ final class Search {
   }
 
   private void advanceTo(WorkingTotals next) {
+    if (restoration.isPresent()) {
+      SearchProblem relaxed = restoration.get();
+      rounds.advanceBy(
+          next,
+          Comparator.comparing((WorkingTotals totals) -> !loop.permitsRound(totals.copyUnfrozenSlots()))
+              .thenComparing(totals -> relaxed.computeCost(totals.copyUnfrozenSlots())));
+      return;
+    }
     rounds.advanceTo(
         next,
         isInherited || !spec.request().getKind().hasSearch(),
@@ -347,17 +409,18 @@ final class Search {
   }
 
   private SearchLoop createLoop(Optional<SearchState> saved) {
+    return new SearchLoop(restoration.orElse(problem), rounds.getLast().copyUnfrozenSlots(), saved);
+  }
+
+  private static SearchProblem createProblem(RunSpec spec, ZoneCohorts cohorts) {
     RunRequest request = spec.request();
-    return new SearchLoop(
-        new SearchProblem(
+    return new SearchProblem(
             request.getUnfrozenSearch(),
             spec.getGrid().dropFirstSlots(request.getFrozenSlotCount()),
             cohorts.getZoneSizes(),
             cohorts.getCohortCounts(),
             cohorts.getMinMovers(),
             request.findBase().isPresent(),
-            request.getSlotCount() - request.getFreeze().endSlot()),
-        rounds.getLast().copyUnfrozenSlots(),
-        saved);
+            request.getSlotCount() - request.getFreeze().endSlot());
   }
 }

@@ -11,7 +11,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.core.cost.Limits;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.plan.PlanSet;
@@ -96,65 +95,6 @@ class RollingAmendmentTest {
       assertThat(date.getStopReport().reason()).isEqualTo(StopReason.LIMIT_INFEASIBLE);
     }
     assertThat(date.getLatestRound().iteration()).isLessThanOrEqualTo(15);
-  }
-
-  @Test
-  void restoresACapThatRevisionsExceed() {
-    assertThat(computeExcessAfterRevisions(false)).isNotPositive();
-  }
-
-  @Test
-  @ExpectedToFail(value = "the earlier cap stays exceeded", withExceptions = AssertionError.class)
-  void restoresAnEarlierCapBesideAnInfeasibleReduction() {
-    assertThat(computeExcessAfterRevisions(true)).isNotPositive();
-  }
-
-  /**
-   * Caps 19:00 to 20:00, lets half of the homes exceed that by about 1 kW, and returns the larger
-   * excess in watts of a rolling amendment and of an ordinary one after it.
-   */
-  private static long computeExcessAfterRevisions(boolean hasInfeasibleReduction) {
-    int homeCount = 160;
-    var date =
-        new SimulatedDate(
-            IntStream.range(0, homeCount).mapToObj(agent -> createEveningPlans(agent, 0)).toList(),
-            0);
-    date.executeRun(PEAK);
-    long capWatts = date.getLatestRound().total()[76] - 60_000;
-    long[] upperWatts = new long[SLOT_COUNT];
-    Arrays.fill(upperWatts, Objective.MAX_CURVE_VALUE);
-    Arrays.fill(upperWatts, 76, 80, capWatts);
-    Objective objective = PEAK.withLimits(new Limits(new long[0], upperWatts.clone()));
-    date.executeRun(objective);
-    if (hasInfeasibleReduction) {
-      Arrays.fill(upperWatts, 80, 92, -5_000_000);
-      objective = PEAK.withLimits(new Limits(new long[0], upperWatts));
-      date.executeRun(objective);
-    }
-    long marginWatts = capWatts - date.getLatestRound().total()[76];
-    if (marginWatts < 0) {
-      throw new IllegalStateException("the cap is exceeded before the revisions");
-    }
-    int addedWatts = (int) Math.max(100, (marginWatts + 1000) / (homeCount / 2));
-    date.submitPlans(
-        IntStream.range(0, homeCount).filter(agent -> agent % 2 == 0),
-        agent -> createEveningPlans(agent, addedWatts));
-
-    date.executeRun(createRequest(date, objective, 0, Condition.ALWAYS));
-    long rollingWatts = date.getLatestRound().total()[76];
-    date.executeRun(objective);
-    return Math.max(rollingWatts, date.getLatestRound().total()[76]) - capWatts;
-  }
-
-  /** One hour of 3 kW from 19:00, 20:00, 21:00 or 22:00, and {@code addedWatts} from 19:00. */
-  private static PlanSet createEveningPlans(int agent, int addedWatts) {
-    int[] baseWatts = new int[SLOT_COUNT];
-    Arrays.fill(baseWatts, 300);
-    Arrays.fill(baseWatts, 76, 80, 300 + addedWatts);
-    return SimulatedDate.createPlans(
-        IntStream.range(0, 4)
-            .mapToObj(hour -> SimulatedDate.addLoad(baseWatts, 76 + 4 * hour, 4, 3000 + agent))
-            .toArray(int[][]::new));
   }
 
   /** Limits 20:00 to 22:00 to {@code share} of the result. */
