@@ -284,6 +284,17 @@ final class PhaseSelector {
     return isAbandoned;
   }
 
+  /** Ends a search whose moves open no sum once the time is up, so that slow homes are awaited. */
+  boolean stopIfOutOfTime() {
+    boolean stops =
+        !hasTimeLeft()
+            && schedule.isSearching()
+            && !problem.isSeparable()
+            && !problem.settings().isClassic();
+    schedule = stops ? stopFor(selectReason().orElse(selectLimitReason())) : schedule;
+    return stops;
+  }
+
   /** Repeats the last iteration of a stopped search, which awaits every home. */
   void repeatBound() {
     schedule = Schedule.createFixed(Phase.BOUND);

@@ -237,6 +237,9 @@ public final class SearchLoop {
       policy.requireFullPoll();
       step = null;
     }
+    if (phases.stopIfOutOfTime()) {
+      step = null;
+    }
   }
 
   /** Voids the proofs and the bound, because a home that they cover may have other plans. */

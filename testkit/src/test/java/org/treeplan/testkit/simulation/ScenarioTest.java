@@ -10,7 +10,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.testkit.simulation.check.CheckedCluster;
 import org.treeplan.testkit.simulation.check.RunTruth;
@@ -97,7 +96,6 @@ class ScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(value = "the cause is unknown", withExceptions = Violation.class)
   void everyAvailableHomeGetsToMove() {
     assertFinalRun(Name.RANDOM_ENROLLED, 3602136);
   }
