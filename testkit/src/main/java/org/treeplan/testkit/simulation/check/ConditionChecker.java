@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.treeplan.protocol.message.Call;
+import org.treeplan.protocol.message.CohortPoll;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.message.Message;
@@ -20,7 +21,7 @@ import org.treeplan.testkit.simulation.Violation.Invariant;
 
 /**
  * Checks that a conditional run reveals and records only totals that satisfy its condition, that it
- * polls for no update, and that no host keeps a round of one that is cancelled.
+ * neither polls for an update nor prices one, and that no host keeps a round of one that is cancelled.
  */
 final class ConditionChecker implements Observer {
   private final Simulation simulation;
@@ -40,6 +41,9 @@ final class ConditionChecker implements Observer {
           poll.poll().kind() != IterationKind.UPDATE,
           Invariant.PRIVATE,
           () -> "the conditional run " + poll.poll().getRun() + " polls for an update");
+      if (poll.poll().kind() == IterationKind.MOVE) {
+        poll.cohorts().forEach(cohort -> checkTokens(rounds.getRun(poll.poll().getRun()), cohort));
+      }
     } else if (Peers.isHost(from)
         && message instanceof Message.Forwarded forwarded
         && forwarded.call() instanceof Call.RoleResponse response
@@ -66,6 +70,18 @@ final class ConditionChecker implements Observer {
           satisfiesCondition(run, run.getLatestRound().listZoneTotals()),
           Invariant.REPORTED,
           () -> "run " + run.getId() + " commits a round that does not satisfy its condition");
+    }
+  }
+
+  /** Each token must name a plan that its agent has reached from the counted one by moves alone. */
+  private static void checkTokens(RunTruth run, CohortPoll cohort) {
+    for (int row = 0; row < cohort.agents().length; row++) {
+      int agent = cohort.agents()[row];
+      CountedPlan plan = run.resolveToken(agent, cohort.tokens().get(row));
+      require(
+          !plan.isUpdatedSince(run.getCountedPlan(agent)),
+          Invariant.PRIVATE,
+          () -> "the conditional run " + run.getId() + " prices an update of agent " + agent);
     }
   }
 
