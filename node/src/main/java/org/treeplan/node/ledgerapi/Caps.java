@@ -2,6 +2,7 @@ package org.treeplan.node.ledgerapi;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -52,6 +53,24 @@ final class Caps {
                 .withTotalCaps(lifted == Lifted.TOTAL ? new long[0] : inherited.totalCapWatts())));
   }
 
+  /**
+   * Removes the lower limit of {@code body} where it exceeds a cap of {@code base}. Nobody could
+   * correct the refused request of a scheduled run.
+   */
+  static void liftConflictingLowerLimit(OpenRunBody body, RunRequest base) {
+    long[] lowerWatts = body.lowerLimitWatts;
+    if (lowerWatts != null) {
+      body.lowerLimitWatts =
+          IntStream.range(0, lowerWatts.length)
+              .mapToLong(
+                  slot ->
+                      lowerWatts[slot] > base.terms().getTotalCapWatts(slot)
+                          ? -Objective.MAX_CURVE_VALUE
+                          : lowerWatts[slot])
+              .toArray();
+    }
+  }
+
   /** Lowers the upper limit of {@code request} to the caps in its terms. */
   static RunRequest applyTotalCaps(RunRequest request) {
     if (request.terms().totalCapWatts().length == 0) {
@@ -71,8 +90,31 @@ final class Caps {
                 objective.withLimits(new Limits(objective.limits().lowerWatts(), upperWatts))));
   }
 
-  /** Names the caps of the preceding result that {@code run} lacks in an unfrozen slot. */
   static List<Warning> listWarnings(LedgerState state, RunStatus run, NodeAccess access) {
+    List<Warning> warnings = new ArrayList<>(listLiftedCaps(state, run, access));
+    RunRequest request = run.request();
+    Limits limits = request.search().objective().limits();
+    BitSet slots = new BitSet();
+    IntStream.range(request.getFrozenSlotCount(), request.getDaySlotCount())
+        .filter(slot -> request.terms().getTotalCapWatts(slot) < Objective.MAX_CURVE_VALUE)
+        .filter(slot -> limits.getLowerWatts(slot) == -Objective.MAX_CURVE_VALUE)
+        .forEach(slots::set);
+    if (!slots.isEmpty()) {
+      warnings.add(
+          new Warning(
+              "lower_limit_lifted",
+              "The total has a cap and no lower limit in %s."
+                  .formatted(
+                      SlotRanges.describeSlots(
+                          slots, (start, end) -> SlotRanges.describePeriod(request, start, end))),
+              "To enforce the lower limit there, run with --lower-limit and --upper-limit.",
+              null));
+    }
+    return warnings;
+  }
+
+  /** Names the caps of the preceding result that {@code run} lacks in an unfrozen slot. */
+  private static List<Warning> listLiftedCaps(LedgerState state, RunStatus run, NodeAccess access) {
     RunRequest request = run.request();
     RunTerms terms = request.terms();
     Optional<RunStatus> result =

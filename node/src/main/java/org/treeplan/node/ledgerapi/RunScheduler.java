@@ -128,7 +128,11 @@ final class RunScheduler {
     body.setImpliedCost();
     RunRequests.findAmendedRequest(state, body, cluster, now)
         .or(() -> RunRequests.findAbandonedRequest(state, body, cluster, now))
-        .ifPresent(body::inheritSettings);
+        .ifPresent(
+            base -> {
+              body.inheritSettings(base);
+              Caps.liftConflictingLowerLimit(body, base);
+            });
     body.cutoff = occurrence.cutoff();
     Instant openAt = RunRequests.selectLater(now, occurrence.openAt().toInstant());
     // A run that opens late, after an outage, still lets homes join before round 0.

@@ -18,8 +18,10 @@ import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.treeplan.core.cost.Limits;
 import org.treeplan.node.http.Json;
 import org.treeplan.protocol.crypto.Keys;
 import org.treeplan.protocol.registry.AgentTable;
@@ -71,6 +73,32 @@ class CapHistoryTest {
       }
     }
     completeRun("", false);
+  }
+
+  @Test
+  void aCapBelowTheScheduledLowerLimitDoesNotStopTheScheduledRun() {
+    random = new SplittableRandom(0);
+    enrollHomes("large", listHomeIds(0, 2 * NODE_HOME_COUNT));
+    readSuccess(openRun(""));
+    replica.joinFirstAgent();
+    advanceClock(2);
+    readSuccess(
+        replica.sendRequest(
+            "PUT",
+            "/v1/schedule",
+            "{'open_at': '12:00', 'start_at': '12:01', 'cutoff': '12:02', 'options': {'lower_limit_watts': %s}}"
+                .formatted(Collections.nCopies(96, -1000))));
+    readSuccess(openRun(", 'reduce': {'watts': 900000000, 'from': '19:00', 'to': '20:00'}"));
+    advanceClock(2);
+
+    advanceClock(176);
+
+    JsonNode run = replica.getJson("/v1/runs?date=" + DATE).at("/runs/0");
+    assertThat(run.get("opened_by").asText()).isEqualTo("(schedule)");
+    Limits limits = replica.getObjective(run.get("id").asText()).limits();
+    assertThat(limits.getUpperWatts(76)).isLessThan(-1000);
+    assertThat(limits.getLowerWatts(75)).isEqualTo(-1000);
+    assertThat(run.get("warnings").findValuesAsText("code")).contains("lower_limit_lifted");
   }
 
   private void requestReduction() {
