@@ -57,13 +57,8 @@ public record AssessmentView(
         .findBase(run)
         .map(
             base ->
-                new Assessor(run.request(), getTotals(base))
-                    .assessTotals(getTotals(run), homes, new int[0]));
-  }
-
-  private static Assessor.Totals getTotals(RunStatus run) {
-    return new Assessor.Totals(
-        run.runGrid().grid(), run.latestRound().orElseThrow().listZoneTotals());
+                new Assessor(run.request(), Assessor.Totals.createFromResult(base))
+                    .assessTotals(Assessor.Totals.createFromResult(run), homes, new int[0]));
   }
 
   /** Returns empty if the caller may not read the total that the figures are about. */

@@ -28,7 +28,11 @@ import org.treeplan.protocol.message.RoleResult;
 import org.treeplan.protocol.message.RoleTask;
 import org.treeplan.protocol.message.RoundNotice;
 import org.treeplan.protocol.message.RoundProposal;
+import org.treeplan.protocol.ledger.LedgerState;
+import org.treeplan.protocol.run.Assessor;
 import org.treeplan.protocol.run.RunState;
+import org.treeplan.protocol.run.RunStatus;
+import org.treeplan.protocol.run.RunTerms;
 import org.treeplan.protocol.runtime.CancellableScheduler;
 import org.treeplan.protocol.runtime.RefusedException;
 import org.treeplan.protocol.timing.Timeouts;
@@ -134,7 +138,9 @@ final class Epoch {
         () -> {
           iteration = null;
           askRoot(
-              Optional.of(head.baseline()),
+              Optional.of(
+                  new RoleTask.Baseline(
+                      head.baseline().state(), head.baseline().round(), findAmendedWatts())),
               countMembers(IterationKind.ROLL_CALL, 0)
                   .withChangedCount(run.attendance.countUncommittedChanges()),
               Optional.empty());
@@ -144,6 +150,16 @@ final class Epoch {
     } else {
       sendBaseline.run();
     }
+  }
+
+  private long[] findAmendedWatts() {
+    RunTerms terms = run.spec.request().terms();
+    if (!terms.isConditional()) {
+      return new long[0];
+    }
+    LedgerState state = run.getState();
+    RunStatus base = state.findBase(state.getRun(run.spec.id())).orElseThrow();
+    return Assessor.Totals.createFromResult(base).selectWatts(terms);
   }
 
   /**

@@ -222,6 +222,15 @@ public sealed interface RoleTask {
   /** To a deputy: asks for the mask of a {@link Deposit}, whose tokens are durable. */
   record RevealDeposit(long id, Sealed mask) implements RoleTask {}
 
-  /** The latest committed round, the inherited result, or the total of the standard profiles. */
-  record Baseline(RunState state, RoundProposal round) {}
+  /**
+   * The latest committed round, the inherited result, or the total of the standard profiles.
+   *
+   * @param amendedWatts in a conditional run, the curve of the amended result that its assessment
+   *     compares with. Unlike {@code round}, it lacks the profiles of new homes
+   */
+  record Baseline(RunState state, RoundProposal round, long[] amendedWatts) {
+    public Baseline(RunState state, RoundProposal round) {
+      this(state, round, new long[0]);
+    }
+  }
 }

@@ -33,7 +33,7 @@ final class RoundCondition {
     this.spec = spec;
     this.rounds = rounds;
     last = baseline.round();
-    assessor = new Assessor(spec.request(), getLastTotals());
+    assessor = new Assessor(spec.request(), getLastTotals(), baseline.amendedWatts());
     boolean hasRound = baseline.state() == RunState.OPTIMIZING;
     isWithholding = spec.request().terms().isConditional() && !hasRound;
     isAssessed = !isWithholding;

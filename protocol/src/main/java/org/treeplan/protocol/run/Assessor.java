@@ -18,13 +18,23 @@ import org.treeplan.core.plan.Aggregate;
  * reported, and a peak or a rebound at most. No limit shifts the steps to which a total is rounded,
  * so repeated runs with other limits do not refine a figure.
  *
- * @param before the amended result
+ * @param before the totals from which the run starts
+ * @param beforeWatts {@link Totals#selectWatts} of the amended result
  */
-public record Assessor(RunRequest request, Totals before) {
+public record Assessor(RunRequest request, Totals before, long[] beforeWatts) {
+  public Assessor(RunRequest request, Totals before) {
+    this(request, before, before.selectWatts(request.terms()));
+  }
+
   /** One total per zone of {@code grid}. */
   public record Totals(Grid grid, List<long[]> zoneTotals) {
+    /** Requires that {@code run} has a round. */
+    public static Totals createFromResult(RunStatus run) {
+      return new Totals(run.runGrid().grid(), run.latestRound().orElseThrow().listZoneTotals());
+    }
+
     /** Returns the total of the reduction's node, or else that of all homes. */
-    long[] selectWatts(RunTerms terms) {
+    public long[] selectWatts(RunTerms terms) {
       int node = terms.findReducedNode(grid);
       return node == Grid.NO_NODE
           ? Aggregate.sum(zoneTotals)
@@ -39,7 +49,6 @@ public record Assessor(RunRequest request, Totals before) {
    * @param infeasibleNodes see {@link Assessment}
    */
   public Assessment assessTotals(Totals after, Assessment.HomeCounts homes, int[] infeasibleNodes) {
-    long[] beforeWatts = before.selectWatts(request.terms());
     long[] afterWatts = after.selectWatts(request.terms());
     IntPredicate isReduced =
         slot -> request.terms().reduction().filter(asked -> asked.containsSlot(slot)).isPresent();
@@ -99,12 +108,12 @@ public record Assessor(RunRequest request, Totals before) {
 
   /** Takes each slot at the step nearest to its limit. The steps start from the known total. */
   private long computeShortfallWatts(
-      long[] beforeWatts, long[] afterWatts, IntToLongFunction lower, IntToLongFunction upper) {
+      long[] startWatts, long[] afterWatts, IntToLongFunction lower, IntToLongFunction upper) {
     long maxWatts = 0;
     for (int slot : streamUnfrozenSlots().toArray()) {
-      long changeWatts = afterWatts[slot] - beforeWatts[slot];
-      long lowWatts = beforeWatts[slot] + roundDown(changeWatts, STEP_WATTS);
-      long highWatts = beforeWatts[slot] + roundUp(changeWatts, STEP_WATTS);
+      long changeWatts = afterWatts[slot] - startWatts[slot];
+      long lowWatts = startWatts[slot] + roundDown(changeWatts, STEP_WATTS);
+      long highWatts = startWatts[slot] + roundUp(changeWatts, STEP_WATTS);
       maxWatts = Math.max(maxWatts, lowWatts - Math.min(lowWatts, upper.applyAsLong(slot)));
       maxWatts = Math.max(maxWatts, Math.max(highWatts, lower.applyAsLong(slot)) - highWatts);
     }

@@ -33,9 +33,11 @@ import org.treeplan.protocol.message.Reply;
 import org.treeplan.protocol.registry.AgentTable;
 import org.treeplan.protocol.registry.RegistryCommand;
 import org.treeplan.protocol.run.Amendment;
+import org.treeplan.protocol.run.Assessment;
 import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunStatus;
+import org.treeplan.protocol.run.RunTerms;
 import org.treeplan.protocol.run.TreeSettings;
 
 /**
@@ -107,6 +109,28 @@ class RosterChangeTest {
     revision += NOVEL_REVISION_WATTS;
     IntStream.range(0, 3).forEach(this::submitPlans);
     return state.getRun(completeRun(0)).waitingCount();
+  }
+
+  /** A cap is below the amended result, so the profiles of new homes count against a reduction. */
+  @Test
+  void aDryRunComparesWithTheResultThatLacksTheNewHomes() {
+    startCluster(0);
+    hasGrid = false;
+    devicesByHousehold.values().forEach(this::submitPlans);
+    long[] total = state.getRun(completeRun(0)).latestRound().orElseThrow().total();
+    IntStream.range(0, AMENDMENT_COUNT * MAX_CHANGE_COUNT)
+        .forEach(unused -> enrollDevice(Population.formatAgentId(nextDevice)));
+
+    RunRequest request =
+        createRequest(0)
+            .withAmendment(Amendment.REQUESTED)
+            .withTerms(RunTerms.create(RunTerms.Condition.NEVER, "operator"));
+    String id = ((Reply.Opened) execute(new Command.OpenRun(request))).id();
+    waitUntil(() -> state.findAssessment(id).isPresent());
+
+    assertThat(
+            state.findAssessment(id).orElseThrow().peakBeforeWatts() - Aggregate.getPeakWatts(total))
+        .isBetween(0L, Assessment.STEP_WATTS - 1);
   }
 
   @Test
@@ -233,9 +257,21 @@ class RosterChangeTest {
     execute(
         new Command.Reconfigure(
             state.getRevision(), List.of(), List.of(), Optional.of(createGrid())));
+    RunRequest request = createRequest(frozenSlotCount);
+    var open = new Command.OpenRun(isFresh ? request : request.withAmendment(Amendment.REQUESTED));
+    String id = ((Reply.Opened) execute(open)).id();
+    if (random.nextInt(3) == 0) {
+      simulation.getEvents().runFor(random.nextLong(6 * SECOND));
+      simulation.getLog().findLeader().orElseThrow().crashFor(SECOND);
+    }
+    waitUntil(() -> state.getRun(id).phase() == RunPhase.FINAL);
+    simulation.getEvents().runFor(10 * SECOND);
+    return id;
+  }
+
+  private RunRequest createRequest(int frozenSlotCount) {
     long nowMillis = simulation.getWallClockMillis();
-    RunRequest request =
-        new RunRequest(
+    return new RunRequest(
                 random.nextLong(),
                 DAY.date().toString(),
                 "UTC",
@@ -248,15 +284,6 @@ class RosterChangeTest {
                 TreeSettings.create(4, 16, 2, 1),
                 SearchSettings.create(Objective.of(random.nextBoolean() ? "peak" : "variance")))
             .withFrozenSlotCount(frozenSlotCount);
-    var open = new Command.OpenRun(isFresh ? request : request.withAmendment(Amendment.REQUESTED));
-    String id = ((Reply.Opened) execute(open)).id();
-    if (random.nextInt(3) == 0) {
-      simulation.getEvents().runFor(random.nextLong(6 * SECOND));
-      simulation.getLog().findLeader().orElseThrow().crashFor(SECOND);
-    }
-    waitUntil(() -> state.getRun(id).phase() == RunPhase.FINAL);
-    simulation.getEvents().runFor(10 * SECOND);
-    return id;
   }
 
   private GridDefinition createGrid() {
