@@ -3,11 +3,14 @@ package org.treeplan.protocol.ledger;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.treeplan.core.grid.Grid;
 import org.treeplan.core.optimize.SearchSettings;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.protocol.run.Amendment;
@@ -104,6 +107,29 @@ record Inheritance(RunRecord base, Roster roster, RunGrid grid, int[] baseIndexe
     mapZones()
         .forEach((baseZone, zone) -> Aggregate.add(totals.get(zone), baseTotals.get(baseZone)));
     return totals;
+  }
+
+  /** Returns the ids of the base's enforced nodes that some of its zones have left or joined. */
+  Set<String> findRegroupedNodeIds() {
+    Grid baseGrid = base.getSpec().getGrid();
+    Set<String> ids = new HashSet<>();
+    mapZones()
+        .forEach(
+            (baseZone, zone) -> {
+              List<String> before = listPathIds(baseGrid, baseZone);
+              List<String> after = listPathIds(grid.grid(), zone);
+              Stream.concat(before.stream(), after.stream())
+                  .filter(id -> before.contains(id) != after.contains(id))
+                  .forEach(ids::add);
+            });
+    ids.retainAll(baseGrid.nodes().stream().map(Grid.Node::id).collect(Collectors.toSet()));
+    return ids;
+  }
+
+  private static List<String> listPathIds(Grid tree, int zone) {
+    return Arrays.stream(tree.findPath(zone))
+        .mapToObj(node -> tree.nodes().get(node).id())
+        .toList();
   }
 
   /** Returns the zone of each zone of the base that has agents in the roster. */

@@ -130,7 +130,10 @@ record RunAdmission(
         .forEach(run -> requireCappedNodes(run.getRequest(), Optional.of(run)));
   }
 
-  /** A run has no total for a node that it does not enforce, so it would ignore its cap. */
+  /**
+   * A run has no total for a node that it does not enforce, so it would ignore its cap. A cap is
+   * about the homes that the node has in {@code base}.
+   */
   private void requireCappedNodes(RunRequest request, Optional<RunRecord> base) {
     List<NodeCap> caps =
         request.terms().nodeCaps().stream()
@@ -139,16 +142,24 @@ record RunAdmission(
     if (caps.isEmpty()) {
       return;
     }
+    Roster roster = createRoster(request, base);
+    RunGrid planned = planGrid(request, roster, base);
+    Set<String> regroupedIds =
+        base.map(result -> Inheritance.create(result, roster, planned).findRegroupedNodeIds())
+            .orElse(Set.of());
     Set<String> enforcedIds =
-        planGrid(request, createRoster(request, base), base).grid().nodes().stream()
-            .map(Grid.Node::id)
-            .collect(Collectors.toSet());
+        planned.grid().nodes().stream().map(Grid.Node::id).collect(Collectors.toSet());
     for (NodeCap cap : caps) {
       CONFLICT.require(
           enforcedIds.contains(cap.nodeId()),
           "with this grid and min_movers, an amendment cannot enforce node %s, which a reduction caps until %s; keep the node and the size of its zone until then, or first lift all caps with 'treeplan run --date %s --no-limits'",
           cap.nodeId(),
           Instant.ofEpochMilli(request.getSlotStartMillis(cap.getEndSlot())),
+          request.date());
+      CONFLICT.require(
+          !regroupedIds.contains(cap.nodeId()),
+          "with this grid, node %s has other nodes below it than in the result, so its cap would apply to other homes; before a new reduction, amend with 'treeplan run --date %s --rolling', and before 'grid set', lift the caps with --no-limits",
+          cap.nodeId(),
           request.date());
     }
   }

@@ -66,7 +66,9 @@ final class RoundSelector {
     best = null;
   }
 
-  /** Makes {@code next} the working total, and the best one if {@code order} ranks it before that. */
+  /**
+   * Makes {@code next} the working total, and the best one if {@code order} ranks it before that.
+   */
   void advanceBy(WorkingTotals next, Comparator<WorkingTotals> order) {
     working = next;
     if (best == null || order.compare(next, best) < 0) {

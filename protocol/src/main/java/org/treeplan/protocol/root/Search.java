@@ -59,7 +59,9 @@ final class Search {
   private final SearchProblem problem;
   private SearchLoop loop;
 
-  /** The problem of {@link #loop} during a {@link CapRestoration}, whose claims are not published. */
+  /**
+   * The problem of {@link #loop} during a {@link CapRestoration}, whose claims are not published.
+   */
   private Optional<SearchProblem> restoration = Optional.empty();
 
   private int iterationCount;
@@ -353,7 +355,8 @@ final class Search {
       SearchProblem relaxed = restoration.get();
       rounds.advanceBy(
           next,
-          Comparator.comparing((WorkingTotals totals) -> !loop.permitsRound(totals.copyUnfrozenSlots()))
+          Comparator.comparing(
+                  (WorkingTotals totals) -> !loop.permitsRound(totals.copyUnfrozenSlots()))
               .thenComparing(totals -> relaxed.computeCost(totals.copyUnfrozenSlots())));
       return;
     }
@@ -415,12 +418,12 @@ final class Search {
   private static SearchProblem createProblem(RunSpec spec, ZoneCohorts cohorts) {
     RunRequest request = spec.request();
     return new SearchProblem(
-            request.getUnfrozenSearch(),
-            spec.getGrid().dropFirstSlots(request.getFrozenSlotCount()),
-            cohorts.getZoneSizes(),
-            cohorts.getCohortCounts(),
-            cohorts.getMinMovers(),
-            request.findBase().isPresent(),
-            request.getSlotCount() - request.getFreeze().endSlot());
+        request.getUnfrozenSearch(),
+        spec.getGrid().dropFirstSlots(request.getFrozenSlotCount()),
+        cohorts.getZoneSizes(),
+        cohorts.getCohortCounts(),
+        cohorts.getMinMovers(),
+        request.findBase().isPresent(),
+        request.getSlotCount() - request.getFreeze().endSlot());
   }
 }

@@ -13,11 +13,14 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.treeplan.core.grid.Grid;
 import org.treeplan.protocol.grid.GridDefinition;
 import org.treeplan.protocol.message.Command;
+import org.treeplan.protocol.run.NodeCap;
 import org.treeplan.protocol.run.RunGrid;
 import org.treeplan.protocol.run.RunRequest;
+import org.treeplan.protocol.run.RunTerms;
 
 /** Two feeders, each below one of two substations, that change after a result. */
 class ChangedGridTest {
@@ -32,6 +35,46 @@ class ChangedGridTest {
 
     assertThat(countAgents(grid)).isEqualTo(Map.of("north", 16, "first", 8, "second", 8));
     assertThat(grid.omittedNodeIds()).isEmpty();
+  }
+
+  /** A cap is below the result's total of the node, which has other homes after the move. */
+  @ParameterizedTest
+  @ValueSource(strings = {"north", "south"})
+  void refusesACapAtANodeThatAFeederHasLeftOrJoinedUntilAnAmendment(String nodeId) {
+    amendWithGrid(createGrid(SOUTH, 8));
+    ledger.execute(createUpdate(createSwappedGrid()));
+
+    ledger.assertRefused(new Command.OpenRun(createCappedRequest(nodeId)), "--rolling");
+
+    ledger.finalizeRun(ledger.openRun(ledger.createRequest(DATE)));
+    assertThat(ledger.openRun(createCappedRequest(nodeId)).getRequest().terms().nodeCaps())
+        .hasSize(1);
+  }
+
+  @Test
+  void refusesToMoveAFeederOutOfACappedNodeButNotACappedFeeder() {
+    amendWithGrid(createGrid(SOUTH, 8));
+    ledger.finalizeRun(ledger.openRun(createCappedRequest("south")));
+    ledger.assertRefused(createUpdate(createSwappedGrid()), "--no-limits");
+
+    ledger.finalizeRun(ledger.openRun(createCappedRequest("second")));
+    ledger.execute(createUpdate(createSwappedGrid()));
+
+    assertThat(ledger.openRun(createCappedRequest("second")).getSpec().getGrid().nodes())
+        .anyMatch(node -> node.id().equals("second") && node.getImportLimitWatts(3) == 500);
+  }
+
+  private RunRequest createCappedRequest(String nodeId) {
+    return ledger
+        .createRequest(DATE)
+        .withTerms(
+            RunTerms.DEFAULT.withCaps(
+                Optional.empty(), List.of(new NodeCap(nodeId, 3, new long[] {500}))));
+  }
+
+  private Command createUpdate(GridDefinition grid) {
+    return new Command.Reconfigure(
+        ledger.state.getRevision(), List.of(), List.of(), Optional.of(grid));
   }
 
   @Test
@@ -74,9 +117,7 @@ class ChangedGridTest {
   private RunGrid amendWithGrid(GridDefinition changed) {
     RunRecord run = null;
     for (GridDefinition grid : List.of(createGrid(SOUTH, 8), changed)) {
-      ledger.execute(
-          new Command.Reconfigure(
-              ledger.state.getRevision(), List.of(), List.of(), Optional.of(grid)));
+      ledger.execute(createUpdate(grid));
       run = ledger.finalizeRun(ledger.openRun(ledger.createRequest(DATE)));
     }
     return run.getSpec().runGrid();
@@ -89,6 +130,16 @@ class ChangedGridTest {
             createNode("south", Grid.NO_NODE, 0, 0),
             createNode("first", NORTH, 0, firstHomeCount),
             createNode("second", secondParent, firstHomeCount, HOME_COUNT)),
+        4);
+  }
+
+  private static GridDefinition createSwappedGrid() {
+    return new GridDefinition(
+        List.of(
+            createNode("north", Grid.NO_NODE, 0, 0),
+            createNode("south", Grid.NO_NODE, 0, 0),
+            createNode("first", SOUTH, 0, 8),
+            createNode("second", NORTH, 8, HOME_COUNT)),
         4);
   }
 

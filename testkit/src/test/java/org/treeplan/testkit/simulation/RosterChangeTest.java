@@ -129,7 +129,8 @@ class RosterChangeTest {
     waitUntil(() -> state.findAssessment(id).isPresent());
 
     assertThat(
-            state.findAssessment(id).orElseThrow().peakBeforeWatts() - Aggregate.getPeakWatts(total))
+            state.findAssessment(id).orElseThrow().peakBeforeWatts()
+                - Aggregate.getPeakWatts(total))
         .isBetween(0L, Assessment.STEP_WATTS - 1);
   }
 
@@ -272,18 +273,18 @@ class RosterChangeTest {
   private RunRequest createRequest(int frozenSlotCount) {
     long nowMillis = simulation.getWallClockMillis();
     return new RunRequest(
-                random.nextLong(),
-                DAY.date().toString(),
-                "UTC",
-                DAY.getStart().toEpochMilli(),
-                DAY.slotSeconds(),
-                StandardProfile.createShape(DAY),
-                nowMillis + 5_000,
-                nowMillis + 60_000,
-                true,
-                TreeSettings.create(4, 16, 2, 1),
-                SearchSettings.create(Objective.of(random.nextBoolean() ? "peak" : "variance")))
-            .withFrozenSlotCount(frozenSlotCount);
+            random.nextLong(),
+            DAY.date().toString(),
+            "UTC",
+            DAY.getStart().toEpochMilli(),
+            DAY.slotSeconds(),
+            StandardProfile.createShape(DAY),
+            nowMillis + 5_000,
+            nowMillis + 60_000,
+            true,
+            TreeSettings.create(4, 16, 2, 1),
+            SearchSettings.create(Objective.of(random.nextBoolean() ? "peak" : "variance")))
+        .withFrozenSlotCount(frozenSlotCount);
   }
 
   private GridDefinition createGrid() {

@@ -21,7 +21,8 @@ import org.treeplan.testkit.simulation.Violation.Invariant;
 
 /**
  * Checks that a conditional run reveals and records only totals that satisfy its condition, that it
- * neither polls for an update nor prices one, and that no host keeps a round of one that is cancelled.
+ * neither polls for an update nor prices one, and that no host keeps a round of one that is
+ * cancelled.
  */
 final class ConditionChecker implements Observer {
   private final Simulation simulation;
