@@ -1,5 +1,7 @@
 package org.treeplan.node.devices;
 
+import java.util.stream.IntStream;
+import java.util.Comparator;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.OffsetDateTime;
@@ -442,7 +444,17 @@ final class EventRules {
         TimeRange.mergeRanges(
             Stream.concat(uncountedRanges.stream(), Stream.of(range))
                 .filter(each -> each.end().isAfter(cutoff)));
-    uncountedRanges = ranges.stream().skip(Math.max(0, ranges.size() - MAX_RANGE_COUNT)).toList();
+    uncountedRanges = ranges.size() > MAX_RANGE_COUNT ? closeShortestGap(ranges) : ranges;
+  }
+
+  /** The gap's energy is planned twice, whereas that of a dropped range would be lost. */
+  private static List<TimeRange> closeShortestGap(List<TimeRange> ranges) {
+    TimeRange gap =
+        IntStream.range(1, ranges.size())
+            .mapToObj(index -> new TimeRange(ranges.get(index - 1).end(), ranges.get(index).start()))
+            .min(Comparator.comparingLong(TimeRange::countSeconds))
+            .orElseThrow();
+    return TimeRange.mergeRanges(Stream.concat(ranges.stream(), Stream.of(gap)));
   }
 
   /**

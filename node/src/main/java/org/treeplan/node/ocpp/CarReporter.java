@@ -52,9 +52,6 @@ final class CarReporter {
   /** Follows only the charger, so that it overrides no event of the member. Null while unknown. */
   private @Nullable Boolean isReportedPlugged;
 
-  /** The latest missed departure, from its time to its report, until the arrival. */
-  private @Nullable TimeRange missedDeparture;
-
   private boolean hasSeenCar;
   private Instant lossReportTime = Instant.EPOCH;
 
@@ -87,7 +84,7 @@ final class CarReporter {
           state.hasLongAbsence
               || (awaySince != null
                   && !awaySince.plus(ConnectorTracker.MAX_REPLUG_DELAY).isAfter(now));
-      missedDeparture = isMissed ? new TimeRange(departureTime, now) : null;
+      state.replayRange = isMissed ? new TimeRange(departureTime, computeReplayEnd(car, departureTime, now)) : null;
       applyReport(isMissed ? ChargerReport.MISSED_DEPARTURE : ChargerReport.DEPARTURE);
       isReportedPlugged = false;
     } else if (state.hasLongAbsence && car.filter(each -> hasJustLeft(each, now)).isPresent()) {
@@ -109,14 +106,22 @@ final class CarReporter {
   }
 
   /**
-   * The log has a missed departure after the member's events that concern the next stay. They apply
-   * again if the arrival may be from the same queue of messages.
+   * Events that have followed the only departure concern the next stay, until their session ends. If its time is unknown, they do so only if the arrival may be from the same queue of messages.
    */
+  private Instant computeReplayEnd(Optional<Device> car, Instant departureTime, Instant now) {
+    Instant queueEnd = now.plus(ConnectorTracker.MAX_QUEUE_DELAY);
+    return car.map(device -> device.progress().session())
+        .filter(unused -> departureTime.equals(state.stampedDepartureTime) && departureTime.equals(state.awaySince))
+        .map(session -> TimeRange.findLater(queueEnd, session.end()))
+        .orElse(queueEnd);
+  }
+
+  /** The log has a missed departure after the member's events that concern the next stay. */
   private void replayRequests(Instant now) throws IOException {
-    TimeRange missed = missedDeparture;
-    missedDeparture = null;
-    if (missed != null && missed.end().plus(ConnectorTracker.MAX_QUEUE_DELAY).isAfter(now)) {
-      for (DeviceEvent event : listRequests(missed.start())) {
+    TimeRange range = state.replayRange;
+    state.replayRange = null;
+    if (range != null && range.end().isAfter(now)) {
+      for (DeviceEvent event : listRequests(range.start())) {
         applyChange(() -> devices.applyEvent(agent, name, event));
       }
     }

@@ -235,7 +235,7 @@ final class ChargerDriver {
     boolean isDue = car.map(DeviceState::powerWatts).orElse(0) > 0;
     if (connection == null) {
       return Optional.of("is not connected, so it gets no new plan");
-    } else if (status == ChargePointStatus.Faulted || status == ChargePointStatus.Unavailable) {
+    } else if (ConnectorTracker.isFault(status)) {
       return Optional.of("has the status " + status);
     } else if (!isDue || !Boolean.TRUE.equals(state.isPlugged)) {
       return Optional.empty();

@@ -17,7 +17,9 @@ import org.treeplan.node.devices.TimeRange;
  */
 @JsonAutoDetect(fieldVisibility = Visibility.ANY)
 final class ChargerRecord {
-  static final int VERSION = 1;
+  record MeterReading(Instant time, int wattHours) {}
+
+static final int VERSION = 1;
 
   int version = VERSION;
 
@@ -49,4 +51,19 @@ final class ChargerRecord {
 
   /** When a user stopped the latest transaction, if the car has stayed since. */
   @Nullable Instant localStopTime;
+
+  /** The latest departure whose time a queued message has stated. Others may have been later. */
+  @Nullable Instant stampedDepartureTime;
+
+  /** From the latest missed departure until the last arrival for which the member's events since then apply again. */
+  @Nullable TimeRange replayRange;
+
+  /** Whether the charger suspends a dispatch for a limit that is not the profile's. */
+  boolean isCurtailed;
+
+  /** Whether a message has named a connector that the host does not drive. */
+  boolean hasOtherConnector;
+
+  /** The meter at the start of the open transaction. */
+  @Nullable MeterReading startReading;
 }

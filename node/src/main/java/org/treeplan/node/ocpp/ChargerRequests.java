@@ -1,5 +1,6 @@
 package org.treeplan.node.ocpp;
 
+import java.time.Duration;
 import eu.chargetime.ocpp.feature.profile.ServerCoreEventHandler;
 import eu.chargetime.ocpp.model.core.AuthorizationStatus;
 import eu.chargetime.ocpp.model.core.AuthorizeConfirmation;
@@ -35,6 +36,12 @@ record ChargerRequests(Function<UUID, ChargerSession> getSession, Supplier<Insta
     implements ServerCoreEventHandler {
   private static final int HEARTBEAT_SECONDS = 300;
 
+  /** A transaction's id is twice its epoch second modulo this, plus 1 for the driven connector. */
+  private static final int ID_PERIOD_SECONDS = Integer.MAX_VALUE / 2;
+
+  /** Exceeds the duration of a transaction, and the error of this host's clock. */
+  private static final long MAX_ID_AGE_SECONDS = Duration.ofDays(365).toSeconds();
+
   @Override
   public BootNotificationConfirmation handleBootNotificationRequest(
       UUID sessionId, BootNotificationRequest request) {
@@ -54,7 +61,9 @@ record ChargerRequests(Function<UUID, ChargerSession> getSession, Supplier<Insta
           tracker ->
               tracker.recordStatus(
                   now, request.getStatus(), timestamp == null ? null : timestamp.toInstant()));
-    }
+} else if (request.getConnectorId() > 0) {
+  session.passMessage(ConnectorTracker::recordOtherConnector);
+}
     return new StatusNotificationConfirmation();
   }
 
@@ -71,15 +80,12 @@ record ChargerRequests(Function<UUID, ChargerSession> getSession, Supplier<Insta
   @Override
   public StartTransactionConfirmation handleStartTransactionRequest(
       UUID sessionId, StartTransactionRequest request) {
-    // A stop names no connector, so the ids of the driven one are odd.
+    // A stop names no connector, so the id does.
     ChargerSession session = getSession.apply(sessionId);
     boolean isDriven = session.charger().connector().equals(request.getConnectorId());
     Instant now = getNow.get();
-    int transactionId =
-        2 * (int) (now.getEpochSecond() % (Integer.MAX_VALUE / 2)) + (isDriven ? 1 : 0);
-    if (isDriven) {
-      session.passMessage(tracker -> tracker.recordStart(now, request.getTimestamp().toInstant()));
-    }
+    int transactionId = 2 * (int) (now.getEpochSecond() % ID_PERIOD_SECONDS) + (isDriven ? 1 : 0);
+    session.passMessage(isDriven ? tracker -> tracker.recordStart(now, request.getTimestamp().toInstant(), request.getMeterStart()) : ConnectorTracker::recordOtherConnector);
     return new StartTransactionConfirmation(
         authorizeTag(sessionId, request.getIdTag()), transactionId);
   }
@@ -87,13 +93,16 @@ record ChargerRequests(Function<UUID, ChargerSession> getSession, Supplier<Insta
   @Override
   public StopTransactionConfirmation handleStopTransactionRequest(
       UUID sessionId, StopTransactionRequest request) {
-    ChargerSession session = getSession.apply(sessionId);
-    if (request.getTransactionId() % 2 == 1) {
-      Instant now = getNow.get();
-      session.passMessage(
-          tracker ->
-              tracker.recordStop(now, request.getTimestamp().toInstant(), request.getReason()));
-    }
+    Instant now = getNow.get();
+    int id = request.getTransactionId();
+    // A charger sends -1 if it has got no id, and an earlier central system has issued any.
+    boolean isOwnId = id >= 0 && Math.floorMod(now.getEpochSecond() + MAX_ID_AGE_SECONDS - id / 2, ID_PERIOD_SECONDS) < 2 * MAX_ID_AGE_SECONDS;
+    getSession.apply(sessionId).passMessage(
+          tracker -> {
+            if (isOwnId ? id % 2 == 1 : !tracker.hasOtherConnector()) {
+              tracker.recordStop(now, request.getTimestamp().toInstant(), request.getReason(), request.getMeterStop());
+            }
+          });
     return new StopTransactionConfirmation();
   }
 

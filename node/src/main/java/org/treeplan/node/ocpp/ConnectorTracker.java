@@ -14,8 +14,7 @@ import org.treeplan.node.devices.TimeRange;
  *
  * <p>After a silence, a charger sends its current status and its queued starts and stops, in either
  * order. So starts and stops apply at their timestamps, and the status applies after them. Whatever
- * ends a transaction without a usable time dates from the start of the silence, which can plan
- * energy twice but never loses any. See journal/2380-charger-reconciliation.md.
+ * ends a transaction without a usable time dates from the start of the silence, or later if the meter proves it. That can plan energy twice but never loses any. See journal/2380-charger-reconciliation.md.
  */
 final class ConnectorTracker {
   /** A car that is back sooner has not been driven. */
@@ -53,7 +52,6 @@ final class ConnectorTracker {
   /** A queued stop after which the car may have left. */
   private @Nullable Instant queuedStopTime;
 
-  private boolean isCurtailed;
   private boolean hasStoppedAtZero;
 
   ConnectorTracker(ChargerRecord state) {
@@ -78,16 +76,29 @@ final class ConnectorTracker {
 
   void recordStatus(Instant now, ChargePointStatus received, @Nullable Instant timestamp) {
     isCatchingUp |= status == null && mayBeQueued(now);
+    Optional<Instant> queuedTime = findQueuedTime(now, timestamp).filter(unused -> !hasBooted);
+    applyQueuedFault(received, queuedTime);
     status = received;
     recordMessage(now);
     if (!isCatchingUp) {
       applyStatus(received, now, now);
-    } else if (!hasBooted) {
-      findQueuedTime(now, timestamp).ifPresent(time -> applyPresence(received, time));
+    } else if (queuedTime.isPresent()) {
+      applyPresence(received, queuedTime.get());
+      if (received == ChargePointStatus.Available) {
+        state.stampedDepartureTime = queuedTime.get();
+      }
     }
   }
 
-  void recordStart(Instant now, Instant timestamp) {
+  void recordOtherConnector() {
+    state.hasOtherConnector = true;
+  }
+
+  boolean hasOtherConnector() {
+    return state.hasOtherConnector;
+  }
+
+  void recordStart(Instant now, Instant timestamp, int meterWattHours) {
     Instant time = findQueuedTime(now, timestamp).orElse(now);
     if (isCatchingUp) {
       // The stop of an earlier transaction may have been lost.
@@ -96,13 +107,14 @@ final class ConnectorTracker {
     confirmQueuedDeparture();
     recordPresence(true, time);
     history.recordTransaction(time, true);
+state.startReading = new ChargerRecord.MeterReading(time, meterWattHours);
     state.localStopTime = null;
     hasStoppedAtZero = false;
     replaceStatus(now, time, ChargePointStatus.SuspendedEV);
   }
 
   /** A charger omits {@code reason} for a local stop. */
-  void recordStop(Instant now, Instant timestamp, @Nullable Reason reason) {
+  void recordStop(Instant now, Instant timestamp, @Nullable Reason reason, int meterWattHours) {
     Reason cause = Objects.requireNonNullElse(reason, Reason.Local);
     // Without a clock that runs during a power loss, a charger stamps the stop when it boots.
     boolean isUsable = cause != Reason.PowerLoss && isPlausible(now, timestamp);
@@ -118,12 +130,16 @@ final class ConnectorTracker {
     // Other reasons can have that stamp too, and the silence before a boot may be a power loss.
     boolean mayBeBootTime =
         hasBooted && (cause == Reason.Reboot || findQueuedTime(now, timestamp).isEmpty());
-    history.recordTransaction(
-        mayBeBootTime ? TimeRange.findEarlier(time, history.getTransitionTime(silenceStart)) : time,
-        false);
+    Instant earliestEnd = mayBeBootTime ? TimeRange.findEarlier(time, history.getTransitionTime(silenceStart)) : time;
+    Instant latestEnd = isPlausible(now, timestamp) ? findQueuedTime(now, timestamp).orElse(now) : now;
+    history.recordTransaction(history.computeMeteredEnd(new TimeRange(earliestEnd, latestEnd), meterWattHours), false);
+    state.startReading = null;
     switch (cause) {
       case PowerLoss, Reboot, HardReset, SoftReset -> {}
-      case EVDisconnected -> recordPresence(false, time);
+      case EVDisconnected -> {
+recordPresence(false, time);
+state.stampedDepartureTime = isUsable ? time : null;
+}
       case Other, Local, Remote, EmergencyStop, UnlockCommand, DeAuthorized -> {
         state.localStopTime = cause == Reason.Other ? null : time;
         hasStoppedAtZero = history.getLimitWatts(time) == 0;
@@ -198,12 +214,12 @@ final class ConnectorTracker {
   /** What {@code current} ends has ended at {@code endTime}, and what it begins begins now. */
   private void applyStatus(ChargePointStatus current, Instant endTime, Instant now) {
     // Leaving Charging in the middle of a dispatch shows a limit that is not the profile's.
-    isCurtailed =
+    state.isCurtailed =
         current == ChargePointStatus.SuspendedEVSE
-            && (isCurtailed || state.status == ChargePointStatus.Charging)
+            && (state.isCurtailed || state.status == ChargePointStatus.Charging)
             && history.getLimitWatts(now) > 0
             && history.getLimitWatts(now.plus(MAX_CLOCK_ERROR)) > 0;
-    boolean isActive = isInTransaction(current) && !isCurtailed;
+    boolean isActive = isInTransaction(current) && !state.isCurtailed;
     history.recordTransaction(isActive ? now : endTime, isActive);
     applyPresence(current, current == ChargePointStatus.Available ? endTime : now);
     if (isInTransaction(current)) {
@@ -212,7 +228,18 @@ final class ConnectorTracker {
     state.status = current;
   }
 
-  /** {@code Finishing} lasts until the cable leaves the charger, also if it has left the car. */
+  /** A fault suspends a transaction without a stop, and may have ended within the silence. */
+  private void applyQueuedFault(ChargePointStatus received, Optional<Instant> queuedTime) {
+    boolean endsFault = isFault(status) && isInTransaction(received);
+    if (endsFault && isCatchingUp) {
+      history.recordTransaction(history.getTransitionTime(silenceStart), false);
+    }
+    if (endsFault || isFault(received)) {
+      queuedTime.ifPresent(time -> history.recordTransaction(time, endsFault));
+    }
+  }
+
+/** {@code Finishing} lasts until the cable leaves the charger, also if it has left the car. */
   private void applyPresence(ChargePointStatus current, Instant time) {
     if (current == ChargePointStatus.Available) {
       recordPresence(false, time);
@@ -297,7 +324,11 @@ final class ConnectorTracker {
     return TimeRange.of(connectionTime, MAX_QUEUE_DELAY).contains(now);
   }
 
-  private static boolean indicatesCar(ChargePointStatus current) {
+  static boolean isFault(@Nullable ChargePointStatus current) {
+    return current == ChargePointStatus.Faulted || current == ChargePointStatus.Unavailable;
+  }
+
+private static boolean indicatesCar(ChargePointStatus current) {
     return isInTransaction(current)
         || current == ChargePointStatus.Preparing
         || current == ChargePointStatus.Finishing;

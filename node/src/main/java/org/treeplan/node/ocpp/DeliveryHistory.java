@@ -17,7 +17,13 @@ import org.treeplan.node.devices.TimeRange;
  * either is unknown, or there is no limit, the instruction counts as carried out.
  */
 record DeliveryHistory(ChargerRecord state) {
-  int getLimitWatts(Instant time) {
+  /** 63 A on three phases, which a car may draw where no limit is known. */
+  private static final int MAX_AC_WATTS = 43_470;
+
+  /** The voltage may be a tenth above the nominal one. */
+  private static final double MAX_METERED_RATIO = 1.1;
+
+int getLimitWatts(Instant time) {
     return findValue(state.limits, time).orElse(ChargePlan.NO_LIMIT);
   }
 
@@ -79,7 +85,7 @@ record DeliveryHistory(ChargerRecord state) {
       long seconds = new TimeRange(start, times.tailSet(start, false).first()).countSeconds();
       int instructedWatts = getCountedWatts(instruction, start);
       int allowedWatts =
-          findValue(state.transactions, start).orElse(true) ? getLimitWatts(start) : 0;
+          getAllowedWatts(start);
       long wattSeconds =
           allowedWatts == ChargePlan.NO_LIMIT ? 0 : seconds * (instructedWatts - allowedWatts);
       if (wattSeconds > 0) {
@@ -100,13 +106,42 @@ record DeliveryHistory(ChargerRecord state) {
     return TimeRange.mergeRanges(ranges.stream());
   }
 
-  void recordReport(TimeRange range) {
+  /**
+   * Returns the first time in {@code bounds} by which the open transaction can have drawn what the meter shows at its stop. Without a plausible reading, that is the start of {@code bounds}.
+   */
+  Instant computeMeteredEnd(TimeRange bounds, int stopWattHours) {
+    ChargerRecord.MeterReading reading = state.startReading;
+    if (reading == null || bounds.countSeconds() == 0) {
+      return bounds.start();
+    }
+    var range = new TimeRange(reading.time(), bounds.end());
+    var times = new TreeSet<>(List.of(range.start(), range.end()));
+    times.addAll(state.limits.keySet());
+    times.addAll(state.transactions.keySet());
+    long meteredWattSeconds = 3600 * ((long) stopWattHours - reading.wattHours());
+    long allowedWattSeconds = 0;
+    for (Instant start : times.stream().filter(range::contains).toList()) {
+      int watts = Math.min(getAllowedWatts(start), MAX_AC_WATTS);
+      long remainingWattSeconds = meteredWattSeconds - allowedWattSeconds;
+      allowedWattSeconds += watts * new TimeRange(start, times.tailSet(start, false).first()).countSeconds();
+      if (allowedWattSeconds >= meteredWattSeconds) {
+        return TimeRange.findLater(bounds.start(), start.plusSeconds(remainingWattSeconds / Math.max(1, watts)));
+      }
+    }
+    return meteredWattSeconds <= MAX_METERED_RATIO * allowedWattSeconds ? bounds.end() : bounds.start();
+  }
+
+void recordReport(TimeRange range) {
     state.reportedRanges =
         new ArrayList<>(
             TimeRange.mergeRanges(Stream.concat(state.reportedRanges.stream(), Stream.of(range))));
   }
 
-  private int getCountedWatts(List<Dispatch> instruction, Instant time) {
+  private int getAllowedWatts(Instant time) {
+    return findValue(state.transactions, time).orElse(true) ? getLimitWatts(time) : 0;
+  }
+
+private int getCountedWatts(List<Dispatch> instruction, Instant time) {
     return state.reportedRanges.stream().anyMatch(range -> range.contains(time))
         ? 0
         : instruction.stream()

@@ -1,5 +1,7 @@
 package org.treeplan.node.hostapi;
 
+import org.treeplan.node.devices.TimeRange;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -78,12 +80,15 @@ class ChargerEventsTest extends HomeRoutesFixture {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, EVDisconnected, 22.2", "1, PowerLoss, 22.2", "2, EVDisconnected, 0"})
+  @CsvSource({"1, EVDisconnected, 22.2", "1, PowerLoss, 9", "2, EVDisconnected, 0"})
   void aQueuedStopOfTheConnectorMakesTheEnergyDueAgain(
       int connector, Reason reason, double expectedKwh) throws IOException {
     TestCharger charger = connectCharger();
     sendStatus(charger, ChargePointStatus.SuspendedEVSE);
     int transactionId = charger.startTransaction(connector, now);
+    setHour(12);
+// Only an arrival replaces the stated energy by the described one.
+    postEvent("{\"type\": \"plugged_in\", \"energy_kwh\": 9}");
     Instant departure = now.plus(Duration.ofHours(1));
     setHour(22);
     charger = connectCharger();
@@ -240,8 +245,8 @@ class ChargerEventsTest extends HomeRoutesFixture {
   }
 
   @ParameterizedTest
-  @CsvSource({"4, 40", "7200, 22.2"})
-  void aSlowlyReplayedQueueKeepsTheStatedEnergy(int arrivalDelaySeconds, double expectedKwh)
+  @CsvSource({"EVDisconnected, 4, false, 40", "EVDisconnected, 7200, false, 40", "EVDisconnected, 7200, true, 40", "EVDisconnected, 86400, false, 22.2", "Local, 4, false, 40", "Local, 4, true, 40", "Local, 7200, false, 22.2"})
+  void aSlowlyReplayedQueueKeepsTheStatedEnergy(Reason reason, int arrivalDelaySeconds, boolean restartsDriver, double expectedKwh)
       throws IOException {
     TestCharger charger = connectCharger();
     sendStatus(charger, ChargePointStatus.SuspendedEVSE);
@@ -253,9 +258,11 @@ class ChargerEventsTest extends HomeRoutesFixture {
     postEvent("{\"type\": \"plugged_in\", \"energy_kwh\": 40}");
     setHour(22.5);
     charger.openConnection();
-    charger.stopTransaction(transactionId, departure, Reason.EVDisconnected);
+    charger.stopTransaction(transactionId, departure, reason);
     sendStatus(charger, ChargePointStatus.Available);
     setTime(now.plusSeconds(arrivalDelaySeconds));
+    api.checkTime();
+    charger = restartsDriver ? connectCharger() : charger;
 
     sendStatus(charger, ChargePointStatus.Preparing);
 
@@ -302,6 +309,74 @@ class ChargerEventsTest extends HomeRoutesFixture {
     sendStatus(charger, ChargePointStatus.Preparing);
 
     assertThat(fetchRemainingKwh()).isCloseTo(18.5, within(0.3));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"-1, false, 22.2", "0, false, 22.2", "42, false, 22.2", "-1, true, 0", "42, true, 0"})
+  void aStopWithAnUnknownIdConcernsTheOnlyConnector(int transactionId, boolean hasOtherConnector, double expectedKwh) throws IOException {
+    TestCharger charger = connectCharger();
+    sendStatus(charger, ChargePointStatus.SuspendedEVSE);
+    charger.sendStatus(hasOtherConnector ? 2 : 0, ChargePointStatus.Available, null);
+    Instant departure = now.plus(Duration.ofHours(1));
+    setHour(22);
+
+    charger = connectCharger();
+    sendStatus(charger, ChargePointStatus.SuspendedEVSE);
+    charger.stopTransaction(transactionId, departure, Reason.EVDisconnected);
+    pollDriver(charger);
+
+    assertThat(fetchRemainingKwh()).isEqualTo(expectedKwh);
+  }
+
+  @Test
+  void aCurtailmentOutlastsARestart() throws IOException {
+    TestCharger charger = connectCharger();
+    sendStatus(charger, ChargePointStatus.SuspendedEVSE);
+    setTime(TODAY.getStart().plus(Duration.ofHours(19)));
+    sendStatus(charger, ChargePointStatus.Charging);
+    sendStatus(charger, ChargePointStatus.SuspendedEVSE);
+    charger = connectCharger();
+    sendStatus(charger, ChargePointStatus.SuspendedEVSE);
+
+    setHour(22);
+    pollDriver(charger);
+
+    assertThat(fetchRemainingKwh()).isCloseTo(14.8, within(0.2));
+  }
+
+  /** Without timestamps, the fault dates from the start of the silence. */
+  @ParameterizedTest
+  @CsvSource({"true, false, 7.4", "true, true, 7.4", "false, false, 22.2"})
+  void aQueuedFaultIsMadeUp(boolean hasTimestamps, boolean isReplayedSlowly, double expectedKwh) throws IOException {
+    TestCharger charger = connectCharger();
+    sendStatus(charger, ChargePointStatus.SuspendedEVSE);
+    charger.closeConnection();
+    setHour(22);
+
+    charger.openConnection();
+    int hour = 18;
+    for (ChargePointStatus status : List.of(ChargePointStatus.Charging, ChargePointStatus.Faulted, ChargePointStatus.Charging, ChargePointStatus.SuspendedEVSE)) {
+      charger.sendStatus(1, status, hasTimestamps ? TODAY.getStart().plus(Duration.ofHours(hour)) : null);
+      if (isReplayedSlowly && hour == 18) {
+        pollDriver(charger);
+      }
+      hour++;
+    }
+    pollDriver(charger);
+
+    assertThat(fetchRemainingKwh()).isCloseTo(expectedKwh, within(0.2));
+  }
+
+  @Test
+  void moreLossesThanTheLogKeepsAreAllMadeUp() throws IOException {
+    setHour(22);
+    for (int index = 0; index < 80; index++) {
+      Instant start = TODAY.getStart().plus(Duration.ofHours(18)).plusSeconds(120L * index);
+      api.getDeviceControl().applyUndelivered(AGENT, "car", new TimeRange(start, start.plusSeconds(110)));
+    }
+
+    // The log closes 16 gaps of 10 s.
+    assertThat(fetchRemainingKwh()).isCloseTo(7.4 * (80 * 110 + 16 * 10) / 3600, within(0.02));
   }
 
   private void postEvent(String event) throws IOException {

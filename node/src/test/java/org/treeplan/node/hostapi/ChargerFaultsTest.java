@@ -1,5 +1,6 @@
 package org.treeplan.node.hostapi;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -69,8 +70,25 @@ class ChargerFaultsTest extends ChargerFixture {
     assertThat(charger.chargedKwh).isBetween(SESSION_KWH - TOLERANCE_KWH, SESSION_KWH + 2.3);
   }
 
-  @Test
-  void aChargerThatStopsAtZeroAmperesIsStartedForTheCharge() throws IOException {
+  @ParameterizedTest
+  @CsvSource({"Reboot, 0", "PowerLoss, 0", "Reboot, 120"})
+  void aRebootDuringANetworkOutagePlansNoMeteredEnergyAgain(Reason reason, int outageMinutes) throws IOException {
+    charger.hasMeter = true;
+    plugCarAt(17.9);
+    hasNetwork = false;
+    runUntil(20);
+    charger.cutPower();
+    setTime(now.plusSeconds(60L * outageMinutes));
+    charger.restorePower(reason);
+    hasNetwork = true;
+
+    runUntil(24.5);
+
+    // The limit of 11 A is 2.6% more than the car draws, and dates the stop that much earlier.
+    assertThat(charger.chargedKwh).isBetween(SESSION_KWH - TOLERANCE_KWH, SESSION_KWH + 0.7);
+  }
+
+@Test void aChargerThatStopsAtZeroAmperesIsStartedForTheCharge() throws IOException {
     charger.stopsAtZeroAmperes = true;
     plugCarAt(17.5);
 

@@ -62,7 +62,8 @@ class ChargerHistoryTest extends ChargerFixture {
     charger.sendsStatusBeforeQueue = random.nextBoolean();
     charger.hasUnusableTimestamps = random.nextInt(3) == 0;
     charger.startsWithoutRequest = random.nextInt(3) == 0;
-    startHome();
+    charger.hasMeter = seed % 2 == 0;
+startHome();
     if (random.nextBoolean()) {
       charger.addForeignProfile(random.nextInt(2), ChargingProfilePurposeType.TxDefaultProfile, 0);
     }

@@ -50,7 +50,8 @@ public final class ChargerModel implements TestCharger.Responder {
   public boolean reportsAvailableAtBoot;
   public boolean sendsStatusBeforeQueue;
   public boolean hasUnusableTimestamps;
-  public boolean startsWithoutRequest;
+  public boolean hasMeter;
+public boolean startsWithoutRequest;
   public boolean rejectsStarts;
   public boolean rejectsProfiles;
   public boolean failsProfiles;
@@ -76,6 +77,7 @@ public final class ChargerModel implements TestCharger.Responder {
   private boolean isFinishing;
   private boolean isStartAccepted;
   private int transactionId;
+private double meterKwh = 1234;
 
   public ChargerModel(Supplier<Instant> getNow) {
     this.getNow = getNow;
@@ -132,7 +134,8 @@ public final class ChargerModel implements TestCharger.Responder {
   public void stopTransaction(Reason reason) {
     if (isInTransaction) {
       Instant time = createTimestamp();
-      queue.add(host -> host.stopTransaction(transactionId, time, reason));
+      int wattHours = readMeter();
+queue.add(host -> host.stopTransaction(transactionId, time, reason, wattHours));
       isFinishing = true;
     }
     isInTransaction = false;
@@ -175,7 +178,8 @@ public final class ChargerModel implements TestCharger.Responder {
     }
     if (isStartAccepted && hasCar && !isInTransaction) {
       Instant time = createTimestamp();
-      queue.add(host -> transactionId = host.startTransaction(1, time));
+      int wattHours = readMeter();
+queue.add(host -> transactionId = host.startTransaction(1, time, wattHours));
       isInTransaction = true;
       isFinishing = false;
     }
@@ -190,6 +194,7 @@ public final class ChargerModel implements TestCharger.Responder {
     double kwh = Math.min(freeKwh, getPowerWatts() * duration.toSeconds() / 3.6e6);
     freeKwh -= kwh;
     chargedKwh += kwh;
+meterKwh += kwh;
   }
 
   public double getPowerWatts() {
@@ -272,7 +277,11 @@ public final class ChargerModel implements TestCharger.Responder {
         .map(ChargingSchedulePeriod::getLimit);
   }
 
-  private Instant createTimestamp() {
+  private int readMeter() {
+return hasMeter ? (int) (1000 * meterKwh) : 0;
+}
+
+private Instant createTimestamp() {
     return hasUnusableTimestamps ? Instant.EPOCH : getNow.get();
   }
 

@@ -62,21 +62,36 @@ public final class TestCharger {
   }
 
   public void sendStatus(ChargePointStatus status) {
-    requests.handleStatusNotificationRequest(
-        SESSION_ID, new StatusNotificationRequest(1, ChargePointErrorCode.NoError, status));
+    sendStatus(1, status, null);
+  }
+
+  public void sendStatus(int connector, ChargePointStatus status, @Nullable Instant time) {
+    var request = new StatusNotificationRequest(connector, ChargePointErrorCode.NoError, status);
+    if (time != null) {
+      request.setTimestamp(time.atZone(ZoneOffset.UTC));
+    }
+    requests.handleStatusNotificationRequest(SESSION_ID, request);
   }
 
   /** Returns the id of the transaction. */
   public int startTransaction(int connector, Instant time) {
+    return startTransaction(connector, time, 0);
+  }
+
+  public int startTransaction(int connector, Instant time, int meterWattHours) {
     return requests
         .handleStartTransactionRequest(
             SESSION_ID,
-            new StartTransactionRequest(connector, "tag", 0, time.atZone(ZoneOffset.UTC)))
+            new StartTransactionRequest(connector, "tag", meterWattHours, time.atZone(ZoneOffset.UTC)))
         .getTransactionId();
   }
 
   public void stopTransaction(int transactionId, Instant time, Reason reason) {
-    var request = new StopTransactionRequest(0, time.atZone(ZoneOffset.UTC), transactionId);
+    stopTransaction(transactionId, time, reason, 0);
+  }
+
+  public void stopTransaction(int transactionId, Instant time, Reason reason, int meterWattHours) {
+  var request = new StopTransactionRequest(meterWattHours, time.atZone(ZoneOffset.UTC), transactionId);
     request.setReason(reason);
     requests.handleStopTransactionRequest(SESSION_ID, request);
   }
