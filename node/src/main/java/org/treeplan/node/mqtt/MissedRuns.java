@@ -1,5 +1,6 @@
 package org.treeplan.node.mqtt;
 
+import org.treeplan.node.plans.BoundedSync;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.IOException;
@@ -53,6 +54,10 @@ final class MissedRuns {
   private final DeviceControl devices;
   private final Path file;
   private final List<TimeRange> unreportedGaps = new ArrayList<>();
+  private final BoundedSync switchSync = new BoundedSync(this::tryWriteChanges);
+
+  /** Orders the writes of {@link #file}. */
+  private final Object fileLock = new Object();
 
   /** Null on a disk that has never published. */
   private @Nullable Instant publishedUntil;
@@ -80,10 +85,17 @@ final class MissedRuns {
   }
 
   /**
-   * The states are those of {@code time}; {@code hasSwitched} if a setpoint has changed. Every poll
-   * publishes, so a long interval is a gap, whether an outage, a pause or a clock step caused it.
+   * Call it before the states of {@code time} are published; {@code hasSwitched} if a setpoint has changed. It then waits for the disk, unless that has stalled, so that no later process repeats the run.
    */
-  synchronized void recordPublication(Instant time, boolean hasSwitched) {
+  void recordPublication(Instant time, boolean hasSwitched) {
+    advanceTime(time, hasSwitched);
+    if (hasSwitched) {
+      switchSync.syncChanges();
+    }
+  }
+
+  /** Every poll publishes, so a long interval is a gap, whether an outage, a pause or a clock step caused it. */
+  private synchronized void advanceTime(Instant time, boolean hasSwitched) {
     Instant end = time.truncatedTo(ChronoUnit.SECONDS);
     Instant previous = publishedUntil;
     if (previous != null && !end.isBefore(previous.plus(MIN_LOSS))) {
@@ -123,8 +135,25 @@ final class MissedRuns {
     writeChanges();
   }
 
-  /** The file has {@link #publishedUntil}, and then the start and end of each unreported gap. */
+  /** {@link #storeProgress} repeats a failed write, and reports it. */
+  private boolean tryWriteChanges() {
+    try {
+      writeChanges();
+      return true;
+    } catch (IOException e) {
+      LOG.debug("Cannot write {}", file, e);
+      return false;
+    }
+  }
+
   private void writeChanges() throws IOException {
+    synchronized (fileLock) {
+      writeFileIfChanged();
+    }
+  }
+
+/** The file has {@link #publishedUntil}, and then the start and end of each unreported gap. */
+  private void writeFileIfChanged() throws IOException {
     var text = new StringBuilder();
     synchronized (this) {
       if (!needsWrite) {

@@ -1,5 +1,6 @@
 package org.treeplan.node.mqtt;
 
+import java.util.Optional;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -36,6 +37,9 @@ public final class MqttPublisher implements AutoCloseable {
   private static final int POLL_SECONDS = 2;
   private static final int POLLS_PER_REPEAT = Entity.EXPIRY_SECONDS / 3 / POLL_SECONDS;
 
+  /** What one poll publishes for an agent. {@code devices} is empty if they cannot be read. */
+  private record AgentStates(AgentConfig agent, Map<String, String> payloadsByTopic, Optional<List<DeviceState>> devices) {}
+
   private final List<AgentConfig> agents;
   private final InstructionReader instructions;
   private final HostQueries host;
@@ -53,13 +57,12 @@ public final class MqttPublisher implements AutoCloseable {
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(task -> new Thread(task, "mqtt-publisher"));
 
-  /** Makes the disk writes, so that a slow disk delays no state. */
+  /** Makes the disk writes, so that a stalled disk delays at most one poll. */
   private final ScheduledExecutorService writer =
       Executors.newSingleThreadScheduledExecutor(task -> new Thread(task, "mqtt-writer"));
 
   private final MissedRuns missedRuns;
   private boolean hasStorageFailed;
-  private boolean hasSwitchedDevice;
   private int pollsUntilRepeat;
   private boolean hasRetainedDocuments;
   private boolean wasConnected;
@@ -217,19 +220,38 @@ public final class MqttPublisher implements AutoCloseable {
       pollsUntilRepeat = POLLS_PER_REPEAT;
     }
     boolean isConnected = host.isConnected();
-    Instant now = instructions.getCurrentTime().toInstant();
-    hasSwitchedDevice = false;
-    for (AgentConfig agent : listEnrolledAgents()) {
+    List<AgentConfig> enrolled = listEnrolledAgents();
+    var changes = new ArrayList<AgentStates>();
+    for (AgentConfig agent : enrolled) {
       if (updateStamp(agent) || includesUnchanged || isConnected != wasConnected) {
-        publishChanges(EntityStates.readPayloads(agent, instructions, isConnected));
-        publishDevices(agent);
+        changes.add(new AgentStates(agent, EntityStates.readPayloads(agent, instructions, isConnected), findDevices(agent)));
       }
+    }
+    // The time follows the reads, so it is not before the start of a run that they have found.
+    missedRuns.recordPublication(instructions.getCurrentTime().toInstant(), changes.stream().anyMatch(this::hasSwitchedDevice));
+    for (AgentStates states : changes) {
+      publishChanges(states.payloadsByTopic());
+      publishDevices(states.agent(), states.devices());
+    }
+    for (AgentConfig agent : enrolled) {
       getCommands(agent)
           .findLastResult()
           .ifPresent(result -> publishChanges(EntityStates.formatCommand(agent, result)));
     }
     wasConnected = isConnected;
-    missedRuns.recordPublication(now, hasSwitchedDevice);
+    }
+
+  private Optional<List<DeviceState>> findDevices(AgentConfig agent) {
+    try {
+      return Optional.of(devices.listDevices(agent));
+    } catch (RefusedException unreadable) {
+      return Optional.empty();
+    }
+  }
+
+  private boolean hasSwitchedDevice(AgentStates states) {
+    List<DeviceState> previous = devicesByAgent.get(states.agent().number());
+    return states.devices().filter(current -> previous == null || !listWatts(previous).equals(listWatts(current))).isPresent();
   }
 
   /** Returns whether the agent's states may have changed since the previous call. */
@@ -244,10 +266,9 @@ public final class MqttPublisher implements AutoCloseable {
   }
 
   /** While the instruction cannot be read, the entities stay and are unavailable. */
-  private void publishDevices(AgentConfig agent) {
-    boolean isKnown = true;
-    try {
-      List<DeviceState> current = devices.listDevices(agent);
+  private void publishDevices(AgentConfig agent, Optional<List<DeviceState>> found) {
+    if (found.isPresent()) {
+      List<DeviceState> current = found.get();
       // A subscriber that ignores discovery must not keep a removed device's last setpoint.
       for (DeviceState earlier : devicesByAgent.getOrDefault(agent.number(), List.of())) {
         if (current.stream().noneMatch(device -> device.name().equals(earlier.name()))) {
@@ -258,16 +279,13 @@ public final class MqttPublisher implements AutoCloseable {
           publishChanges(EntityStates.formatDevice(agent, off, acceptsCommands, false));
         }
       }
-      List<DeviceState> previous = devicesByAgent.put(agent.number(), current);
-      hasSwitchedDevice |= previous == null || !listWatts(previous).equals(listWatts(current));
+      devicesByAgent.put(agent.number(), current);
       if (discovery.updateDevices(agent, current)) {
         repeatStatesNext();
       }
-    } catch (RefusedException unreadable) {
-      isKnown = false;
     }
     for (DeviceState device : devicesByAgent.getOrDefault(agent.number(), List.of())) {
-      publishChanges(EntityStates.formatDevice(agent, device, acceptsCommands, isKnown));
+      publishChanges(EntityStates.formatDevice(agent, device, acceptsCommands, found.isPresent()));
     }
   }
 

@@ -12,7 +12,7 @@ import java.util.function.BooleanSupplier;
  * Runs a flush in the background, and lets callers wait for it. Concurrent callers share one flush.
  * A stalled disk delays them once, so that instructions are still served from memory. Thread-safe.
  */
-final class BoundedSync {
+public final class BoundedSync {
   private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(5);
 
   private static final Executor THREADS =
@@ -32,7 +32,7 @@ final class BoundedSync {
   private volatile boolean hasFailed;
 
   /** {@code flush} writes all changes, and returns whether it has succeeded. */
-  BoundedSync(BooleanSupplier flush) {
+  public BoundedSync(BooleanSupplier flush) {
     this(flush, DEFAULT_TIMEOUT);
   }
 
@@ -42,7 +42,7 @@ final class BoundedSync {
   }
 
   /** Returns when a flush that started after this call has ended, or the disk has stalled. */
-  void syncChanges() {
+  public void syncChanges() {
     requestFlush();
     awaitFlush();
   }

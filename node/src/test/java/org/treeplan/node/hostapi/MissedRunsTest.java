@@ -95,9 +95,6 @@ class MissedRunsTest extends HomeRoutesFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a start is stored up to 2 s after its publication",
-      withExceptions = AssertionError.class)
   void aRunIsNotRepeatedAfterAKillBetweenItsPublicationAndTheWrite() throws IOException {
     TestPublications publications = startPublisher();
     setHour(10);
