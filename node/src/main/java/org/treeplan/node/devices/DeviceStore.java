@@ -1,5 +1,7 @@
 package org.treeplan.node.devices;
 
+import java.util.function.Predicate;
+import java.util.List;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.DirectoryStream;
@@ -88,18 +90,24 @@ public final class DeviceStore {
     writeEntry(agent, getEntry(agent).stored.withHome(devices), devices);
   }
 
-  /** Returns the content of the agent's file for its backup, or nothing. */
-  public byte[] exportDevices(int agent) {
+  /** Returns the dispatches that a backup had and this disk lacked. */
+  public List<BackedUpDispatches> listRestoredDispatches(int agent) {
+    return getEntry(agent).stored.dispatches();
+  }
+
+/** Returns the content of the agent's file with {@code dispatches} for its backup, or nothing. */ public byte[] exportDevices(int agent, List<BackedUpDispatches> dispatches) {
     return Optional.ofNullable(entries.get(agent))
-        .map(entry -> encodeDevices(entry.stored))
+        .map(entry -> encodeDevices(entry.stored.withDispatches(dispatches)))
         .orElse(new byte[0]);
   }
 
-  /** Merges a result of {@link #exportDevices}, of any release, into the agent's file. */
-  public void restoreDevices(int agent, byte[] json) throws IOException {
+  /** Merges a result of {@link #exportDevices}, of any release, into the agent's file. If this disk lacks any of its dispatches according to {@code isMissing}, those replace the ones of an earlier restore. */
+  public void restoreDevices(int agent, byte[] json, Predicate<BackedUpDispatches> isMissing) throws IOException {
     if (json.length > 0) {
-      StoredDevices merged =
-          getEntry(agent).stored.mergeWith(StoredDevices.parse(json, zone), zone);
+      StoredDevices backup = StoredDevices.parse(json, zone);
+      StoredDevices merged = getEntry(agent).stored.mergeWith(backup, zone);
+      List<BackedUpDispatches> missing = backup.dispatches().stream().filter(isMissing).toList();
+      merged = missing.isEmpty() ? merged : merged.withDispatches(missing);
       writeEntry(agent, merged, merged.toHome(zone));
     }
   }

@@ -85,8 +85,7 @@ record Format6Devices(
     return new StoredDevices(
         home.nextNumber,
         new DeviceLog(entries, zone).getEntries(),
-        new TreeMap<>(home.forecasts),
-        forecastMillis);
+        new TreeMap<>(home.forecasts), forecastMillis, List.of());
   }
 
   private static DeviceLog.Entry createEntry(long millis, String name, DeviceChange change) {

@@ -1,5 +1,8 @@
 package org.treeplan.node.devices;
 
+import com.fasterxml.jackson.annotation.Nulls;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.time.LocalDate;
@@ -15,13 +18,15 @@ import org.treeplan.node.http.Json;
  * The JSON of a home's devices, on its disk and in its backup. Immutable.
  *
  * @param forecastMillis when the member last set or removed each date's forecast
+ * @param dispatches in a backup, those of long sessions; on a disk, those that a backup has added
  */
 record StoredDevices(
     @JsonProperty(required = true) int nextNumber,
     @JsonProperty(required = true) List<DeviceLog.Entry> log,
     @JsonProperty(required = true) Map<LocalDate, List<Integer>> forecasts,
-    @JsonProperty(required = true) Map<LocalDate, Long> forecastMillis) {
-  static final StoredDevices EMPTY = new StoredDevices(0, List.of(), Map.of(), Map.of());
+    @JsonProperty(required = true) Map<LocalDate, Long> forecastMillis,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY) List<BackedUpDispatches> dispatches) {
+  static final StoredDevices EMPTY = new StoredDevices(0, List.of(), Map.of(), Map.of(), List.of());
 
   /** Covers the dates that can have a forecast. */
   private static final int MAX_FORECAST_TIME_COUNT = 16;
@@ -49,7 +54,11 @@ record StoredDevices(
   /** Returns {@code home} with the times of the forecasts as they are. */
   StoredDevices withHome(HomeDevices home) {
     return new StoredDevices(
-        home.nextNumber(), home.log().getEntries(), home.forecasts(), forecastMillis);
+        home.nextNumber(), home.log().getEntries(), home.forecasts(), forecastMillis, dispatches);
+  }
+
+  StoredDevices withDispatches(List<BackedUpDispatches> others) {
+    return new StoredDevices(nextNumber, log, forecasts, forecastMillis, others);
   }
 
   /** Like {@link #withHome}, for a change that the member has requested at {@code nowMillis}. */
@@ -60,10 +69,10 @@ record StoredDevices(
         .filter(date -> !Objects.equals(forecasts.get(date), home.forecasts().get(date)))
         .forEach(date -> times.put(date, millis));
     return new StoredDevices(
-        home.nextNumber(), home.log().getEntries(), home.forecasts(), dropOldTimes(times));
+        home.nextNumber(), home.log().getEntries(), home.forecasts(), dropOldTimes(times), dispatches);
   }
 
-  /** Returns the union of the logs, and the later version of each forecast. */
+  /** Returns the union of the logs, and the later version of each forecast. Keeps {@link #dispatches}. */
   StoredDevices mergeWith(StoredDevices backup, ZoneId zone) {
     int freeNumber = Math.max(nextNumber, backup.nextNumber);
     DeviceLog union = new DeviceLog(log, zone).mergeWith(backup.log, freeNumber);
@@ -79,7 +88,7 @@ record StoredDevices(
     var times = new TreeMap<>(forecastMillis);
     backup.forecastMillis.forEach((date, millis) -> times.merge(date, millis, Math::max));
     return new StoredDevices(
-        union.computeFreeNumber(freeNumber), union.getEntries(), merged, dropOldTimes(times));
+        union.computeFreeNumber(freeNumber), union.getEntries(), merged, dropOldTimes(times), dispatches);
   }
 
   private long getMillis(LocalDate date) {

@@ -99,7 +99,7 @@ public final class DeviceControl {
               explicitDate.isEmpty(),
               "the plans that were submitted for %s take precedence over events; revise those",
               explicitDate.map(LocalDate::toString).orElse(""));
-          return new DeviceNeeds(device, now, getZone(), new DispatchReader(schedule, agent))
+          return new DeviceNeeds(device, now, getZone(), new DispatchReader(schedule, agent, planner.devices()))
               .createChange(event);
         });
   }
@@ -310,7 +310,7 @@ public final class DeviceControl {
   private DispatchReader createReader(AgentConfig agent) {
     LocalDate today = schedule.getToday();
     today.datesUntil(today.plusDays(2)).forEach(date -> instructions.checkSecret(agent, date));
-    return new DispatchReader(schedule, agent);
+    return new DispatchReader(schedule, agent, planner.devices());
   }
 
   private HomeDevices getHome(AgentConfig agent) {

@@ -120,7 +120,7 @@ record DevicePlanner(
       }
       confirmEventTimes(agent);
       Instant now = getRevisionStart();
-      var reader = new DispatchReader(schedule, agent);
+      var reader = new DispatchReader(schedule, agent, devices);
       var drafts = new TreeMap<LocalDate, DeviceDraft>();
       for (LocalDate date : listDates(agent, laterDate)) {
         HomeDevices home = addForecast(agent, date);

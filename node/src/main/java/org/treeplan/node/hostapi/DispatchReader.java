@@ -1,5 +1,11 @@
 package org.treeplan.node.hostapi;
 
+import org.treeplan.core.calendar.DeliveryDay;
+import org.treeplan.protocol.message.Command;
+import org.treeplan.node.devices.Session;
+import org.treeplan.node.devices.DeviceStore;
+import org.treeplan.node.devices.BackedUpDispatches;
+import java.util.function.Function;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.ArrayList;
@@ -21,16 +27,29 @@ import org.treeplan.node.plans.StepSeries;
 final class DispatchReader implements DeviceNeeds.Instructions {
   private final HomeSchedule schedule;
   private final AgentConfig agent;
-  private final Map<LocalDate, Optional<DayPlan>> plans = new HashMap<>();
+  private final List<BackedUpDispatches> restoredDispatches;
+  private final Function<DeliveryDay, Optional<DayPlan>> readPlan;
+private final Map<LocalDate, Optional<DayPlan>> plans = new HashMap<>();
 
-  DispatchReader(HomeSchedule schedule, AgentConfig agent) {
+  DispatchReader(HomeSchedule schedule, AgentConfig agent, DeviceStore devices) {
+    this(schedule, agent, devices, day -> schedule.findPlan(agent, day));
+  }
+
+  private DispatchReader(HomeSchedule schedule, AgentConfig agent, DeviceStore devices, Function<DeliveryDay, Optional<DayPlan>> readPlan) {
     this.schedule = schedule;
     this.agent = agent;
+    this.readPlan = readPlan;
+    restoredDispatches = devices.listRestoredDispatches(agent.number());
+  }
+
+  /** Returns a reader that records no instruction, and so waits for no write. */
+  static DispatchReader createForBackup(HomeSchedule schedule, AgentConfig agent, DeviceStore devices) {
+    return new DispatchReader(schedule, agent, devices, day -> schedule.derivePlan(agent, day, schedule.findRound(day)));
   }
 
   Optional<DayPlan> findPlan(LocalDate date) {
     return plans.computeIfAbsent(
-        date, unused -> schedule.findPlan(agent, schedule.createDay(date)));
+        date, unused -> readPlan.apply(schedule.createDay(date)));
   }
 
   @Override
@@ -45,25 +64,57 @@ final class DispatchReader implements DeviceNeeds.Instructions {
     var dispatches = new ArrayList<Dispatch>();
     for (LocalDate date :
         toDate(range.start()).datesUntil(toDate(range.end()).plusDays(1)).toList()) {
-      Instant start = schedule.createDay(date).getStart();
-      Instant end = schedule.createDay(date.plusDays(1)).getStart();
-      for (Dispatch run :
-          findPlanInForce(date)
-              .map(
-                  plan ->
-                      Dispatch.listPeriods(plan.curve().getSeries(name), plan.getDay().getStart()))
-              .orElse(List.of())) {
-        if (run.end().isAfter(start) && run.start().isBefore(end)) {
-          appendRun(
-              dispatches,
-              new Dispatch(
-                  TimeRange.findLater(run.start(), start),
-                  TimeRange.findEarlier(run.end(), end),
-                  run.watts()));
-        }
-      }
+      findRestored(name, date).map(BackedUpDispatches::dispatches).orElseGet(() -> listInstructed(name, date)).forEach(run -> appendRun(dispatches, run));
     }
     return dispatches;
+  }
+
+  /** Returns the dispatches of the dates whose backups expire before the session of {@code device} ends. */
+  List<BackedUpDispatches> listExpiringDispatches(Device device) {
+    Session session = device.progress().session();
+    String name = device.findSetpointName().orElse(null);
+    var copies = new ArrayList<BackedUpDispatches>();
+    if (session == null || name == null || !session.end().isAfter(schedule.getNow())) {
+      return copies;
+    }
+    for (LocalDate date = toDate(session.countedFrom());
+        Command.StoreBackups.hasExpired(date.toString(), session.end().toEpochMilli());
+        date = date.plusDays(1)) {
+      Optional<BackedUpDispatches> restored = findRestored(name, date);
+      if (restored.isPresent()) {
+        copies.add(restored.get());
+      } else if (findPlanInForce(date).isPresent()) {
+        copies.add(new BackedUpDispatches(date, name, getBackupMillis(date), listInstructed(name, date)));
+      }
+    }
+    return copies;
+  }
+
+  /** Returns whether this disk has no instruction for the date of {@code copy}, or an older one. */
+  boolean lacksInstruction(BackedUpDispatches copy) {
+    return getBackupMillis(copy.date()) < copy.backupMillis() || findPlanInForce(copy.date()).isEmpty();
+  }
+
+  /** Until a date has elapsed, its own backup and plans decide. */
+  private Optional<BackedUpDispatches> findRestored(String name, LocalDate date) {
+    return restoredDispatches.stream()
+        .filter(copy -> copy.date().equals(date) && copy.setpoint().equals(name))
+        .filter(copy -> date.isBefore(schedule.getToday()) && lacksInstruction(copy))
+        .findFirst();
+  }
+
+  private long getBackupMillis(LocalDate date) {
+    return schedule.getServedPlan(agent, schedule.createDay(date)).backupMillis();
+  }
+
+  private List<Dispatch> listInstructed(String name, LocalDate date) {
+    Instant start = schedule.createDay(date).getStart();
+    Instant end = schedule.createDay(date.plusDays(1)).getStart();
+    return findPlanInForce(date).stream()
+        .flatMap(plan -> Dispatch.listPeriods(plan.curve().getSeries(name), plan.getDay().getStart()).stream())
+        .filter(run -> run.end().isAfter(start) && run.start().isBefore(end))
+        .map(run -> new Dispatch(TimeRange.findLater(run.start(), start), TimeRange.findEarlier(run.end(), end), run.watts()))
+        .toList();
   }
 
   /** Returns the dispatches that have not ended, until the end of the day after tomorrow. */

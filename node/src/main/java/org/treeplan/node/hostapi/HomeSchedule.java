@@ -189,7 +189,7 @@ record HomeSchedule(
                 && stored.submittedMillis() != version.getTerms().source().submittedMillis());
     ServedPlan served = startsAnew ? ServedPlan.createEmpty(agent.number()) : stored;
     int nowSecond = getNowSecond(day, stored);
-    int followedIndex = served.follows(version) ? served.planIndex() : -1;
+    int followedIndex = served.findFollowedIndex(version).orElse(-1);
     int firstSecond = startsAnew || served.curve().isPresent() ? 0 : getFirstSecond(version);
     Map<Integer, String> exclusions =
         firstSecond > 0
@@ -309,8 +309,7 @@ record HomeSchedule(
         Optional.of(plan.curve()).filter(unused -> !version.isImported()),
         version.getTerms().source().submittedMillis(),
         version.getTerms().requestMillis(),
-        plan.planIndex(),
-        version.computeChecksum(plan.planIndex(), plan.getSlotSeconds()),
+        Math.max(0, version.toSubmittedIndex(plan.planIndex())), version.computeChecksum(plan.planIndex(), plan.getSlotSeconds()),
         plan.round().map(KnownRound::run).orElse(0L),
         plan.round().flatMap(known -> known.findRoundNumber(plan.agent())).orElse(0),
         plan.nowSecond(),
@@ -365,9 +364,7 @@ record HomeSchedule(
                   ServedPlan served = getServedPlan(agent, next);
                   return new AdjacentDates.NextPlan(
                       version,
-                      served.follows(version)
-                          ? served.planIndex()
-                          : version.getPlans().getDefaultIndex());
+                      served.findFollowedIndex(version).orElse(version.getPlans().getDefaultIndex()));
                 }));
   }
 

@@ -1,5 +1,7 @@
 package org.treeplan.node.hostapi;
 
+import org.treeplan.protocol.runtime.RefusedException;
+import org.treeplan.node.devices.BackedUpDispatches;
 import static org.treeplan.protocol.member.BackupContent.MAX_HOME_STATE_BYTES;
 import static org.treeplan.protocol.message.Command.StoreBackups.DEVICES;
 
@@ -61,7 +63,7 @@ final class HomeStateExchange {
   /** See {@link RoundStore#exportHomeState}. Waits for no write. */
   byte[] exportState(AgentConfig agent, String date, Optional<KnownRound> result) {
     if (date.equals(DEVICES)) {
-      byte[] json = devices.exportDevices(agent.number());
+      byte[] json = devices.exportDevices(agent.number(), listExpiringDispatches(agent));
       byte[] state = json.length == 0 ? json : HomeBackup.compressBytes(json);
       recordSize(agent, date, state);
       return state;
@@ -85,6 +87,23 @@ final class HomeStateExchange {
             : backup.get().withSlotPower(day.slotSeconds()).encode();
     recordSize(agent, date, state);
     return state.length <= MAX_HOME_STATE_BYTES ? state : optOut.encode();
+  }
+
+  /** An unreadable date must not keep the descriptions and events from their backup. */
+  private List<BackedUpDispatches> listExpiringDispatches(AgentConfig agent) {
+    DispatchReader reader = DispatchReader.createForBackup(schedule, agent, devices);
+    try {
+      return devices.getDevices(agent.number()).devices().stream()
+          .flatMap(device -> reader.listExpiringDispatches(device).stream())
+          .toList();
+    } catch (RefusedException unreadable) {
+      LOG.warn("Cannot back up the dispatches of agent {}: {}", agent.id(), unreadable.getMessage());
+      return List.of();
+    }
+  }
+
+  private void restoreDevices(AgentConfig agent, byte[] json) throws IOException {
+    devices.restoreDevices(agent.number(), json, DispatchReader.createForBackup(schedule, agent, devices)::lacksInstruction);
   }
 
   private void recordSize(AgentConfig agent, String date, byte[] state) {
@@ -118,7 +137,7 @@ final class HomeStateExchange {
 
   private void restoreState(AgentConfig agent, RoundStore.HomeState state) throws IOException {
     if (state.date().equals(DEVICES)) {
-      devices.restoreDevices(agent.number(), HomeBackup.decompressBytes(state.content()));
+      restoreDevices(agent, HomeBackup.decompressBytes(state.content()));
       return;
     }
     DeliveryDay day = schedule.parseDay(state.date());
@@ -141,7 +160,7 @@ final class HomeStateExchange {
           isOptedOut,
           Math.max(ownMillis, backup.optOutMillis() + (isOwnLater ? 1 : 0)));
     }
-    devices.restoreDevices(agent.number(), backup.devices());
+    restoreDevices(agent, backup.devices());
   }
 
   private void restoreOptOut(AgentConfig agent, DeliveryDay day, boolean isOptedOut, long millis)

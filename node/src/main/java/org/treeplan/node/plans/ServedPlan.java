@@ -1,5 +1,6 @@
 package org.treeplan.node.plans;
 
+import java.util.OptionalInt;
 import java.util.Optional;
 
 /**
@@ -7,7 +8,7 @@ import java.util.Optional;
  *
  * @param curve empty for imported plans, whose candidate has the same values
  * @param submittedMillis identifies the submission that {@code planIndex} refers to
- * @param planIndex -1 if the curve is of no stored candidate
+ * @param planIndex in the whole submission, also if a backup has only this candidate; -1 if the curve is of no stored candidate
  * @param candidateChecksum of that candidate's curve, which changes with its carry-over
  * @param run the key of the run that was in force, or 0
  * @param elapsedSecond the host's time, which a slow clock must not lower
@@ -31,13 +32,15 @@ public record ServedPlan(
     return new ServedPlan(agent, Optional.empty(), 0, 0, -1, 0, 0, 0, -1, 0, false);
   }
 
-  /** Returns whether {@code planIndex} is a candidate of {@code version}. */
-  public boolean follows(PlanVersion version) {
-    return planIndex >= 0
-        && planIndex < version.getPlans().getPlanCount()
+  /** Returns the index of the recorded candidate in {@code version}, if it is eligible there. */
+  public OptionalInt findFollowedIndex(PlanVersion version) {
+    int index = version.isRestored() ? Math.min(planIndex, 0) : planIndex;
+    boolean isFollowed = index >= 0
+        && index < version.getPlans().getPlanCount()
         && submittedMillis == version.getTerms().source().submittedMillis()
         && version.getTerms().continuation().exclusions().stream()
-            .noneMatch(exclusion -> exclusion.planIndex() == planIndex);
+            .noneMatch(exclusion -> exclusion.planIndex() == index);
+    return isFollowed ? OptionalInt.of(index) : OptionalInt.empty();
   }
 
   public ServedPlan withElapsedSecond(int second) {

@@ -285,7 +285,10 @@ final class BackupUploader {
                 (reply, failure) -> {
                   if (failure != null) {
                     repeatUpload(date, sentAgents, failure);
-                  }
+} else if (!date.equals(DEVICES)) {
+  // The backup of the devices can have a copy of the date's dispatches.
+  sentAgents.stream().filter(deviceNonces::containsKey).forEach(agent -> addAgents(DEVICES, IntStream.of(agent), 0));
+}
                   scheduler.execute(
                       () -> {
                         isUploading = false;

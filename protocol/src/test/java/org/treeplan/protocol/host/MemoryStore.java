@@ -32,6 +32,9 @@ final class MemoryStore implements RoundStore {
   /** The dates whose restore fails. */
   Set<String> unwritableDates = Set.of();
 
+  /** Whether the backup of the devices has the number of each date's backup. */
+  boolean changesDevicesOnExport;
+
   private final Map<String, KnownRounds> roundsByDate = new HashMap<>();
 
   @Override
@@ -69,6 +72,9 @@ final class MemoryStore implements RoundStore {
   public byte[] exportHomeState(int agent, String date, Optional<KnownRound> result) {
     if (date.equals(Command.StoreBackups.DEVICES)) {
       return devices;
+    }
+    if (changesDevicesOnExport) {
+      devices = new byte[] {(byte) (devices[0] + 1)};
     }
     return homeState == null ? new byte[0] : homeState;
   }

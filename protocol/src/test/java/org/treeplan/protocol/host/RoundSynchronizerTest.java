@@ -143,7 +143,18 @@ class RoundSynchronizerTest {
   }
 
   @Test
-  void aWrongSecretReplacesNoBackup() {
+  void theDevicesAreBackedUpAgainAfterADateThatHasChangedThem() {
+    store.homeState = new byte[] {7};
+    store.devices = new byte[] {8};
+    store.changesDevicesOnExport = true;
+startHost();
+
+notifyPlans();
+
+    assertThat(BackupCipher.decryptContent(identity, DEVICES, backupsByDate.get(DEVICES).ciphertext()).orElseThrow().homeState()).isEqualTo(store.devices);
+  }
+
+  @Test void aWrongSecretReplacesNoBackup() {
     store.homeState = new byte[] {7};
     hasEnrolledSecret = false;
 
