@@ -47,7 +47,7 @@ public final class HomePlans implements PlanSource, HomeStates {
   private static final Logger LOG = LoggerFactory.getLogger(HomePlans.class);
 
   private record Services(
-      HomeSchedule schedule, PlanEditor editor, HomeStateExchange backups, DevicePlanner planner) {}
+      HomeSchedule schedule, PlanEditor editor, HomeStateExchange backups, DevicePlanner planner, ConvertedNightRepair nights) {}
 
   private interface Update {
     void applyUpdate() throws IOException;
@@ -91,7 +91,7 @@ public final class HomePlans implements PlanSource, HomeStates {
             schedule,
             editor,
             new HomeStateExchange(editor, devices),
-            new DevicePlanner(editor, schedule, devices, new BaseLoadForecaster(schedule, meters)));
+            new DevicePlanner(editor, schedule, devices, new BaseLoadForecaster(schedule, meters)), new ConvertedNightRepair(editor));
     store.setElapsedSlotCounter(
         date ->
             Math.floorDiv(
@@ -274,7 +274,11 @@ public final class HomePlans implements PlanSource, HomeStates {
         .thenApply(restored -> failedDates);
   }
 
-  boolean hasOversizedBackups() {
+  boolean hasUnverifiedNights() {
+return getServices().nights().hasUnverifiedNights();
+}
+
+boolean hasOversizedBackups() {
     return getServices().backups().hasOversizedStates();
   }
 
@@ -306,7 +310,7 @@ public final class HomePlans implements PlanSource, HomeStates {
     if (slot != storedSlot || isFirstLedgerTime || hasJustReadBackups || renewsCandidates) {
       storedSlot = slot;
       rounds.getClock().storeTime(ledgerMillis);
-      hasCorrectedPlans = hasCorrectedPlans || (hasLedgerTime && correctFastClock(schedule));
+      hasCorrectedPlans = hasCorrectedPlans || (hasLedgerTime && correctPlans(schedule));
       updateDevicePlans(Optional.empty(), renewsCandidates);
     }
   }
@@ -326,13 +330,14 @@ public final class HomePlans implements PlanSource, HomeStates {
   }
 
   /** Returns false after a disk error. */
-  private boolean correctFastClock(HomeSchedule schedule) {
+  private boolean correctPlans(HomeSchedule schedule) {
     boolean hasSucceeded = true;
     for (String date : store.listDates().stream().sorted().toList()) {
       DeliveryDay day = schedule.parseDay(date);
       for (AgentConfig agent : schedule.hasEnded(day) ? List.<AgentConfig>of() : config.agents()) {
         hasSucceeded &=
             applyUpdate(date, () -> getServices().editor().correctFastClock(agent, day));
+hasSucceeded &= applyUpdate(date, () -> getServices().nights().repairNight(agent, day));
       }
     }
     return hasSucceeded;

@@ -1,5 +1,7 @@
 package org.treeplan.node.hostapi;
 
+import org.treeplan.node.storage.DurableFiles;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -27,6 +29,10 @@ class ConvertedNightTest extends HomeRoutesFixture {
   private static final String FIXTURE =
       System.getProperty("treeplan.convertedNights", "src/test/fixtures-nights-5.zip");
 
+  /** The same directories, after the conversion of commit d1a85489. */
+  private static final String CONVERTED_FIXTURE = "src/test/fixtures-nights-6.zip";
+
+
   /** {@code slots} has that release's power, car and battery in each slot of both days. */
   private record Expected(List<String> history, Instant now, List<List<Integer>> slots) {}
 
@@ -39,7 +45,7 @@ class ConvertedNightTest extends HomeRoutesFixture {
   @ParameterizedTest
   @MethodSource("listCases")
   void theScheduleStaysAndTheStoredPlansCanBeSentAgain(String name) throws IOException {
-    Path disk = extractCase(name);
+    Path disk = extractCase(FIXTURE, name);
     var expected = Json.MAPPER.readValue(disk.resolve("expected.json").toFile(), Expected.class);
     setTime(expected.now());
 
@@ -64,7 +70,53 @@ class ConvertedNightTest extends HomeRoutesFixture {
     }
   }
 
-  private static List<Integer> sumValues(List<List<Integer>> slots) {
+  @ParameterizedTest
+  @MethodSource("listCases")
+  void aWronglyConvertedNightIsRepaired(String name) throws IOException {
+    Path disk = extractCase(CONVERTED_FIXTURE, name);
+    var expected = Json.MAPPER.readValue(disk.resolve("expected.json").toFile(), Expected.class);
+    setTime(expected.now());
+    replaceDisk(disk);
+    host.hasQuorum = true;
+    // Like that release, these record the wrong night and carry it over.
+    listValues();
+    api.runMaintenance();
+
+    for (int start = 0; start < 2; start++) {
+      restartHost();
+      api.checkTime();
+
+      assertThat(listValues()).as("after %s", expected.history()).isEqualTo(expected.slots());
+      assertThat(hasNightWarning()).as("the warning after %s", expected.history()).isFalse();
+}
+}
+
+/** The revision has replaced the only version with the frozen night, and the record is lost. */
+@ParameterizedTest
+@ValueSource(booleans = {false, true})
+void aNightThatCannotBeRepairedIsReportedUntilItEndsOrIsSubmitted(boolean isSubmitted) throws IOException {
+  Path disk = extractCase(CONVERTED_FIXTURE, "1");
+  DurableFiles.deleteRecursively(disk.resolve("rounds/served"));
+  setHour(13);
+  replaceDisk(disk);
+  host.hasQuorum = true;
+
+  api.checkTime();
+  assertThat(hasNightWarning()).isTrue();
+
+  if (isSubmitted) {
+    submitPlans(200, TODAY, "", planCharge(TODAY, 0, PlanBuilder.DEVICE, 31));
+  } else {
+    setHour(49);
+  }
+  assertThat(hasNightWarning()).isFalse();
+}
+
+  private boolean hasNightWarning() {
+    return server.sendRequest("GET", "/health", "", "").body().contains("a night's setpoints");
+  }
+
+private static List<Integer> sumValues(List<List<Integer>> slots) {
     return IntStream.range(0, slots.get(0).size())
         .mapToObj(index -> slots.stream().mapToInt(slot -> slot.get(index)).sum())
         .toList();
@@ -88,8 +140,7 @@ class ConvertedNightTest extends HomeRoutesFixture {
     return new HostConfig(1, 0, "home", cluster, null, unused, "host-token", List.of(AGENT));
   }
 
-  private Path extractCase(String name) throws IOException {
-    try (var archive = new ZipFile(FIXTURE)) {
+  private Path extractCase(String fixture, String name) throws IOException { try (var archive = new ZipFile(fixture)) {
       for (ZipEntry entry : archive.stream().toList()) {
         if (entry.getName().startsWith(name + "/") && !entry.isDirectory()) {
           Path file = directory.resolve(entry.getName());
