@@ -1,5 +1,7 @@
 package org.treeplan.node.hostapi;
 
+import org.treeplan.core.calendar.DeliveryDay;
+import org.treeplan.node.plans.FollowedPlan;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.io.IOException;
 import java.time.Instant;
@@ -36,7 +38,8 @@ final class DayViews {
    * @param lastChange the latest amendment that gave the agent another plan, if there is one
    * @param defaultValues the default plan with the previous day's carry-over
    * @param movedEarlier see {@link #hasMovedEarlier}
-   * @param slots the instruction's own slots, also where the next day's replace them
+   * @param movedNight see {@link #hasMovedNight}
+ * @param slots the instruction's own slots, also where the next day's replace them
    * @param initialPrices like {@code prices}, for round 0
    * @param prices see {@link RecommendationChooser#computeRelativePrices}; empty if unknown
    */
@@ -48,8 +51,7 @@ final class DayViews {
       int @Nullable [] previousValues,
       @Nullable Change lastChange,
       int @Nullable [] defaultValues,
-      boolean movedEarlier,
-      List<Slot> slots,
+      boolean movedEarlier, boolean movedNight, List<Slot> slots,
       @Nullable Instant cutoff,
       @Nullable String cost,
       double[] initialPrices,
@@ -99,8 +101,7 @@ final class DayViews {
         plan.round().flatMap(round -> findPreviousValues(agent, plan, round)).orElse(null),
         findLastChange(agent, plan).orElse(null),
         version.map(stored -> computeDefaultValues(stored, plan.getSlotSeconds())).orElse(null),
-        hasMovedEarlier(agent, plan),
-        plan.streamSlots().toList(),
+        hasMovedEarlier(agent, plan), hasMovedNight(agent, plan.getDay()), plan.streamSlots().toList(),
         request.map(RunRequest::cutoffMillis).map(Instant::ofEpochMilli).orElse(null),
         request.map(known -> known.search().objective().name()).orElse(null),
         computePrices(plan.round(), KnownRound::initialTotalWatts),
@@ -114,7 +115,15 @@ final class DayViews {
         && schedule.getServedPlan(agent, plan.getDay()).hasMoved();
   }
 
-  private static Optional<PlanVersion> findSubmission(DayPlan plan) {
+  /** The default plan of {@code day} includes the previous date's night, wherever that has been moved. */
+private boolean hasMovedNight(AgentConfig agent, DeliveryDay day) {
+  return schedule.findPreviousPlan(agent, day)
+     .filter(previous -> !previous.getVersion().isImported())
+     .filter(previous -> previous.curve().findPowerDifference(previous.getDefaultCurve(), FollowedPlan.getDaySeconds(previous.getDay()), previous.curve().getEndSecond()).isPresent())
+     .isPresent();
+}
+
+private static Optional<PlanVersion> findSubmission(DayPlan plan) {
     return Optional.of(plan.getVersion()).filter(version -> !version.isRestored());
   }
 

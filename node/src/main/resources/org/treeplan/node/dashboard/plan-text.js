@@ -105,8 +105,11 @@ function describePlan(overview) {
   const defaultValues = overview.day?.default_values;
   if (!defaultValues) return describePeak(overview);
   const differences = describeDifferences(overview, defaultValues, "usual");
-  const usual = overview.day.moved_earlier ? "A load was moved before your last change. From then on, your use is as usual" : "Your use stays as usual";
-  return [...(differences.length > 0 ? differences : [usual]), ...describePeak(overview)];
+  const { moved_earlier: movedEarlier, moved_night: movedNight } = overview.day;
+  const night = movedNight ? ["The previous day's plan has moved a load in this day's first hours"] : [];
+  const usual = movedEarlier ? "A load was moved before your last change. From then on, your use is as usual" : "Your use stays as usual";
+  const rest = differences.length > 0 ? differences : [movedNight && !movedEarlier ? "This day's plan moves nothing else" : usual];
+  return [...night, ...rest, ...describePeak(overview)];
 }
 
 /** Returns the name and the wording of a setpoint of EMHASS. Other names are shown as they are. */

@@ -747,6 +747,7 @@ components:
             previous_values: {type: array, items: {type: integer}}
         default_values: {type: array, nullable: true, description: "The default plan with the previous day's carry-over. For described devices, what they would have drawn without a run, across revisions.", items: {type: integer}}
         moved_earlier: {type: boolean, description: "Whether the plan is a revision's default one, and repeats a moved load that had elapsed."}
+        moved_night: {type: boolean, description: "Whether the previous date has moved a load after midnight, which `default_values` include."}
         slots: {$ref: "#/components/schemas/Slots"}
         cutoff: {type: string, format: date-time, nullable: true}
         cost: {type: string, nullable: true, description: What the run minimizes.}
