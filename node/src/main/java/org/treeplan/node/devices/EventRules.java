@@ -30,7 +30,7 @@ import org.treeplan.protocol.runtime.RefusedException.Reason;
  * skipped      -            arrival          extra charge   -             -          -
  * </pre>
  *
- * <p>While an extra charge runs, {@code charge_now} and {@code finished} concern only that. An edit
+ * <p>A car that its charger has seen stay does not arrive in a regular session, which keeps its count. While an extra charge runs, {@code charge_now} and {@code finished} concern only that. An edit
  * keeps the state, and what the session has got. See journal/2260-device-log.md.
  */
 final class EventRules {
@@ -49,6 +49,7 @@ final class EventRules {
   private RegularSessions regular;
   private Instant describedAt;
   private boolean isPlugged;
+private boolean isSeenByCharger;
   private @Nullable Instant awaySince;
   private @Nullable Session session;
   private Instant regularFrom;
@@ -63,6 +64,7 @@ final class EventRules {
     DeviceProgress progress = device.progress();
     describedAt = progress.describedAt();
     isPlugged = progress.isPlugged();
+isSeenByCharger = progress.isSeenByCharger();
     awaySince = progress.awaySince();
     session = progress.session();
     regularFrom = progress.regularFrom();
@@ -72,7 +74,7 @@ final class EventRules {
 
   DeviceProgress getProgress() {
     return new DeviceProgress(
-        describedAt, isPlugged, awaySince, session, regularFrom, immediate, uncountedRanges);
+        describedAt, isPlugged, isSeenByCharger, awaySince, session, regularFrom, immediate, uncountedRanges);
   }
 
   /** Throws an {@link IllegalArgumentException} or a {@link RefusedException} to refuse it. */
@@ -99,7 +101,11 @@ final class EventRules {
    * report never overrides what the member has stated for the same stay.
    */
   void applyReport(ChargerReport report) {
-    if (!(regular.description() instanceof Car) || (report == ChargerReport.ARRIVAL && isPlugged)) {
+    if (!(regular.description() instanceof Car)) {
+      return;
+    }
+    if (report == ChargerReport.ARRIVAL && isPlugged) {
+      isSeenByCharger = true;
       return;
     }
     if (report != ChargerReport.ARRIVAL) {
@@ -114,10 +120,11 @@ final class EventRules {
         plugIn(DeviceEvent.of(DeviceEvent.Type.PLUGGED_IN));
       } else {
         returnCar();
-        isPlugged = true;
-      }
-    }
-  }
+isPlugged = true;
+}
+isSeenByCharger = true;
+}
+}
 
   /** Makes the energy of {@code range} due again. An immediate charge makes up its part at once. */
   void addUndelivered(TimeRange range) {
@@ -219,7 +226,8 @@ final class EventRules {
     }
     Session plugged =
         open.map(each -> isKnownPresent ? each : each.withRestartedCount(now))
-            .orElseGet(() -> createArrival(event, current))
+            .or(() -> findNextSession().filter(each -> isSeenByCharger && current.isEmpty() && isCurrent(each)))
+.orElseGet(() -> createArrival(event, current))
             .withEvent(DeviceEvent.Type.PLUGGED_IN, now);
     if (event.energyKwh() != null) {
       plugged = plugged.withEnergy(now, Session.toWattMinutes(event.energyKwh()), false);
@@ -359,7 +367,8 @@ final class EventRules {
     }
     regularFrom = TimeRange.findEarlier(regularFrom, keptUntil.plusSeconds(1));
     isPlugged = false;
-    awaySince = now;
+isSeenByCharger = false;
+awaySince = now;
   }
 
   /** Resumes the interrupted session, and the immediate charge of a car that has just left. */

@@ -108,8 +108,7 @@ record Format6Devices(
         device.describedAt,
         device.isPlugged == null
             ? event != null && event != DeviceEvent.Type.UNPLUGGED
-            : device.isPlugged,
-        event == DeviceEvent.Type.UNPLUGGED ? last.orElseThrow().start : null,
+            : device.isPlugged, false, event == DeviceEvent.Type.UNPLUGGED ? last.orElseThrow().start : null,
         credited.or(() -> last.map(each -> convertSession(each, regular))).orElse(null),
         credited.map(session -> session.start().plusSeconds(1)).orElse(regularFrom),
         sessions.stream()

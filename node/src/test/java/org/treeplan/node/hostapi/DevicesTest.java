@@ -1,5 +1,6 @@
 package org.treeplan.node.hostapi;
 
+import org.treeplan.node.devices.ChargerReport;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -745,21 +746,26 @@ class DevicesTest extends DevicesFixture {
     assertThat(sumKwh(hour, 31)).isZero();
   }
 
-  @Test
-  void aNewDepartureOnTheSecondNightIsAnArrival() throws IOException {
+  /** Without a charger's reports, the car may have been away for the window's first hour. */
+@ParameterizedTest
+@CsvSource({"true, 45", "false, 46"})
+  void aNewDepartureOnTheSecondNightIsAnArrivalUnlessAChargerHasSeenTheCarStay(boolean hasCharger, int expectedEndHour) throws IOException {
     setHour(18);
     putDevice("car", CAR);
     postEvent("{'type':'plugged_in'}");
+    if (hasCharger) {
+      api.getDeviceControl().applyChargerReport(AGENT, "car", ChargerReport.ARRIVAL);
+    }
     setTime(toInstant(43).minusSeconds(30));
     api.checkTime();
 
     postEvent("{'type':'plugged_in','departure':'%s'}".formatted(toInstant(54)));
 
-    assertThat(listDispatches(0, 42, 60)).containsExactly(createDispatch(42, 46, 7400));
-  }
+    assertThat(listDispatches(0, 42, 60)).containsExactly(createDispatch(42, expectedEndHour, 7400));
+}
 
-  @Test
-  void aRoundThatArrivesWhileTomorrowIsPlannedMovesTheNightOnce() throws Exception {
+@Test
+void aRoundThatArrivesWhileTomorrowIsPlannedMovesTheNightOnce() throws Exception {
     setHour(-2);
     putDevice("car", CAR.replace("18:00", "23:00"));
     setHour(11);
