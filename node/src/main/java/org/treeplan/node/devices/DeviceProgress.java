@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param describedAt when the device was added; of a heat pump when its mean power last changed,
  *     from which its pauses and their energy count
  * @param isPlugged whether an arrival has been reported, and no departure since
- * @param isSeenByCharger whether a charger has reported that arrival, and so would report the departure
+ * @param isSeenByCharger whether a charger has reported that arrival, and so would report the
+ *     departure
  * @param awaySince when the car left, if it is not known to be back
  * @param session the latest that an event or an edit has touched
  * @param regularFrom events have replaced the regular sessions that start before it
@@ -23,7 +24,9 @@ import org.jspecify.annotations.Nullable;
  */
 public record DeviceProgress(
     Instant describedAt,
-    boolean isPlugged, boolean isSeenByCharger, @Nullable Instant awaySince,
+    boolean isPlugged,
+    boolean isSeenByCharger,
+    @Nullable Instant awaySince,
     @Nullable Session session,
     Instant regularFrom,
     @Nullable ImmediateCharge immediate,
@@ -61,7 +64,8 @@ public record DeviceProgress(
   }
 
   static DeviceProgress create(Instant describedAt) {
-    return new DeviceProgress(describedAt, false, false, null, null, Instant.EPOCH, null, List.of());
+    return new DeviceProgress(
+        describedAt, false, false, null, null, Instant.EPOCH, null, List.of());
   }
 
   /** Like {@link #uncountedRanges}, with the latest extra charge. */

@@ -1,17 +1,17 @@
 package org.treeplan.node.devices;
 
-import java.util.function.Predicate;
-import java.util.List;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.ZoneId;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.treeplan.node.http.Json;
@@ -95,14 +95,20 @@ public final class DeviceStore {
     return getEntry(agent).stored.dispatches();
   }
 
-/** Returns the content of the agent's file with {@code dispatches} for its backup, or nothing. */ public byte[] exportDevices(int agent, List<BackedUpDispatches> dispatches) {
+  /** Returns the content of the agent's file with {@code dispatches} for its backup, or nothing. */
+  public byte[] exportDevices(int agent, List<BackedUpDispatches> dispatches) {
     return Optional.ofNullable(entries.get(agent))
         .map(entry -> encodeDevices(entry.stored.withDispatches(dispatches)))
         .orElse(new byte[0]);
   }
 
-  /** Merges a result of {@link #exportDevices}, of any release, into the agent's file. If this disk lacks any of its dispatches according to {@code isMissing}, those replace the ones of an earlier restore. */
-  public void restoreDevices(int agent, byte[] json, Predicate<BackedUpDispatches> isMissing) throws IOException {
+  /**
+   * Merges a result of {@link #exportDevices}, of any release, into the agent's file. If this disk
+   * lacks any of its dispatches according to {@code isMissing}, those replace the ones of an
+   * earlier restore.
+   */
+  public void restoreDevices(int agent, byte[] json, Predicate<BackedUpDispatches> isMissing)
+      throws IOException {
     if (json.length > 0) {
       StoredDevices backup = StoredDevices.parse(json, zone);
       StoredDevices merged = getEntry(agent).stored.mergeWith(backup, zone);

@@ -1,14 +1,14 @@
 package org.treeplan.node.devices;
 
-import java.util.stream.IntStream;
-import java.util.Comparator;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.ZoneId;
 import java.time.temporal.ChronoUnit;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.node.devices.DeviceProgress.ImmediateCharge;
@@ -30,8 +30,9 @@ import org.treeplan.protocol.runtime.RefusedException.Reason;
  * skipped      -            arrival          extra charge   -             -          -
  * </pre>
  *
- * <p>A car that its charger has seen stay does not arrive in a regular session, which keeps its count. While an extra charge runs, {@code charge_now} and {@code finished} concern only that. An edit
- * keeps the state, and what the session has got. See journal/2260-device-log.md.
+ * <p>A car that its charger has seen stay does not arrive in a regular session, which keeps its
+ * count. While an extra charge runs, {@code charge_now} and {@code finished} concern only that. An
+ * edit keeps the state, and what the session has got. See journal/2260-device-log.md.
  */
 final class EventRules {
   /** A car that is back sooner has only been moved, or has had its cable reseated. */
@@ -49,7 +50,7 @@ final class EventRules {
   private RegularSessions regular;
   private Instant describedAt;
   private boolean isPlugged;
-private boolean isSeenByCharger;
+  private boolean isSeenByCharger;
   private @Nullable Instant awaySince;
   private @Nullable Session session;
   private Instant regularFrom;
@@ -64,7 +65,7 @@ private boolean isSeenByCharger;
     DeviceProgress progress = device.progress();
     describedAt = progress.describedAt();
     isPlugged = progress.isPlugged();
-isSeenByCharger = progress.isSeenByCharger();
+    isSeenByCharger = progress.isSeenByCharger();
     awaySince = progress.awaySince();
     session = progress.session();
     regularFrom = progress.regularFrom();
@@ -74,7 +75,14 @@ isSeenByCharger = progress.isSeenByCharger();
 
   DeviceProgress getProgress() {
     return new DeviceProgress(
-        describedAt, isPlugged, isSeenByCharger, awaySince, session, regularFrom, immediate, uncountedRanges);
+        describedAt,
+        isPlugged,
+        isSeenByCharger,
+        awaySince,
+        session,
+        regularFrom,
+        immediate,
+        uncountedRanges);
   }
 
   /** Throws an {@link IllegalArgumentException} or a {@link RefusedException} to refuse it. */
@@ -120,11 +128,11 @@ isSeenByCharger = progress.isSeenByCharger();
         plugIn(DeviceEvent.of(DeviceEvent.Type.PLUGGED_IN));
       } else {
         returnCar();
-isPlugged = true;
-}
-isSeenByCharger = true;
-}
-}
+        isPlugged = true;
+      }
+      isSeenByCharger = true;
+    }
+  }
 
   /** Makes the energy of {@code range} due again. An immediate charge makes up its part at once. */
   void addUndelivered(TimeRange range) {
@@ -226,8 +234,11 @@ isSeenByCharger = true;
     }
     Session plugged =
         open.map(each -> isKnownPresent ? each : each.withRestartedCount(now))
-            .or(() -> findNextSession().filter(each -> isSeenByCharger && current.isEmpty() && isCurrent(each)))
-.orElseGet(() -> createArrival(event, current))
+            .or(
+                () ->
+                    findNextSession()
+                        .filter(each -> isSeenByCharger && current.isEmpty() && isCurrent(each)))
+            .orElseGet(() -> createArrival(event, current))
             .withEvent(DeviceEvent.Type.PLUGGED_IN, now);
     if (event.energyKwh() != null) {
       plugged = plugged.withEnergy(now, Session.toWattMinutes(event.energyKwh()), false);
@@ -367,8 +378,8 @@ isSeenByCharger = true;
     }
     regularFrom = TimeRange.findEarlier(regularFrom, keptUntil.plusSeconds(1));
     isPlugged = false;
-isSeenByCharger = false;
-awaySince = now;
+    isSeenByCharger = false;
+    awaySince = now;
   }
 
   /** Resumes the interrupted session, and the immediate charge of a car that has just left. */
@@ -460,7 +471,8 @@ awaySince = now;
   private static List<TimeRange> closeShortestGap(List<TimeRange> ranges) {
     TimeRange gap =
         IntStream.range(1, ranges.size())
-            .mapToObj(index -> new TimeRange(ranges.get(index - 1).end(), ranges.get(index).start()))
+            .mapToObj(
+                index -> new TimeRange(ranges.get(index - 1).end(), ranges.get(index).start()))
             .min(Comparator.comparingLong(TimeRange::countSeconds))
             .orElseThrow();
     return TimeRange.mergeRanges(Stream.concat(ranges.stream(), Stream.of(gap)));

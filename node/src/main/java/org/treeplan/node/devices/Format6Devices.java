@@ -85,7 +85,9 @@ record Format6Devices(
     return new StoredDevices(
         home.nextNumber,
         new DeviceLog(entries, zone).getEntries(),
-        new TreeMap<>(home.forecasts), forecastMillis, List.of());
+        new TreeMap<>(home.forecasts),
+        forecastMillis,
+        List.of());
   }
 
   private static DeviceLog.Entry createEntry(long millis, String name, DeviceChange change) {
@@ -108,7 +110,9 @@ record Format6Devices(
         device.describedAt,
         device.isPlugged == null
             ? event != null && event != DeviceEvent.Type.UNPLUGGED
-            : device.isPlugged, false, event == DeviceEvent.Type.UNPLUGGED ? last.orElseThrow().start : null,
+            : device.isPlugged,
+        false,
+        event == DeviceEvent.Type.UNPLUGGED ? last.orElseThrow().start : null,
         credited.or(() -> last.map(each -> convertSession(each, regular))).orElse(null),
         credited.map(session -> session.start().plusSeconds(1)).orElse(regularFrom),
         sessions.stream()

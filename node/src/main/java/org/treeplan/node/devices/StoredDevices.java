@@ -1,9 +1,9 @@
 package org.treeplan.node.devices;
 
-import com.fasterxml.jackson.annotation.Nulls;
-import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.time.LocalDate;
 import java.time.ZoneId;
@@ -25,7 +25,8 @@ record StoredDevices(
     @JsonProperty(required = true) List<DeviceLog.Entry> log,
     @JsonProperty(required = true) Map<LocalDate, List<Integer>> forecasts,
     @JsonProperty(required = true) Map<LocalDate, Long> forecastMillis,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY) List<BackedUpDispatches> dispatches) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<BackedUpDispatches> dispatches) {
   static final StoredDevices EMPTY = new StoredDevices(0, List.of(), Map.of(), Map.of(), List.of());
 
   /** Covers the dates that can have a forecast. */
@@ -69,10 +70,17 @@ record StoredDevices(
         .filter(date -> !Objects.equals(forecasts.get(date), home.forecasts().get(date)))
         .forEach(date -> times.put(date, millis));
     return new StoredDevices(
-        home.nextNumber(), home.log().getEntries(), home.forecasts(), dropOldTimes(times), dispatches);
+        home.nextNumber(),
+        home.log().getEntries(),
+        home.forecasts(),
+        dropOldTimes(times),
+        dispatches);
   }
 
-  /** Returns the union of the logs, and the later version of each forecast. Keeps {@link #dispatches}. */
+  /**
+   * Returns the union of the logs, and the later version of each forecast. Keeps {@link
+   * #dispatches}.
+   */
   StoredDevices mergeWith(StoredDevices backup, ZoneId zone) {
     int freeNumber = Math.max(nextNumber, backup.nextNumber);
     DeviceLog union = new DeviceLog(log, zone).mergeWith(backup.log, freeNumber);
@@ -88,7 +96,11 @@ record StoredDevices(
     var times = new TreeMap<>(forecastMillis);
     backup.forecastMillis.forEach((date, millis) -> times.merge(date, millis, Math::max));
     return new StoredDevices(
-        union.computeFreeNumber(freeNumber), union.getEntries(), merged, dropOldTimes(times), dispatches);
+        union.computeFreeNumber(freeNumber),
+        union.getEntries(),
+        merged,
+        dropOldTimes(times),
+        dispatches);
   }
 
   private long getMillis(LocalDate date) {

@@ -1,8 +1,5 @@
 package org.treeplan.node.hostapi;
 
-import java.util.stream.Stream;
-import org.treeplan.node.plans.Setpoint;
-import org.treeplan.node.plans.VersionTerms;
 import java.io.IOException;
 import java.time.LocalDate;
 import java.util.Arrays;
@@ -13,6 +10,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.treeplan.core.calendar.DeliveryDay;
@@ -21,8 +19,10 @@ import org.treeplan.node.plans.FollowedPlan;
 import org.treeplan.node.plans.PlanCurve;
 import org.treeplan.node.plans.PlanStore;
 import org.treeplan.node.plans.PlanVersion;
+import org.treeplan.node.plans.Setpoint;
 import org.treeplan.node.plans.StepSeries;
 import org.treeplan.node.plans.Submission;
+import org.treeplan.node.plans.VersionTerms;
 import org.treeplan.protocol.host.KnownRound;
 
 /**
@@ -52,19 +52,24 @@ final class ConvertedNightRepair {
     unverifiedNights.removeIf(
         night ->
             schedule.hasEnded(schedule.createDay(night.getValue()))
-                || store.findCurrent(night.getKey(), night.getValue().toString()).filter(ConvertedNightRepair::isConverted).isEmpty());
+                || store
+                    .findCurrent(night.getKey(), night.getValue().toString())
+                    .filter(ConvertedNightRepair::isConverted)
+                    .isEmpty());
     return !unverifiedNights.isEmpty();
   }
 
   /** Changes nothing if the night after {@code day} is right. */
   void repairNight(AgentConfig agent, DeliveryDay day) throws IOException {
     synchronized (store.getLock(agent.number())) {
-      PlanVersion current = schedule.findVersion(agent, day).filter(ConvertedNightRepair::isConverted).orElse(null);
+      PlanVersion current =
+          schedule.findVersion(agent, day).filter(ConvertedNightRepair::isConverted).orElse(null);
       if (current == null) {
         return;
       }
       DeliveryDay nextDay = schedule.createDay(day.date().plusDays(1));
-      long freezeMillis = schedule.findRound(nextDay).map(KnownRound::openedAtMillis).orElse(Long.MAX_VALUE);
+      long freezeMillis =
+          schedule.findRound(nextDay).map(KnownRound::openedAtMillis).orElse(Long.MAX_VALUE);
       if (current.getTerms().source().submittedMillis() < freezeMillis) {
         return;
       }
@@ -73,40 +78,57 @@ final class ConvertedNightRepair {
       Optional<PlanCurve> source = findSource(agent, day, current, instructed);
       if (source.isEmpty()) {
         reportNight(agent, day, instructed, frozen);
-      } else if (!frozen.stream().allMatch(curve -> hasSetpoints(day, curve, getNight(day, source.get())))) {
-        LOG.warn("Restoring the setpoints of agent {} in the night after {}", agent.id(), day.date());
+      } else if (!frozen.stream()
+          .allMatch(curve -> hasSetpoints(day, curve, getNight(day, source.get())))) {
+        LOG.warn(
+            "Restoring the setpoints of agent {} in the night after {}", agent.id(), day.date());
         PlanVersion repaired = replaceSetpoints(current, day, source.get());
-        editor.changeVersions(agent, day, latest -> latest.stream().map(each -> each.isReserved() ? each : repaired).toList());
+        editor.changeVersions(
+            agent,
+            day,
+            latest -> latest.stream().map(each -> each.isReserved() ? each : repaired).toList());
       }
     }
   }
 
   /**
-   * A night is right if the next date's plans include it, or if its candidates agree on it and its power covers its loads.
+   * A night is right if the next date's plans include it, or if its candidates agree on it and its
+   * power covers its loads.
    *
    * @param frozen the candidates that have the night's power of {@code instructed}
    */
-  private void reportNight(AgentConfig agent, DeliveryDay day, PlanCurve instructed, List<PlanCurve> frozen) {
+  private void reportNight(
+      AgentConfig agent, DeliveryDay day, PlanCurve instructed, List<PlanCurve> frozen) {
     boolean isIncluded =
-        schedule.findVersion(agent, schedule.createDay(day.date().plusDays(1)))
+        schedule
+            .findVersion(agent, schedule.createDay(day.date().plusDays(1)))
             .flatMap(next -> next.getTerms().carryOver())
             .filter(carryOver -> hasSetpoints(day, instructed, carryOver.included()))
             .isPresent();
-    boolean isConsistent = frozen.stream().allMatch(curve -> hasSetpoints(day, curve, getNight(day, instructed)))
-        && Arrays.stream(getNight(day, instructed).subtractLoads().computeSlotMeans(day.slotSeconds())).allMatch(watts -> watts >= 0);
+    boolean isConsistent =
+        frozen.stream().allMatch(curve -> hasSetpoints(day, curve, getNight(day, instructed)))
+            && Arrays.stream(
+                    getNight(day, instructed).subtractLoads().computeSlotMeans(day.slotSeconds()))
+                .allMatch(watts -> watts >= 0);
     if (!isIncluded && !isConsistent) {
-      LOG.warn("The setpoints of agent {} in the night after {} may differ from its power; submit that date's plans again", agent.id(), day.date());
+      LOG.warn(
+          "The setpoints of agent {} in the night after {} may differ from its power; submit that date's plans again",
+          agent.id(),
+          day.date());
       unverifiedNights.add(Map.entry(agent.number(), day.date()));
     }
   }
 
   /** Every other version of submitted plans has the time of its acceptance. */
   private static boolean isConverted(PlanVersion version) {
-    return !version.isImported() && !version.isRestored() && version.getTerms().continuation().acceptedMillis() == 0;
+    return !version.isImported()
+        && !version.isRestored()
+        && version.getTerms().continuation().acceptedMillis() == 0;
   }
 
   /** Searches the oldest version first, because later ones can have been converted wrongly too. */
-  private Optional<PlanCurve> findSource(AgentConfig agent, DeliveryDay day, PlanVersion current, PlanCurve instructed) {
+  private Optional<PlanCurve> findSource(
+      AgentConfig agent, DeliveryDay day, PlanVersion current, PlanCurve instructed) {
     String date = day.date().toString();
     return store.getVersions(agent.number(), date).stream()
         .filter(plans -> !current.hasPlans(plans))
@@ -116,18 +138,22 @@ final class ConvertedNightRepair {
         .map(version -> listCurvesWithNightPower(version, day, instructed))
         .filter(curves -> !curves.isEmpty())
         .findFirst()
-        .filter(curves -> curves.stream().map(curve -> getNight(day, curve)).distinct().count() == 1)
+        .filter(
+            curves -> curves.stream().map(curve -> getNight(day, curve)).distinct().count() == 1)
         .map(curves -> curves.get(0));
   }
 
-  private static List<PlanCurve> listCurvesWithNightPower(PlanVersion version, DeliveryDay day, PlanCurve instructed) {
+  private static List<PlanCurve> listCurvesWithNightPower(
+      PlanVersion version, DeliveryDay day, PlanCurve instructed) {
     return IntStream.range(0, version.getPlans().getPlanCount())
         .mapToObj(index -> version.getCurve(index, day.slotSeconds()))
         .filter(curve -> hasSameNightPower(day, curve, instructed))
         .toList();
   }
 
-  /** The digest stays, so that the next date takes the change for one of loads and keeps its power. */
+  /**
+   * The digest stays, so that the next date takes the change for one of loads and keeps its power.
+   */
   private PlanVersion replaceSetpoints(PlanVersion version, DeliveryDay day, PlanCurve source) {
     Submission submitted = version.getSubmitted();
     List<Submission.Annotation> annotations =
@@ -136,27 +162,38 @@ final class ConvertedNightRepair {
                 index -> {
                   Submission.Annotation own = submitted.getAnnotation(index);
                   return hasSameNightPower(day, version.getCurve(index, day.slotSeconds()), source)
-                      ? new Submission.Annotation(own.id(), own.payload(),
+                      ? new Submission.Annotation(
+                          own.id(),
+                          own.payload(),
                           replaceDeferrableLoads(own.setpoints(), day, source))
                       : own;
                 })
             .toList();
     VersionTerms terms = version.getTerms();
-VersionTerms.Continuation old = terms.continuation();
-// With the same terms, the store would take the version for a repetition.
-var accepted = new VersionTerms.Continuation(schedule.getNow().toEpochMilli(), old.fixedSecond(), old.instruction(), old.exclusions(), old.carryOver());
-return new PlanVersion(new Submission(submitted.plans(), annotations), terms.withSource(terms.source(), accepted));
+    VersionTerms.Continuation old = terms.continuation();
+    // With the same terms, the store would take the version for a repetition.
+    var accepted =
+        new VersionTerms.Continuation(
+            schedule.getNow().toEpochMilli(),
+            old.fixedSecond(),
+            old.instruction(),
+            old.exclusions(),
+            old.carryOver());
+    return new PlanVersion(
+        new Submission(submitted.plans(), annotations), terms.withSource(terms.source(), accepted));
   }
 
-  private static List<Setpoint> replaceDeferrableLoads(List<Setpoint> own, DeliveryDay day, PlanCurve source) {
-    PlanCurve spliced = new PlanCurve(StepSeries.EMPTY, own).splice(FollowedPlan.getDaySeconds(day), source);
+  private static List<Setpoint> replaceDeferrableLoads(
+      List<Setpoint> own, DeliveryDay day, PlanCurve source) {
+    PlanCurve spliced =
+        new PlanCurve(StepSeries.EMPTY, own).splice(FollowedPlan.getDaySeconds(day), source);
     return Stream.concat(
             own.stream().filter(setpoint -> !Setpoint.isDeferrable(setpoint.name())),
             spliced.shiftDeferrableLoads(0).setpoints().stream())
         .toList();
   }
 
-private static boolean hasSameNightPower(DeliveryDay day, PlanCurve first, PlanCurve second) {
+  private static boolean hasSameNightPower(DeliveryDay day, PlanCurve first, PlanCurve second) {
     return Arrays.equals(
         getNight(day, first).power().computeSlotMeans(day.slotSeconds()),
         getNight(day, second).power().computeSlotMeans(day.slotSeconds()));
@@ -164,8 +201,13 @@ private static boolean hasSameNightPower(DeliveryDay day, PlanCurve first, PlanC
 
   /** Compares the deferrable loads of {@code night} with those of {@code curve} after midnight. */
   private static boolean hasSetpoints(DeliveryDay day, PlanCurve curve, PlanCurve night) {
-    StepSeries difference = getNight(day, curve).shiftDeferrableLoads(0).sumLoads().addScaled(night.shiftDeferrableLoads(0).sumLoads(), -1);
-return Arrays.stream(difference.computeSlotMeans(day.slotSeconds())).allMatch(watts -> watts == 0);
+    StepSeries difference =
+        getNight(day, curve)
+            .shiftDeferrableLoads(0)
+            .sumLoads()
+            .addScaled(night.shiftDeferrableLoads(0).sumLoads(), -1);
+    return Arrays.stream(difference.computeSlotMeans(day.slotSeconds()))
+        .allMatch(watts -> watts == 0);
   }
 
   private static PlanCurve getNight(DeliveryDay day, PlanCurve curve) {

@@ -1,7 +1,5 @@
 package org.treeplan.node.hostapi;
 
-import org.treeplan.core.calendar.DeliveryDay;
-import org.treeplan.node.plans.FollowedPlan;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.io.IOException;
 import java.time.Instant;
@@ -11,12 +9,14 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.core.optimize.RecommendationChooser;
 import org.treeplan.core.plan.Burden;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.node.config.AgentConfig;
 import org.treeplan.node.hostapi.InstructionReader.InstructionView;
 import org.treeplan.node.hostapi.InstructionReader.Resolved;
+import org.treeplan.node.plans.FollowedPlan;
 import org.treeplan.node.plans.PlanStore;
 import org.treeplan.node.plans.PlanVersion;
 import org.treeplan.node.plans.StepSeries;
@@ -39,7 +39,7 @@ final class DayViews {
    * @param defaultValues the default plan with the previous day's carry-over
    * @param movedEarlier see {@link #hasMovedEarlier}
    * @param movedNight see {@link #hasMovedNight}
- * @param slots the instruction's own slots, also where the next day's replace them
+   * @param slots the instruction's own slots, also where the next day's replace them
    * @param initialPrices like {@code prices}, for round 0
    * @param prices see {@link RecommendationChooser#computeRelativePrices}; empty if unknown
    */
@@ -51,7 +51,9 @@ final class DayViews {
       int @Nullable [] previousValues,
       @Nullable Change lastChange,
       int @Nullable [] defaultValues,
-      boolean movedEarlier, boolean movedNight, List<Slot> slots,
+      boolean movedEarlier,
+      boolean movedNight,
+      List<Slot> slots,
       @Nullable Instant cutoff,
       @Nullable String cost,
       double[] initialPrices,
@@ -101,7 +103,9 @@ final class DayViews {
         plan.round().flatMap(round -> findPreviousValues(agent, plan, round)).orElse(null),
         findLastChange(agent, plan).orElse(null),
         version.map(stored -> computeDefaultValues(stored, plan.getSlotSeconds())).orElse(null),
-        hasMovedEarlier(agent, plan), hasMovedNight(agent, plan.getDay()), plan.streamSlots().toList(),
+        hasMovedEarlier(agent, plan),
+        hasMovedNight(agent, plan.getDay()),
+        plan.streamSlots().toList(),
         request.map(RunRequest::cutoffMillis).map(Instant::ofEpochMilli).orElse(null),
         request.map(known -> known.search().objective().name()).orElse(null),
         computePrices(plan.round(), KnownRound::initialTotalWatts),
@@ -115,15 +119,27 @@ final class DayViews {
         && schedule.getServedPlan(agent, plan.getDay()).hasMoved();
   }
 
-  /** The default plan of {@code day} includes the previous date's night, wherever that has been moved. */
-private boolean hasMovedNight(AgentConfig agent, DeliveryDay day) {
-  return schedule.findPreviousPlan(agent, day)
-     .filter(previous -> !previous.getVersion().isImported())
-     .filter(previous -> previous.curve().findPowerDifference(previous.getDefaultCurve(), FollowedPlan.getDaySeconds(previous.getDay()), previous.curve().getEndSecond()).isPresent())
-     .isPresent();
-}
+  /**
+   * The default plan of {@code day} includes the previous date's night, wherever that has been
+   * moved.
+   */
+  private boolean hasMovedNight(AgentConfig agent, DeliveryDay day) {
+    return schedule
+        .findPreviousPlan(agent, day)
+        .filter(previous -> !previous.getVersion().isImported())
+        .filter(
+            previous ->
+                previous
+                    .curve()
+                    .findPowerDifference(
+                        previous.getDefaultCurve(),
+                        FollowedPlan.getDaySeconds(previous.getDay()),
+                        previous.curve().getEndSecond())
+                    .isPresent())
+        .isPresent();
+  }
 
-private static Optional<PlanVersion> findSubmission(DayPlan plan) {
+  private static Optional<PlanVersion> findSubmission(DayPlan plan) {
     return Optional.of(plan.getVersion()).filter(version -> !version.isRestored());
   }
 

@@ -99,7 +99,8 @@ public final class DeviceControl {
               explicitDate.isEmpty(),
               "the plans that were submitted for %s take precedence over events; revise those",
               explicitDate.map(LocalDate::toString).orElse(""));
-          return new DeviceNeeds(device, now, getZone(), new DispatchReader(schedule, agent, planner.devices()))
+          return new DeviceNeeds(
+                  device, now, getZone(), new DispatchReader(schedule, agent, planner.devices()))
               .createChange(event);
         });
   }

@@ -1,11 +1,5 @@
 package org.treeplan.node.hostapi;
 
-import org.treeplan.core.calendar.DeliveryDay;
-import org.treeplan.protocol.message.Command;
-import org.treeplan.node.devices.Session;
-import org.treeplan.node.devices.DeviceStore;
-import org.treeplan.node.devices.BackedUpDispatches;
-import java.util.function.Function;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.ArrayList;
@@ -13,12 +7,18 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
+import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.node.config.AgentConfig;
+import org.treeplan.node.devices.BackedUpDispatches;
 import org.treeplan.node.devices.Device;
 import org.treeplan.node.devices.DeviceNeeds;
+import org.treeplan.node.devices.DeviceStore;
 import org.treeplan.node.devices.Dispatch;
+import org.treeplan.node.devices.Session;
 import org.treeplan.node.devices.TimeRange;
 import org.treeplan.node.plans.StepSeries;
+import org.treeplan.protocol.message.Command;
 
 /**
  * Reads a home's setpoints across dates. A plan continues after its midnight only if the next date
@@ -29,13 +29,17 @@ final class DispatchReader implements DeviceNeeds.Instructions {
   private final AgentConfig agent;
   private final List<BackedUpDispatches> restoredDispatches;
   private final Function<DeliveryDay, Optional<DayPlan>> readPlan;
-private final Map<LocalDate, Optional<DayPlan>> plans = new HashMap<>();
+  private final Map<LocalDate, Optional<DayPlan>> plans = new HashMap<>();
 
   DispatchReader(HomeSchedule schedule, AgentConfig agent, DeviceStore devices) {
     this(schedule, agent, devices, day -> schedule.findPlan(agent, day));
   }
 
-  private DispatchReader(HomeSchedule schedule, AgentConfig agent, DeviceStore devices, Function<DeliveryDay, Optional<DayPlan>> readPlan) {
+  private DispatchReader(
+      HomeSchedule schedule,
+      AgentConfig agent,
+      DeviceStore devices,
+      Function<DeliveryDay, Optional<DayPlan>> readPlan) {
     this.schedule = schedule;
     this.agent = agent;
     this.readPlan = readPlan;
@@ -43,13 +47,14 @@ private final Map<LocalDate, Optional<DayPlan>> plans = new HashMap<>();
   }
 
   /** Returns a reader that records no instruction, and so waits for no write. */
-  static DispatchReader createForBackup(HomeSchedule schedule, AgentConfig agent, DeviceStore devices) {
-    return new DispatchReader(schedule, agent, devices, day -> schedule.derivePlan(agent, day, schedule.findRound(day)));
+  static DispatchReader createForBackup(
+      HomeSchedule schedule, AgentConfig agent, DeviceStore devices) {
+    return new DispatchReader(
+        schedule, agent, devices, day -> schedule.derivePlan(agent, day, schedule.findRound(day)));
   }
 
   Optional<DayPlan> findPlan(LocalDate date) {
-    return plans.computeIfAbsent(
-        date, unused -> readPlan.apply(schedule.createDay(date)));
+    return plans.computeIfAbsent(date, unused -> readPlan.apply(schedule.createDay(date)));
   }
 
   @Override
@@ -64,12 +69,18 @@ private final Map<LocalDate, Optional<DayPlan>> plans = new HashMap<>();
     var dispatches = new ArrayList<Dispatch>();
     for (LocalDate date :
         toDate(range.start()).datesUntil(toDate(range.end()).plusDays(1)).toList()) {
-      findRestored(name, date).map(BackedUpDispatches::dispatches).orElseGet(() -> listInstructed(name, date)).forEach(run -> appendRun(dispatches, run));
+      findRestored(name, date)
+          .map(BackedUpDispatches::dispatches)
+          .orElseGet(() -> listInstructed(name, date))
+          .forEach(run -> appendRun(dispatches, run));
     }
     return dispatches;
   }
 
-  /** Returns the dispatches of the dates whose backups expire before the session of {@code device} ends. */
+  /**
+   * Returns the dispatches of the dates whose backups expire before the session of {@code device}
+   * ends.
+   */
   List<BackedUpDispatches> listExpiringDispatches(Device device) {
     Session session = device.progress().session();
     String name = device.findSetpointName().orElse(null);
@@ -84,7 +95,8 @@ private final Map<LocalDate, Optional<DayPlan>> plans = new HashMap<>();
       if (restored.isPresent()) {
         copies.add(restored.get());
       } else if (findPlanInForce(date).isPresent()) {
-        copies.add(new BackedUpDispatches(date, name, getBackupMillis(date), listInstructed(name, date)));
+        copies.add(
+            new BackedUpDispatches(date, name, getBackupMillis(date), listInstructed(name, date)));
       }
     }
     return copies;
@@ -92,7 +104,8 @@ private final Map<LocalDate, Optional<DayPlan>> plans = new HashMap<>();
 
   /** Returns whether this disk has no instruction for the date of {@code copy}, or an older one. */
   boolean lacksInstruction(BackedUpDispatches copy) {
-    return getBackupMillis(copy.date()) < copy.backupMillis() || findPlanInForce(copy.date()).isEmpty();
+    return getBackupMillis(copy.date()) < copy.backupMillis()
+        || findPlanInForce(copy.date()).isEmpty();
   }
 
   /** Until a date has elapsed, its own backup and plans decide. */
@@ -111,9 +124,17 @@ private final Map<LocalDate, Optional<DayPlan>> plans = new HashMap<>();
     Instant start = schedule.createDay(date).getStart();
     Instant end = schedule.createDay(date.plusDays(1)).getStart();
     return findPlanInForce(date).stream()
-        .flatMap(plan -> Dispatch.listPeriods(plan.curve().getSeries(name), plan.getDay().getStart()).stream())
+        .flatMap(
+            plan ->
+                Dispatch.listPeriods(plan.curve().getSeries(name), plan.getDay().getStart())
+                    .stream())
         .filter(run -> run.end().isAfter(start) && run.start().isBefore(end))
-        .map(run -> new Dispatch(TimeRange.findLater(run.start(), start), TimeRange.findEarlier(run.end(), end), run.watts()))
+        .map(
+            run ->
+                new Dispatch(
+                    TimeRange.findLater(run.start(), start),
+                    TimeRange.findEarlier(run.end(), end),
+                    run.watts()))
         .toList();
   }
 

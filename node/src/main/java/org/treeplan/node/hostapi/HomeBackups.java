@@ -147,7 +147,10 @@ final class HomeBackups {
       schedule.host().notifyPlans(agent.number(), date);
       return;
     }
-    boolean keepsIndex = isOwnLater && !version.isRestored() && record.findFollowedIndex(own.orElseThrow()).isPresent();
+    boolean keepsIndex =
+        isOwnLater
+            && !version.isRestored()
+            && record.findFollowedIndex(own.orElseThrow()).isPresent();
     putRecord(
         date,
         record

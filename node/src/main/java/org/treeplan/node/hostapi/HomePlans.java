@@ -47,7 +47,11 @@ public final class HomePlans implements PlanSource, HomeStates {
   private static final Logger LOG = LoggerFactory.getLogger(HomePlans.class);
 
   private record Services(
-      HomeSchedule schedule, PlanEditor editor, HomeStateExchange backups, DevicePlanner planner, ConvertedNightRepair nights) {}
+      HomeSchedule schedule,
+      PlanEditor editor,
+      HomeStateExchange backups,
+      DevicePlanner planner,
+      ConvertedNightRepair nights) {}
 
   private interface Update {
     void applyUpdate() throws IOException;
@@ -91,7 +95,8 @@ public final class HomePlans implements PlanSource, HomeStates {
             schedule,
             editor,
             new HomeStateExchange(editor, devices),
-            new DevicePlanner(editor, schedule, devices, new BaseLoadForecaster(schedule, meters)), new ConvertedNightRepair(editor));
+            new DevicePlanner(editor, schedule, devices, new BaseLoadForecaster(schedule, meters)),
+            new ConvertedNightRepair(editor));
     store.setElapsedSlotCounter(
         date ->
             Math.floorDiv(
@@ -275,10 +280,10 @@ public final class HomePlans implements PlanSource, HomeStates {
   }
 
   boolean hasUnverifiedNights() {
-return getServices().nights().hasUnverifiedNights();
-}
+    return getServices().nights().hasUnverifiedNights();
+  }
 
-boolean hasOversizedBackups() {
+  boolean hasOversizedBackups() {
     return getServices().backups().hasOversizedStates();
   }
 
@@ -337,7 +342,7 @@ boolean hasOversizedBackups() {
       for (AgentConfig agent : schedule.hasEnded(day) ? List.<AgentConfig>of() : config.agents()) {
         hasSucceeded &=
             applyUpdate(date, () -> getServices().editor().correctFastClock(agent, day));
-hasSucceeded &= applyUpdate(date, () -> getServices().nights().repairNight(agent, day));
+        hasSucceeded &= applyUpdate(date, () -> getServices().nights().repairNight(agent, day));
       }
     }
     return hasSucceeded;

@@ -309,7 +309,8 @@ record HomeSchedule(
         Optional.of(plan.curve()).filter(unused -> !version.isImported()),
         version.getTerms().source().submittedMillis(),
         version.getTerms().requestMillis(),
-        Math.max(0, version.toSubmittedIndex(plan.planIndex())), version.computeChecksum(plan.planIndex(), plan.getSlotSeconds()),
+        Math.max(0, version.toSubmittedIndex(plan.planIndex())),
+        version.computeChecksum(plan.planIndex(), plan.getSlotSeconds()),
         plan.round().map(KnownRound::run).orElse(0L),
         plan.round().flatMap(known -> known.findRoundNumber(plan.agent())).orElse(0),
         plan.nowSecond(),
@@ -364,7 +365,9 @@ record HomeSchedule(
                   ServedPlan served = getServedPlan(agent, next);
                   return new AdjacentDates.NextPlan(
                       version,
-                      served.findFollowedIndex(version).orElse(version.getPlans().getDefaultIndex()));
+                      served
+                          .findFollowedIndex(version)
+                          .orElse(version.getPlans().getDefaultIndex()));
                 }));
   }
 

@@ -1,7 +1,5 @@
 package org.treeplan.node.hostapi;
 
-import org.treeplan.protocol.runtime.RefusedException;
-import org.treeplan.node.devices.BackedUpDispatches;
 import static org.treeplan.protocol.member.BackupContent.MAX_HOME_STATE_BYTES;
 import static org.treeplan.protocol.message.Command.StoreBackups.DEVICES;
 
@@ -17,6 +15,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.node.config.AgentConfig;
+import org.treeplan.node.devices.BackedUpDispatches;
 import org.treeplan.node.devices.DeviceStore;
 import org.treeplan.node.plans.HomeBackup;
 import org.treeplan.node.plans.PlanStore;
@@ -24,6 +23,7 @@ import org.treeplan.node.plans.VersionTerms;
 import org.treeplan.node.plans.VersionTerms.OptOut;
 import org.treeplan.protocol.host.KnownRound;
 import org.treeplan.protocol.host.RoundStore;
+import org.treeplan.protocol.runtime.RefusedException;
 
 /**
  * Encodes and merges what a home's backups hold besides its counted plans: its devices, and for
@@ -97,13 +97,17 @@ final class HomeStateExchange {
           .flatMap(device -> reader.listExpiringDispatches(device).stream())
           .toList();
     } catch (RefusedException unreadable) {
-      LOG.warn("Cannot back up the dispatches of agent {}: {}", agent.id(), unreadable.getMessage());
+      LOG.warn(
+          "Cannot back up the dispatches of agent {}: {}", agent.id(), unreadable.getMessage());
       return List.of();
     }
   }
 
   private void restoreDevices(AgentConfig agent, byte[] json) throws IOException {
-    devices.restoreDevices(agent.number(), json, DispatchReader.createForBackup(schedule, agent, devices)::lacksInstruction);
+    devices.restoreDevices(
+        agent.number(),
+        json,
+        DispatchReader.createForBackup(schedule, agent, devices)::lacksInstruction);
   }
 
   private void recordSize(AgentConfig agent, String date, byte[] state) {

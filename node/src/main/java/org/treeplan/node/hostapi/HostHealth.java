@@ -138,9 +138,10 @@ final class HostHealth {
           "recorded instructions are damaged, so elapsed slots may differ from what was served; the log names the files");
     }
     if (homePlans.hasUnverifiedNights()) {
-warnings.add("an upgrade may have moved a night's setpoints; submit the plans again for the dates that the log names");
-}
-if (devices.hasDamagedFiles()) {
+      warnings.add(
+          "an upgrade may have moved a night's setpoints; submit the plans again for the dates that the log names");
+    }
+    if (devices.hasDamagedFiles()) {
       warnings.add("a home's descriptions are damaged; describe its devices again");
     }
     if (homePlans.hasOversizedBackups()) {

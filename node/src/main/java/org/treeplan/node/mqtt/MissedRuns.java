@@ -1,6 +1,5 @@
 package org.treeplan.node.mqtt;
 
-import org.treeplan.node.plans.BoundedSync;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.IOException;
@@ -25,6 +24,7 @@ import org.treeplan.node.devices.DeviceState;
 import org.treeplan.node.devices.Dispatch;
 import org.treeplan.node.devices.TimeRange;
 import org.treeplan.node.hostapi.DeviceControl;
+import org.treeplan.node.plans.BoundedSync;
 import org.treeplan.node.storage.DurableFiles;
 import org.treeplan.protocol.runtime.RefusedException;
 
@@ -85,7 +85,9 @@ final class MissedRuns {
   }
 
   /**
-   * Call it before the states of {@code time} are published; {@code hasSwitched} if a setpoint has changed. It then waits for the disk, unless that has stalled, so that no later process repeats the run.
+   * Call it before the states of {@code time} are published; {@code hasSwitched} if a setpoint has
+   * changed. It then waits for the disk, unless that has stalled, so that no later process repeats
+   * the run.
    */
   void recordPublication(Instant time, boolean hasSwitched) {
     advanceTime(time, hasSwitched);
@@ -94,7 +96,10 @@ final class MissedRuns {
     }
   }
 
-  /** Every poll publishes, so a long interval is a gap, whether an outage, a pause or a clock step caused it. */
+  /**
+   * Every poll publishes, so a long interval is a gap, whether an outage, a pause or a clock step
+   * caused it.
+   */
   private synchronized void advanceTime(Instant time, boolean hasSwitched) {
     Instant end = time.truncatedTo(ChronoUnit.SECONDS);
     Instant previous = publishedUntil;
@@ -152,7 +157,7 @@ final class MissedRuns {
     }
   }
 
-/** The file has {@link #publishedUntil}, and then the start and end of each unreported gap. */
+  /** The file has {@link #publishedUntil}, and then the start and end of each unreported gap. */
   private void writeFileIfChanged() throws IOException {
     var text = new StringBuilder();
     synchronized (this) {

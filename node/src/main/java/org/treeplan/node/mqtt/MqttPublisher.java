@@ -1,14 +1,13 @@
 package org.treeplan.node.mqtt;
 
-import java.util.Optional;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeSet;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -38,7 +37,10 @@ public final class MqttPublisher implements AutoCloseable {
   private static final int POLLS_PER_REPEAT = Entity.EXPIRY_SECONDS / 3 / POLL_SECONDS;
 
   /** What one poll publishes for an agent. {@code devices} is empty if they cannot be read. */
-  private record AgentStates(AgentConfig agent, Map<String, String> payloadsByTopic, Optional<List<DeviceState>> devices) {}
+  private record AgentStates(
+      AgentConfig agent,
+      Map<String, String> payloadsByTopic,
+      Optional<List<DeviceState>> devices) {}
 
   private final List<AgentConfig> agents;
   private final InstructionReader instructions;
@@ -224,11 +226,17 @@ public final class MqttPublisher implements AutoCloseable {
     var changes = new ArrayList<AgentStates>();
     for (AgentConfig agent : enrolled) {
       if (updateStamp(agent) || includesUnchanged || isConnected != wasConnected) {
-        changes.add(new AgentStates(agent, EntityStates.readPayloads(agent, instructions, isConnected), findDevices(agent)));
+        changes.add(
+            new AgentStates(
+                agent,
+                EntityStates.readPayloads(agent, instructions, isConnected),
+                findDevices(agent)));
       }
     }
     // The time follows the reads, so it is not before the start of a run that they have found.
-    missedRuns.recordPublication(instructions.getCurrentTime().toInstant(), changes.stream().anyMatch(this::hasSwitchedDevice));
+    missedRuns.recordPublication(
+        instructions.getCurrentTime().toInstant(),
+        changes.stream().anyMatch(this::hasSwitchedDevice));
     for (AgentStates states : changes) {
       publishChanges(states.payloadsByTopic());
       publishDevices(states.agent(), states.devices());
@@ -239,7 +247,7 @@ public final class MqttPublisher implements AutoCloseable {
           .ifPresent(result -> publishChanges(EntityStates.formatCommand(agent, result)));
     }
     wasConnected = isConnected;
-    }
+  }
 
   private Optional<List<DeviceState>> findDevices(AgentConfig agent) {
     try {
@@ -251,7 +259,10 @@ public final class MqttPublisher implements AutoCloseable {
 
   private boolean hasSwitchedDevice(AgentStates states) {
     List<DeviceState> previous = devicesByAgent.get(states.agent().number());
-    return states.devices().filter(current -> previous == null || !listWatts(previous).equals(listWatts(current))).isPresent();
+    return states
+        .devices()
+        .filter(current -> previous == null || !listWatts(previous).equals(listWatts(current)))
+        .isPresent();
   }
 
   /** Returns whether the agent's states may have changed since the previous call. */

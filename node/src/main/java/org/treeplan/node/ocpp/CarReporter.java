@@ -84,7 +84,8 @@ final class CarReporter {
           state.hasLongAbsence
               || (awaySince != null
                   && !awaySince.plus(ConnectorTracker.MAX_REPLUG_DELAY).isAfter(now));
-      state.replayRange = isMissed ? new TimeRange(departureTime, computeReplayEnd(car, departureTime, now)) : null;
+      state.replayRange =
+          isMissed ? new TimeRange(departureTime, computeReplayEnd(car, departureTime, now)) : null;
       applyReport(isMissed ? ChargerReport.MISSED_DEPARTURE : ChargerReport.DEPARTURE);
       isReportedPlugged = false;
     } else if (state.hasLongAbsence && car.filter(each -> hasJustLeft(each, now)).isPresent()) {
@@ -106,12 +107,16 @@ final class CarReporter {
   }
 
   /**
-   * Events that have followed the only departure concern the next stay, until their session ends. If its time is unknown, they do so only if the arrival may be from the same queue of messages.
+   * Events that have followed the only departure concern the next stay, until their session ends.
+   * If its time is unknown, they do so only if the arrival may be from the same queue of messages.
    */
   private Instant computeReplayEnd(Optional<Device> car, Instant departureTime, Instant now) {
     Instant queueEnd = now.plus(ConnectorTracker.MAX_QUEUE_DELAY);
     return car.map(device -> device.progress().session())
-        .filter(unused -> departureTime.equals(state.stampedDepartureTime) && departureTime.equals(state.awaySince))
+        .filter(
+            unused ->
+                departureTime.equals(state.stampedDepartureTime)
+                    && departureTime.equals(state.awaySince))
         .map(session -> TimeRange.findLater(queueEnd, session.end()))
         .orElse(queueEnd);
   }

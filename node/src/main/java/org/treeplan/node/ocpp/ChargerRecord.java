@@ -19,7 +19,7 @@ import org.treeplan.node.devices.TimeRange;
 final class ChargerRecord {
   record MeterReading(Instant time, int wattHours) {}
 
-static final int VERSION = 1;
+  static final int VERSION = 1;
 
   int version = VERSION;
 
@@ -55,7 +55,10 @@ static final int VERSION = 1;
   /** The latest departure whose time a queued message has stated. Others may have been later. */
   @Nullable Instant stampedDepartureTime;
 
-  /** From the latest missed departure until the last arrival for which the member's events since then apply again. */
+  /**
+   * From the latest missed departure until the last arrival for which the member's events since
+   * then apply again.
+   */
   @Nullable TimeRange replayRange;
 
   /** Whether the charger suspends a dispatch for a limit that is not the profile's. */

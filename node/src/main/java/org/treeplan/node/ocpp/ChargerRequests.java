@@ -1,6 +1,5 @@
 package org.treeplan.node.ocpp;
 
-import java.time.Duration;
 import eu.chargetime.ocpp.feature.profile.ServerCoreEventHandler;
 import eu.chargetime.ocpp.model.core.AuthorizationStatus;
 import eu.chargetime.ocpp.model.core.AuthorizeConfirmation;
@@ -22,6 +21,7 @@ import eu.chargetime.ocpp.model.core.StatusNotificationConfirmation;
 import eu.chargetime.ocpp.model.core.StatusNotificationRequest;
 import eu.chargetime.ocpp.model.core.StopTransactionConfirmation;
 import eu.chargetime.ocpp.model.core.StopTransactionRequest;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
@@ -61,9 +61,9 @@ record ChargerRequests(Function<UUID, ChargerSession> getSession, Supplier<Insta
           tracker ->
               tracker.recordStatus(
                   now, request.getStatus(), timestamp == null ? null : timestamp.toInstant()));
-} else if (request.getConnectorId() > 0) {
-  session.passMessage(ConnectorTracker::recordOtherConnector);
-}
+    } else if (request.getConnectorId() > 0) {
+      session.passMessage(ConnectorTracker::recordOtherConnector);
+    }
     return new StatusNotificationConfirmation();
   }
 
@@ -85,7 +85,12 @@ record ChargerRequests(Function<UUID, ChargerSession> getSession, Supplier<Insta
     boolean isDriven = session.charger().connector().equals(request.getConnectorId());
     Instant now = getNow.get();
     int transactionId = 2 * (int) (now.getEpochSecond() % ID_PERIOD_SECONDS) + (isDriven ? 1 : 0);
-    session.passMessage(isDriven ? tracker -> tracker.recordStart(now, request.getTimestamp().toInstant(), request.getMeterStart()) : ConnectorTracker::recordOtherConnector);
+    session.passMessage(
+        isDriven
+            ? tracker ->
+                tracker.recordStart(
+                    now, request.getTimestamp().toInstant(), request.getMeterStart())
+            : ConnectorTracker::recordOtherConnector);
     return new StartTransactionConfirmation(
         authorizeTag(sessionId, request.getIdTag()), transactionId);
   }
@@ -96,13 +101,22 @@ record ChargerRequests(Function<UUID, ChargerSession> getSession, Supplier<Insta
     Instant now = getNow.get();
     int id = request.getTransactionId();
     // A charger sends -1 if it has got no id, and an earlier central system has issued any.
-    boolean isOwnId = id >= 0 && Math.floorMod(now.getEpochSecond() + MAX_ID_AGE_SECONDS - id / 2, ID_PERIOD_SECONDS) < 2 * MAX_ID_AGE_SECONDS;
-    getSession.apply(sessionId).passMessage(
-          tracker -> {
-            if (isOwnId ? id % 2 == 1 : !tracker.hasOtherConnector()) {
-              tracker.recordStop(now, request.getTimestamp().toInstant(), request.getReason(), request.getMeterStop());
-            }
-          });
+    boolean isOwnId =
+        id >= 0
+            && Math.floorMod(now.getEpochSecond() + MAX_ID_AGE_SECONDS - id / 2, ID_PERIOD_SECONDS)
+                < 2 * MAX_ID_AGE_SECONDS;
+    getSession
+        .apply(sessionId)
+        .passMessage(
+            tracker -> {
+              if (isOwnId ? id % 2 == 1 : !tracker.hasOtherConnector()) {
+                tracker.recordStop(
+                    now,
+                    request.getTimestamp().toInstant(),
+                    request.getReason(),
+                    request.getMeterStop());
+              }
+            });
     return new StopTransactionConfirmation();
   }
 

@@ -14,7 +14,9 @@ import org.treeplan.node.devices.TimeRange;
  *
  * <p>After a silence, a charger sends its current status and its queued starts and stops, in either
  * order. So starts and stops apply at their timestamps, and the status applies after them. Whatever
- * ends a transaction without a usable time dates from the start of the silence, or later if the meter proves it. That can plan energy twice but never loses any. See journal/2380-charger-reconciliation.md.
+ * ends a transaction without a usable time dates from the start of the silence, or later if the
+ * meter proves it. That can plan energy twice but never loses any. See
+ * journal/2380-charger-reconciliation.md.
  */
 final class ConnectorTracker {
   /** A car that is back sooner has not been driven. */
@@ -107,7 +109,7 @@ final class ConnectorTracker {
     confirmQueuedDeparture();
     recordPresence(true, time);
     history.recordTransaction(time, true);
-state.startReading = new ChargerRecord.MeterReading(time, meterWattHours);
+    state.startReading = new ChargerRecord.MeterReading(time, meterWattHours);
     state.localStopTime = null;
     hasStoppedAtZero = false;
     replaceStatus(now, time, ChargePointStatus.SuspendedEV);
@@ -130,16 +132,19 @@ state.startReading = new ChargerRecord.MeterReading(time, meterWattHours);
     // Other reasons can have that stamp too, and the silence before a boot may be a power loss.
     boolean mayBeBootTime =
         hasBooted && (cause == Reason.Reboot || findQueuedTime(now, timestamp).isEmpty());
-    Instant earliestEnd = mayBeBootTime ? TimeRange.findEarlier(time, history.getTransitionTime(silenceStart)) : time;
-    Instant latestEnd = isPlausible(now, timestamp) ? findQueuedTime(now, timestamp).orElse(now) : now;
-    history.recordTransaction(history.computeMeteredEnd(new TimeRange(earliestEnd, latestEnd), meterWattHours), false);
+    Instant earliestEnd =
+        mayBeBootTime ? TimeRange.findEarlier(time, history.getTransitionTime(silenceStart)) : time;
+    Instant latestEnd =
+        isPlausible(now, timestamp) ? findQueuedTime(now, timestamp).orElse(now) : now;
+    history.recordTransaction(
+        history.computeMeteredEnd(new TimeRange(earliestEnd, latestEnd), meterWattHours), false);
     state.startReading = null;
     switch (cause) {
       case PowerLoss, Reboot, HardReset, SoftReset -> {}
       case EVDisconnected -> {
-recordPresence(false, time);
-state.stampedDepartureTime = isUsable ? time : null;
-}
+        recordPresence(false, time);
+        state.stampedDepartureTime = isUsable ? time : null;
+      }
       case Other, Local, Remote, EmergencyStop, UnlockCommand, DeAuthorized -> {
         state.localStopTime = cause == Reason.Other ? null : time;
         hasStoppedAtZero = history.getLimitWatts(time) == 0;
@@ -239,7 +244,7 @@ state.stampedDepartureTime = isUsable ? time : null;
     }
   }
 
-/** {@code Finishing} lasts until the cable leaves the charger, also if it has left the car. */
+  /** {@code Finishing} lasts until the cable leaves the charger, also if it has left the car. */
   private void applyPresence(ChargePointStatus current, Instant time) {
     if (current == ChargePointStatus.Available) {
       recordPresence(false, time);
@@ -328,7 +333,7 @@ state.stampedDepartureTime = isUsable ? time : null;
     return current == ChargePointStatus.Faulted || current == ChargePointStatus.Unavailable;
   }
 
-private static boolean indicatesCar(ChargePointStatus current) {
+  private static boolean indicatesCar(ChargePointStatus current) {
     return isInTransaction(current)
         || current == ChargePointStatus.Preparing
         || current == ChargePointStatus.Finishing;

@@ -23,7 +23,7 @@ record DeliveryHistory(ChargerRecord state) {
   /** The voltage may be a tenth above the nominal one. */
   private static final double MAX_METERED_RATIO = 1.1;
 
-int getLimitWatts(Instant time) {
+  int getLimitWatts(Instant time) {
     return findValue(state.limits, time).orElse(ChargePlan.NO_LIMIT);
   }
 
@@ -84,8 +84,7 @@ int getLimitWatts(Instant time) {
     for (Instant start : times.stream().filter(range::contains).toList()) {
       long seconds = new TimeRange(start, times.tailSet(start, false).first()).countSeconds();
       int instructedWatts = getCountedWatts(instruction, start);
-      int allowedWatts =
-          getAllowedWatts(start);
+      int allowedWatts = getAllowedWatts(start);
       long wattSeconds =
           allowedWatts == ChargePlan.NO_LIMIT ? 0 : seconds * (instructedWatts - allowedWatts);
       if (wattSeconds > 0) {
@@ -107,7 +106,8 @@ int getLimitWatts(Instant time) {
   }
 
   /**
-   * Returns the first time in {@code bounds} by which the open transaction can have drawn what the meter shows at its stop. Without a plausible reading, that is the start of {@code bounds}.
+   * Returns the first time in {@code bounds} by which the open transaction can have drawn what the
+   * meter shows at its stop. Without a plausible reading, that is the start of {@code bounds}.
    */
   Instant computeMeteredEnd(TimeRange bounds, int stopWattHours) {
     ChargerRecord.MeterReading reading = state.startReading;
@@ -123,15 +123,19 @@ int getLimitWatts(Instant time) {
     for (Instant start : times.stream().filter(range::contains).toList()) {
       int watts = Math.min(getAllowedWatts(start), MAX_AC_WATTS);
       long remainingWattSeconds = meteredWattSeconds - allowedWattSeconds;
-      allowedWattSeconds += watts * new TimeRange(start, times.tailSet(start, false).first()).countSeconds();
+      allowedWattSeconds +=
+          watts * new TimeRange(start, times.tailSet(start, false).first()).countSeconds();
       if (allowedWattSeconds >= meteredWattSeconds) {
-        return TimeRange.findLater(bounds.start(), start.plusSeconds(remainingWattSeconds / Math.max(1, watts)));
+        return TimeRange.findLater(
+            bounds.start(), start.plusSeconds(remainingWattSeconds / Math.max(1, watts)));
       }
     }
-    return meteredWattSeconds <= MAX_METERED_RATIO * allowedWattSeconds ? bounds.end() : bounds.start();
+    return meteredWattSeconds <= MAX_METERED_RATIO * allowedWattSeconds
+        ? bounds.end()
+        : bounds.start();
   }
 
-void recordReport(TimeRange range) {
+  void recordReport(TimeRange range) {
     state.reportedRanges =
         new ArrayList<>(
             TimeRange.mergeRanges(Stream.concat(state.reportedRanges.stream(), Stream.of(range))));
@@ -141,7 +145,7 @@ void recordReport(TimeRange range) {
     return findValue(state.transactions, time).orElse(true) ? getLimitWatts(time) : 0;
   }
 
-private int getCountedWatts(List<Dispatch> instruction, Instant time) {
+  private int getCountedWatts(List<Dispatch> instruction, Instant time) {
     return state.reportedRanges.stream().anyMatch(range -> range.contains(time))
         ? 0
         : instruction.stream()

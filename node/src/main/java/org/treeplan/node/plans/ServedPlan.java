@@ -1,14 +1,15 @@
 package org.treeplan.node.plans;
 
-import java.util.OptionalInt;
 import java.util.Optional;
+import java.util.OptionalInt;
 
 /**
  * The instruction that an agent was last given for a date.
  *
  * @param curve empty for imported plans, whose candidate has the same values
  * @param submittedMillis identifies the submission that {@code planIndex} refers to
- * @param planIndex in the whole submission, also if a backup has only this candidate; -1 if the curve is of no stored candidate
+ * @param planIndex in the whole submission, also if a backup has only this candidate; -1 if the
+ *     curve is of no stored candidate
  * @param candidateChecksum of that candidate's curve, which changes with its carry-over
  * @param run the key of the run that was in force, or 0
  * @param elapsedSecond the host's time, which a slow clock must not lower
@@ -35,11 +36,12 @@ public record ServedPlan(
   /** Returns the index of the recorded candidate in {@code version}, if it is eligible there. */
   public OptionalInt findFollowedIndex(PlanVersion version) {
     int index = version.isRestored() ? Math.min(planIndex, 0) : planIndex;
-    boolean isFollowed = index >= 0
-        && index < version.getPlans().getPlanCount()
-        && submittedMillis == version.getTerms().source().submittedMillis()
-        && version.getTerms().continuation().exclusions().stream()
-            .noneMatch(exclusion -> exclusion.planIndex() == index);
+    boolean isFollowed =
+        index >= 0
+            && index < version.getPlans().getPlanCount()
+            && submittedMillis == version.getTerms().source().submittedMillis()
+            && version.getTerms().continuation().exclusions().stream()
+                .noneMatch(exclusion -> exclusion.planIndex() == index);
     return isFollowed ? OptionalInt.of(index) : OptionalInt.empty();
   }
 

@@ -1,7 +1,5 @@
 package org.treeplan.node.hostapi;
 
-import org.treeplan.node.devices.TimeRange;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -12,11 +10,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.treeplan.node.devices.TimeRange;
 import org.treeplan.node.ocpp.ChargerModel;
 import org.treeplan.node.ocpp.TestCharger;
 
@@ -87,7 +87,7 @@ class ChargerEventsTest extends HomeRoutesFixture {
     sendStatus(charger, ChargePointStatus.SuspendedEVSE);
     int transactionId = charger.startTransaction(connector, now);
     setHour(12);
-// Only an arrival replaces the stated energy by the described one.
+    // Only an arrival replaces the stated energy by the described one.
     postEvent("{\"type\": \"plugged_in\", \"energy_kwh\": 9}");
     Instant departure = now.plus(Duration.ofHours(1));
     setHour(22);
@@ -245,8 +245,17 @@ class ChargerEventsTest extends HomeRoutesFixture {
   }
 
   @ParameterizedTest
-  @CsvSource({"EVDisconnected, 4, false, 40", "EVDisconnected, 7200, false, 40", "EVDisconnected, 7200, true, 40", "EVDisconnected, 86400, false, 22.2", "Local, 4, false, 40", "Local, 4, true, 40", "Local, 7200, false, 22.2"})
-  void aSlowlyReplayedQueueKeepsTheStatedEnergy(Reason reason, int arrivalDelaySeconds, boolean restartsDriver, double expectedKwh)
+  @CsvSource({
+    "EVDisconnected, 4, false, 40",
+    "EVDisconnected, 7200, false, 40",
+    "EVDisconnected, 7200, true, 40",
+    "EVDisconnected, 86400, false, 22.2",
+    "Local, 4, false, 40",
+    "Local, 4, true, 40",
+    "Local, 7200, false, 22.2"
+  })
+  void aSlowlyReplayedQueueKeepsTheStatedEnergy(
+      Reason reason, int arrivalDelaySeconds, boolean restartsDriver, double expectedKwh)
       throws IOException {
     TestCharger charger = connectCharger();
     sendStatus(charger, ChargePointStatus.SuspendedEVSE);
@@ -313,7 +322,8 @@ class ChargerEventsTest extends HomeRoutesFixture {
 
   @ParameterizedTest
   @CsvSource({"-1, false, 22.2", "0, false, 22.2", "42, false, 22.2", "-1, true, 0", "42, true, 0"})
-  void aStopWithAnUnknownIdConcernsTheOnlyConnector(int transactionId, boolean hasOtherConnector, double expectedKwh) throws IOException {
+  void aStopWithAnUnknownIdConcernsTheOnlyConnector(
+      int transactionId, boolean hasOtherConnector, double expectedKwh) throws IOException {
     TestCharger charger = connectCharger();
     sendStatus(charger, ChargePointStatus.SuspendedEVSE);
     charger.sendStatus(hasOtherConnector ? 2 : 0, ChargePointStatus.Available, null);
@@ -347,7 +357,8 @@ class ChargerEventsTest extends HomeRoutesFixture {
   /** Without timestamps, the fault dates from the start of the silence. */
   @ParameterizedTest
   @CsvSource({"true, false, 7.4", "true, true, 7.4", "false, false, 22.2"})
-  void aQueuedFaultIsMadeUp(boolean hasTimestamps, boolean isReplayedSlowly, double expectedKwh) throws IOException {
+  void aQueuedFaultIsMadeUp(boolean hasTimestamps, boolean isReplayedSlowly, double expectedKwh)
+      throws IOException {
     TestCharger charger = connectCharger();
     sendStatus(charger, ChargePointStatus.SuspendedEVSE);
     charger.closeConnection();
@@ -355,8 +366,14 @@ class ChargerEventsTest extends HomeRoutesFixture {
 
     charger.openConnection();
     int hour = 18;
-    for (ChargePointStatus status : List.of(ChargePointStatus.Charging, ChargePointStatus.Faulted, ChargePointStatus.Charging, ChargePointStatus.SuspendedEVSE)) {
-      charger.sendStatus(1, status, hasTimestamps ? TODAY.getStart().plus(Duration.ofHours(hour)) : null);
+    for (ChargePointStatus status :
+        List.of(
+            ChargePointStatus.Charging,
+            ChargePointStatus.Faulted,
+            ChargePointStatus.Charging,
+            ChargePointStatus.SuspendedEVSE)) {
+      charger.sendStatus(
+          1, status, hasTimestamps ? TODAY.getStart().plus(Duration.ofHours(hour)) : null);
       if (isReplayedSlowly && hour == 18) {
         pollDriver(charger);
       }
@@ -372,7 +389,8 @@ class ChargerEventsTest extends HomeRoutesFixture {
     setHour(22);
     for (int index = 0; index < 80; index++) {
       Instant start = TODAY.getStart().plus(Duration.ofHours(18)).plusSeconds(120L * index);
-      api.getDeviceControl().applyUndelivered(AGENT, "car", new TimeRange(start, start.plusSeconds(110)));
+      api.getDeviceControl()
+          .applyUndelivered(AGENT, "car", new TimeRange(start, start.plusSeconds(110)));
     }
 
     // The log closes 16 gaps of 10 s.

@@ -1,6 +1,5 @@
 package org.treeplan.node.hostapi;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -10,6 +9,7 @@ import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.treeplan.node.devices.Car;
 import org.treeplan.node.devices.Dispatch;
@@ -72,7 +72,8 @@ class ChargerFaultsTest extends ChargerFixture {
 
   @ParameterizedTest
   @CsvSource({"Reboot, 0", "PowerLoss, 0", "Reboot, 120"})
-  void aRebootDuringANetworkOutagePlansNoMeteredEnergyAgain(Reason reason, int outageMinutes) throws IOException {
+  void aRebootDuringANetworkOutagePlansNoMeteredEnergyAgain(Reason reason, int outageMinutes)
+      throws IOException {
     charger.hasMeter = true;
     plugCarAt(17.9);
     hasNetwork = false;
@@ -88,7 +89,8 @@ class ChargerFaultsTest extends ChargerFixture {
     assertThat(charger.chargedKwh).isBetween(SESSION_KWH - TOLERANCE_KWH, SESSION_KWH + 0.7);
   }
 
-@Test void aChargerThatStopsAtZeroAmperesIsStartedForTheCharge() throws IOException {
+  @Test
+  void aChargerThatStopsAtZeroAmperesIsStartedForTheCharge() throws IOException {
     charger.stopsAtZeroAmperes = true;
     plugCarAt(17.5);
 

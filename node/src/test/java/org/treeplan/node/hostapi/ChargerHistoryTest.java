@@ -63,7 +63,7 @@ class ChargerHistoryTest extends ChargerFixture {
     charger.hasUnusableTimestamps = random.nextInt(3) == 0;
     charger.startsWithoutRequest = random.nextInt(3) == 0;
     charger.hasMeter = seed % 2 == 0;
-startHome();
+    startHome();
     if (random.nextBoolean()) {
       charger.addForeignProfile(random.nextInt(2), ChargingProfilePurposeType.TxDefaultProfile, 0);
     }

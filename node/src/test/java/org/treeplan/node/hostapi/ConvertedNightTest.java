@@ -1,7 +1,5 @@
 package org.treeplan.node.hostapi;
 
-import org.treeplan.node.storage.DurableFiles;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -14,11 +12,13 @@ import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.node.config.ClusterConfig;
 import org.treeplan.node.config.Endpoint;
 import org.treeplan.node.config.HostConfig;
 import org.treeplan.node.http.Json;
+import org.treeplan.node.storage.DurableFiles;
 import org.treeplan.node.upgrade.HostUpgrade;
 
 /**
@@ -31,7 +31,6 @@ class ConvertedNightTest extends HomeRoutesFixture {
 
   /** The same directories, after the conversion of commit d1a85489. */
   private static final String CONVERTED_FIXTURE = "src/test/fixtures-nights-6.zip";
-
 
   /** {@code slots} has that release's power, car and battery in each slot of both days. */
   private record Expected(List<String> history, Instant now, List<List<Integer>> slots) {}
@@ -88,35 +87,36 @@ class ConvertedNightTest extends HomeRoutesFixture {
 
       assertThat(listValues()).as("after %s", expected.history()).isEqualTo(expected.slots());
       assertThat(hasNightWarning()).as("the warning after %s", expected.history()).isFalse();
-}
-}
-
-/** The revision has replaced the only version with the frozen night, and the record is lost. */
-@ParameterizedTest
-@ValueSource(booleans = {false, true})
-void aNightThatCannotBeRepairedIsReportedUntilItEndsOrIsSubmitted(boolean isSubmitted) throws IOException {
-  Path disk = extractCase(CONVERTED_FIXTURE, "1");
-  DurableFiles.deleteRecursively(disk.resolve("rounds/served"));
-  setHour(13);
-  replaceDisk(disk);
-  host.hasQuorum = true;
-
-  api.checkTime();
-  assertThat(hasNightWarning()).isTrue();
-
-  if (isSubmitted) {
-    submitPlans(200, TODAY, "", planCharge(TODAY, 0, PlanBuilder.DEVICE, 31));
-  } else {
-    setHour(49);
+    }
   }
-  assertThat(hasNightWarning()).isFalse();
-}
+
+  /** The revision has replaced the only version with the frozen night, and the record is lost. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNightThatCannotBeRepairedIsReportedUntilItEndsOrIsSubmitted(boolean isSubmitted)
+      throws IOException {
+    Path disk = extractCase(CONVERTED_FIXTURE, "1");
+    DurableFiles.deleteRecursively(disk.resolve("rounds/served"));
+    setHour(13);
+    replaceDisk(disk);
+    host.hasQuorum = true;
+
+    api.checkTime();
+    assertThat(hasNightWarning()).isTrue();
+
+    if (isSubmitted) {
+      submitPlans(200, TODAY, "", planCharge(TODAY, 0, PlanBuilder.DEVICE, 31));
+    } else {
+      setHour(49);
+    }
+    assertThat(hasNightWarning()).isFalse();
+  }
 
   private boolean hasNightWarning() {
     return server.sendRequest("GET", "/health", "", "").body().contains("a night's setpoints");
   }
 
-private static List<Integer> sumValues(List<List<Integer>> slots) {
+  private static List<Integer> sumValues(List<List<Integer>> slots) {
     return IntStream.range(0, slots.get(0).size())
         .mapToObj(index -> slots.stream().mapToInt(slot -> slot.get(index)).sum())
         .toList();
@@ -140,7 +140,8 @@ private static List<Integer> sumValues(List<List<Integer>> slots) {
     return new HostConfig(1, 0, "home", cluster, null, unused, "host-token", List.of(AGENT));
   }
 
-  private Path extractCase(String fixture, String name) throws IOException { try (var archive = new ZipFile(fixture)) {
+  private Path extractCase(String fixture, String name) throws IOException {
+    try (var archive = new ZipFile(fixture)) {
       for (ZipEntry entry : archive.stream().toList()) {
         if (entry.getName().startsWith(name + "/") && !entry.isDirectory()) {
           Path file = directory.resolve(entry.getName());

@@ -1,17 +1,16 @@
 package org.treeplan.node.hostapi;
 
-import java.time.Duration;
-import static org.treeplan.node.hostapi.PlanBuilder.DEVICE;
-import java.util.Arrays;
-import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.treeplan.node.hostapi.PlanBuilder.DEVICE;
 
 import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.node.devices.Dispatch;
 
 /** Covers the plans that a host generates from its backups after a lost disk. */
@@ -111,8 +110,8 @@ class DeviceRestoreTest extends DevicesFixture {
   void aResubmissionAfterALostDiskKeepsTheFollowedCandidate(double lossHour) throws IOException {
     submitPlans(200, TODAY, "", planCharges(TODAY, DEVICE, 18, 20, 5));
     commitPlan(2);
-setHour(2);
-ledger.openRun(Duration.ofHours(4)).countPlan(2).finishRun();
+    setHour(2);
+    ledger.openRun(Duration.ofHours(4)).countPlan(2).finishRun();
     PlanBuilder[] revision = planCharges(TODAY, DEVICE, 18, 20, 5);
     Arrays.stream(revision).forEach(plan -> plan.addPower(22, 23, 100));
     submitPlans(200, TODAY, "", revision);

@@ -1,6 +1,5 @@
 package org.treeplan.node.hostapi;
 
-import org.treeplan.node.devices.ChargerReport;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -16,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.treeplan.node.devices.ChargerReport;
 import org.treeplan.node.devices.Dispatch;
 import org.treeplan.node.http.Json;
 import org.treeplan.protocol.run.RunTerms;
@@ -747,9 +747,10 @@ class DevicesTest extends DevicesFixture {
   }
 
   /** Without a charger's reports, the car may have been away for the window's first hour. */
-@ParameterizedTest
-@CsvSource({"true, 45", "false, 46"})
-  void aNewDepartureOnTheSecondNightIsAnArrivalUnlessAChargerHasSeenTheCarStay(boolean hasCharger, int expectedEndHour) throws IOException {
+  @ParameterizedTest
+  @CsvSource({"true, 45", "false, 46"})
+  void aNewDepartureOnTheSecondNightIsAnArrivalUnlessAChargerHasSeenTheCarStay(
+      boolean hasCharger, int expectedEndHour) throws IOException {
     setHour(18);
     putDevice("car", CAR);
     postEvent("{'type':'plugged_in'}");
@@ -761,11 +762,12 @@ class DevicesTest extends DevicesFixture {
 
     postEvent("{'type':'plugged_in','departure':'%s'}".formatted(toInstant(54)));
 
-    assertThat(listDispatches(0, 42, 60)).containsExactly(createDispatch(42, expectedEndHour, 7400));
-}
+    assertThat(listDispatches(0, 42, 60))
+        .containsExactly(createDispatch(42, expectedEndHour, 7400));
+  }
 
-@Test
-void aRoundThatArrivesWhileTomorrowIsPlannedMovesTheNightOnce() throws Exception {
+  @Test
+  void aRoundThatArrivesWhileTomorrowIsPlannedMovesTheNightOnce() throws Exception {
     setHour(-2);
     putDevice("car", CAR.replace("18:00", "23:00"));
     setHour(11);

@@ -51,7 +51,7 @@ public final class ChargerModel implements TestCharger.Responder {
   public boolean sendsStatusBeforeQueue;
   public boolean hasUnusableTimestamps;
   public boolean hasMeter;
-public boolean startsWithoutRequest;
+  public boolean startsWithoutRequest;
   public boolean rejectsStarts;
   public boolean rejectsProfiles;
   public boolean failsProfiles;
@@ -77,7 +77,7 @@ public boolean startsWithoutRequest;
   private boolean isFinishing;
   private boolean isStartAccepted;
   private int transactionId;
-private double meterKwh = 1234;
+  private double meterKwh = 1234;
 
   public ChargerModel(Supplier<Instant> getNow) {
     this.getNow = getNow;
@@ -135,7 +135,7 @@ private double meterKwh = 1234;
     if (isInTransaction) {
       Instant time = createTimestamp();
       int wattHours = readMeter();
-queue.add(host -> host.stopTransaction(transactionId, time, reason, wattHours));
+      queue.add(host -> host.stopTransaction(transactionId, time, reason, wattHours));
       isFinishing = true;
     }
     isInTransaction = false;
@@ -179,7 +179,7 @@ queue.add(host -> host.stopTransaction(transactionId, time, reason, wattHours));
     if (isStartAccepted && hasCar && !isInTransaction) {
       Instant time = createTimestamp();
       int wattHours = readMeter();
-queue.add(host -> transactionId = host.startTransaction(1, time, wattHours));
+      queue.add(host -> transactionId = host.startTransaction(1, time, wattHours));
       isInTransaction = true;
       isFinishing = false;
     }
@@ -194,7 +194,7 @@ queue.add(host -> transactionId = host.startTransaction(1, time, wattHours));
     double kwh = Math.min(freeKwh, getPowerWatts() * duration.toSeconds() / 3.6e6);
     freeKwh -= kwh;
     chargedKwh += kwh;
-meterKwh += kwh;
+    meterKwh += kwh;
   }
 
   public double getPowerWatts() {
@@ -278,10 +278,10 @@ meterKwh += kwh;
   }
 
   private int readMeter() {
-return hasMeter ? (int) (1000 * meterKwh) : 0;
-}
+    return hasMeter ? (int) (1000 * meterKwh) : 0;
+  }
 
-private Instant createTimestamp() {
+  private Instant createTimestamp() {
     return hasUnusableTimestamps ? Instant.EPOCH : getNow.get();
   }
 

@@ -82,7 +82,8 @@ public final class TestCharger {
     return requests
         .handleStartTransactionRequest(
             SESSION_ID,
-            new StartTransactionRequest(connector, "tag", meterWattHours, time.atZone(ZoneOffset.UTC)))
+            new StartTransactionRequest(
+                connector, "tag", meterWattHours, time.atZone(ZoneOffset.UTC)))
         .getTransactionId();
   }
 
@@ -91,7 +92,8 @@ public final class TestCharger {
   }
 
   public void stopTransaction(int transactionId, Instant time, Reason reason, int meterWattHours) {
-  var request = new StopTransactionRequest(meterWattHours, time.atZone(ZoneOffset.UTC), transactionId);
+    var request =
+        new StopTransactionRequest(meterWattHours, time.atZone(ZoneOffset.UTC), transactionId);
     request.setReason(reason);
     requests.handleStopTransactionRequest(SESSION_ID, request);
   }

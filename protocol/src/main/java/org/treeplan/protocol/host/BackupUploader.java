@@ -285,10 +285,12 @@ final class BackupUploader {
                 (reply, failure) -> {
                   if (failure != null) {
                     repeatUpload(date, sentAgents, failure);
-} else if (!date.equals(DEVICES)) {
-  // The backup of the devices can have a copy of the date's dispatches.
-  sentAgents.stream().filter(deviceNonces::containsKey).forEach(agent -> addAgents(DEVICES, IntStream.of(agent), 0));
-}
+                  } else if (!date.equals(DEVICES)) {
+                    // The backup of the devices can have a copy of the date's dispatches.
+                    sentAgents.stream()
+                        .filter(deviceNonces::containsKey)
+                        .forEach(agent -> addAgents(DEVICES, IntStream.of(agent), 0));
+                  }
                   scheduler.execute(
                       () -> {
                         isUploading = false;

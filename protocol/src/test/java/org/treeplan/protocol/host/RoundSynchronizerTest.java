@@ -147,14 +147,19 @@ class RoundSynchronizerTest {
     store.homeState = new byte[] {7};
     store.devices = new byte[] {8};
     store.changesDevicesOnExport = true;
-startHost();
+    startHost();
 
-notifyPlans();
+    notifyPlans();
 
-    assertThat(BackupCipher.decryptContent(identity, DEVICES, backupsByDate.get(DEVICES).ciphertext()).orElseThrow().homeState()).isEqualTo(store.devices);
+    assertThat(
+            BackupCipher.decryptContent(identity, DEVICES, backupsByDate.get(DEVICES).ciphertext())
+                .orElseThrow()
+                .homeState())
+        .isEqualTo(store.devices);
   }
 
-  @Test void aWrongSecretReplacesNoBackup() {
+  @Test
+  void aWrongSecretReplacesNoBackup() {
     store.homeState = new byte[] {7};
     hasEnrolledSecret = false;
 

@@ -5,11 +5,11 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -29,10 +29,11 @@ import org.treeplan.protocol.ledger.LedgerFormat;
 
 /** A copy of a deployment that an earlier release wrote, at the time at which it was stopped. */
 final class StoredDeployment implements AutoCloseable {
-  /** A removed setting, values that a restart or the clock changes, and text for the operator. */
+  /** A removed setting, values that a restart renews, and text for the operator. */
   private static final Set<String> IGNORED_FIELDS =
-      Set.of("relays", "tree", "confirmed_at", "version", "remaining_kwh", "warnings");
+      Set.of("relays", "tree", "confirmed_at", "version", "warnings");
 
+  private static final Duration DOWNTIME = Duration.ofMinutes(1);
   private static final Pattern ADDRESS = Pattern.compile("127\\.0\\.0\\.1:\\d+");
   private static final ObjectMapper MAPPER = new ObjectMapper();
 
@@ -63,7 +64,7 @@ final class StoredDeployment implements AutoCloseable {
     hosts = new ArrayList<>(listProcesses("host.json"));
     hosts.removeAll(List.of(removedHosts));
     JsonNode metadata = MAPPER.readTree(root.resolve("metadata.json").toFile());
-    startTime = Instant.parse(metadata.get("stopped_at").asText()).plusSeconds(60);
+    startTime = Instant.parse(metadata.get("stopped_at").asText()).plus(DOWNTIME);
     processes.setWallClock(startTime);
     finalDate = metadata.get("final_date").asText();
     openDate = metadata.get("open_date").asText();
@@ -241,8 +242,11 @@ final class StoredDeployment implements AutoCloseable {
           // Earlier releases omitted the other candidates during an opt-out.
           actual.withArrayProperty("plans").removeIf(plan -> !plan.get("default").asBoolean());
         }
-        if (path.endsWith("/devices") && hasMoveOfOpenRun(expected.get("server").asText())) {
-          Stream.of(actual, body).forEach(this::removeDispatchesOfOpenDate);
+        if (path.endsWith("/devices")) {
+          String home = expected.get("server").asText();
+          actual =
+              new DeviceResponses(clients.get(home), home, openDate, startTime.minus(DOWNTIME))
+                  .fetchDevices(softly, body);
         }
         assertContains(softly, path, actual, body);
       }
@@ -263,19 +267,6 @@ final class StoredDeployment implements AutoCloseable {
   @Override
   public void close() throws IOException {
     processes.close();
-  }
-
-  private boolean hasMoveOfOpenRun(String home) throws Exception {
-    return getFromHome(home, "instruction", openDate).path("round").asInt() > 0;
-  }
-
-  private void removeDispatchesOfOpenDate(JsonNode devices) {
-    devices
-        .findValues("planned_dispatches")
-        .forEach(
-            dispatches ->
-                ((ArrayNode) dispatches)
-                    .removeIf(dispatch -> dispatch.get("start").asText().compareTo(openDate) > 0));
   }
 
   private boolean isOptedOut(String selectionPath) {

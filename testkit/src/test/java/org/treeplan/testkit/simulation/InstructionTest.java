@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.host.Instruction;
 import org.treeplan.protocol.host.Instruction.Source;
@@ -69,10 +70,10 @@ class InstructionTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"240, 1", "240, 2", "4, 1", "4, 2"})
-  void homesFollowACommittedRoundIfAllReplicasAreDownPastTheCutoff(int hostCount, int roundCount) {
-    // The search must outlast the rounds, because its polls bring them to the homes.
-    run = new TestRun(1, hostCount, false, 400);
+  @CsvSource({"240, 1, 20", "240, 2, 20", "240, 1, 400", "240, 2, 400", "4, 1, 400", "4, 2, 400"})
+  void homesFollowACommittedRoundIfAllReplicasAreDownPastTheCutoff(
+      int hostCount, int roundCount, int maxIterationCount) {
+    run = new TestRun(1, hostCount, false, maxIterationCount);
     int[] polledRounds = new int[TestRun.AGENT_COUNT];
     run.simulation
         .getNetwork()
@@ -93,6 +94,27 @@ class InstructionTest {
     IntStream.range(0, TestRun.AGENT_COUNT).forEach(this::assertFollowsCommittedRound);
     assertThat(IntStream.range(0, TestRun.AGENT_COUNT))
         .allMatch(agent -> minRounds[agent] > 0 && getRoundNumber(agent) >= minRounds[agent]);
+  }
+
+  /** No poll has the last round of a search that has stopped, so the hosts must fetch it. */
+  @ParameterizedTest
+  @ValueSource(ints = {240, 4})
+  void homesFollowTheLastRoundOfAStoppedSearchIfAllReplicasAreDownPastTheCutoff(int hostCount) {
+    run = new TestRun(1, hostCount, false);
+    run.openRun().waitUntil(() -> run.getTruth().getRounds().size() > 1);
+    int roundCount;
+    do {
+      roundCount = run.getTruth().getRounds().size();
+      run.runForSeconds(5);
+    } while (run.getTruth().getRounds().size() > roundCount);
+    assertThat(run.getTruth().isFinal()).isFalse();
+
+    run.simulation.getReplicas().forEach(replica -> replica.crashFor(PERMANENT_NANOS));
+    run.runForSeconds(150);
+
+    IntStream.range(0, TestRun.AGENT_COUNT).forEach(this::assertFollowsCommittedRound);
+    assertThat(IntStream.range(0, TestRun.AGENT_COUNT).map(this::getRoundNumber))
+        .containsOnly(roundCount - 1);
   }
 
   private static void recordPolledRounds(Message message, int[] roundsByAgent) {
