@@ -15,8 +15,8 @@ By the same error, a batch from index 0 committed the follower's next entry unve
 | --- | --- |
 | Partitions and demotions, with delays of up to 3 s at random log calls | No hang in 297 cycles. The guess that the partition was the cause was wrong |
 | Restart the leader's appenders, as Ratis does after an exception | The ledger commits. We had misread a cache of the followers, which in fact is never used |
-| Partition the first leader as soon as it is elected | FIRST_BEFORE |
-| The same with the fix | FIRST_AFTER |
+| Partition the first leader as soon as it is elected | 2 of 45 starts hung with these symptoms, and with entry 0 of term 1 committed |
+| The same with the fix | None in 213 |
 
 **Fix.** `CommitIndexInterceptor` lowers the commit index of such a request to its last entry.
 
