@@ -193,13 +193,13 @@ final class RoundSynchronizer {
   /**
    * Completes, on any thread, once the plans of {@code request} have the load that the previous
    * date moves past midnight. Round 0 follows that date's final entry at once, and may overtake the
-   * run list.
+ * run list, so a run that is listed as open may have ended too.
    */
   CompletableFuture<?> loadPreviousResult(RunRequest request) {
     String date = LocalDate.parse(request.date()).minusDays(1).toString();
     boolean isPending =
         listedRuns.stream()
-            .filter(run -> run.isClosed() && run.id().startsWith(date))
+            .filter(run -> run.id().startsWith(date))
             .anyMatch(
                 run -> getState(run.run()).result.isEmpty() || getState(run.run()).closed != null);
     CompletableFuture<?> fetched =
