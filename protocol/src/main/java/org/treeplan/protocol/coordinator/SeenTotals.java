@@ -45,7 +45,7 @@ final class SeenTotals {
     }
     history = next;
 
-    if (next.getId() != Poll.INCOMPLETE_HISTORY && next.getCount() > knownCount) {
+    if (next.getCount() > knownCount) {
       Arrays.setAll(
           knownCounts, agent -> laggingAgents.get(agent) ? knownCounts[agent] : knownCount);
       laggingAgents.set(0, knownCounts.length);
@@ -71,7 +71,7 @@ final class SeenTotals {
 
   void recordReports(Message.AnswerGroup group) {
     int count = group.report().seenCount();
-    if (count < getCount() && getHistoryId() != Poll.INCOMPLETE_HISTORY) {
+    if (count < getCount()) {
       for (int agent : group.agents()) {
         knownCounts[agent] = count;
         laggingAgents.set(agent);

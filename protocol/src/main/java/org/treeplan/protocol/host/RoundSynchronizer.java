@@ -193,7 +193,7 @@ final class RoundSynchronizer {
   /**
    * Completes, on any thread, once the plans of {@code request} have the load that the previous
    * date moves past midnight. Round 0 follows that date's final entry at once, and may overtake the
- * run list, so a run that is listed as open may have ended too.
+   * run list, so a run that is listed as open may have ended too.
    */
   CompletableFuture<?> loadPreviousResult(RunRequest request) {
     String date = LocalDate.parse(request.date()).minusDays(1).toString();

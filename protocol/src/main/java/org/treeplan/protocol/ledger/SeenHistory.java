@@ -16,8 +16,8 @@ import org.treeplan.protocol.token.TokenUpdate;
  * The tokens of all totals that the operator has seen for a date, committed or not. A total stores
  * only the tokens that are new in it, in 9 bytes each. Immutable.
  *
- * @param id {@link Poll#INCOMPLETE_HISTORY} if a total may be missing. No tokens are kept then
- * @param count the number of totals, which rises in an incomplete history too
+ * @param id {@link Poll#INCOMPLETE_HISTORY} if a total may be missing.
+ * @param count the number of totals. An incomplete history of format 7 lacks their tokens
  * @param blocks in the order of their totals
  * @param tokenDigest the sum of the ciphertexts of all tokens of the newest total
  */
@@ -116,15 +116,13 @@ public record SeenHistory(long id, int count, List<Block> blocks, long tokenDige
       TokenTable base, List<TokenUpdate> updates, IntUnaryOperator getAgentNumber) {
     List<Block> next = new ArrayList<>(blocks);
     long baseDigest = Arrays.stream(base.ciphertexts()).sum();
-    if (id != Poll.INCOMPLETE_HISTORY) {
-      if (baseDigest != tokenDigest) {
-        next.add(Block.create(count, List.of(), getAgentNumber));
-      }
-      List<TokenUpdate> joined = updates.stream().filter(update -> update.nonce() != 0).toList();
-      for (int first = 0; first < joined.size(); first += MAX_NONCES_PER_BLOCK) {
-        int end = Math.min(joined.size(), first + MAX_NONCES_PER_BLOCK);
-        next.add(Block.create(count, joined.subList(first, end), getAgentNumber));
-      }
+    if (baseDigest != tokenDigest) {
+      next.add(Block.create(count, List.of(), getAgentNumber));
+    }
+    List<TokenUpdate> joined = updates.stream().filter(update -> update.nonce() != 0).toList();
+    for (int first = 0; first < joined.size(); first += MAX_NONCES_PER_BLOCK) {
+      int end = Math.min(joined.size(), first + MAX_NONCES_PER_BLOCK);
+      next.add(Block.create(count, joined.subList(first, end), getAgentNumber));
     }
     long digest = baseDigest;
     for (TokenUpdate update : updates) {
@@ -135,7 +133,7 @@ public record SeenHistory(long id, int count, List<Block> blocks, long tokenDige
   }
 
   public SeenHistory toIncomplete() {
-    return new SeenHistory(Poll.INCOMPLETE_HISTORY, count, List.of(), 0);
+    return new SeenHistory(Poll.INCOMPLETE_HISTORY, count, blocks, tokenDigest);
   }
 
   long estimateBytes() {

@@ -1,11 +1,13 @@
 package org.treeplan.protocol.member;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.treeplan.protocol.privacy.UpdateSelection;
 
 /**
- * Limits how often a home repeats its changes in one part of a date's plans.
+ * Limits how often a home repeats its changes in one part or slot of a date's plans.
  *
  * <p>A split or a coin hides a change that is not novel in any one combination of totals. But each
  * such total is another equation in the same unknowns, and as many equations as unknowns give every
@@ -14,24 +16,73 @@ import org.treeplan.protocol.privacy.UpdateSelection;
  * a combination of those totals cancels only half of them (journal/2321-change-budget.md).
  */
 final class ChangeBudget {
+  /** Stands for the standard profile among the values of a slot. */
+  private static final int PROFILE_VALUE = Integer.MIN_VALUE;
+
   private final int setCount;
   private final List<Subspace> sets = new ArrayList<>();
 
-  ChangeBudget(int minMovers) {
-    setCount = 1 + minMovers / 2;
+  ChangeBudget(int setCount) {
+    this.setCount = setCount;
   }
 
   /**
-   * Returns whether a date whose history is incomplete may have another total after {@code
-   * totalCount}. Any of them may have been a repetition, and a split has twice this many homes.
+   * Returns the number of sets of a home. Each run that a restore has lost, and each seen plan that
+   * the home has lost, may have filled one. One set remains, so that new plans are still counted,
+   * until the lost runs alone fail {@link #permitsTotal}.
+   */
+  static int countSets(int minMovers, int lostRunCount, int lostPlanCount) {
+    return permitsTotal(minMovers, lostRunCount)
+        ? Math.max(1, 1 + minMovers / 2 - lostRunCount - lostPlanCount)
+        : 0;
+  }
+
+  /**
+   * Returns whether another total may follow {@code totalCount} that may all be repetitions. A
+   * split has twice as many homes.
    */
   static boolean permitsTotal(int minMovers, int totalCount) {
     return totalCount < Math.max(minMovers, UpdateSelection.MIN_SPLIT_SIZE);
   }
 
-  /** Returns whether {@code changeCount} changes fit, whatever they are. */
-  boolean fitsAny(int changeCount) {
-    return changeCount <= setCount;
+  /**
+   * Returns the number, from 1, of the set that the latest change of {@code slot} takes in that
+   * slot alone; 0 without one. Each distinct value of the slot is an unknown of its own, whatever
+   * the other slots are. So a set is independent if its steps form no cycle among those values.
+   */
+  static int findSlotSet(List<SeenPlans.Step> steps, int slot) {
+    List<Map<Integer, Integer>> forests = new ArrayList<>();
+    int number = 0;
+    for (SeenPlans.Step step : steps) {
+      if (step.changesSlot(slot)) {
+        int previous = step.isJoin() ? PROFILE_VALUE : step.previous()[slot];
+        number = 0;
+        do {
+          if (number == forests.size()) {
+            forests.add(new HashMap<>());
+          }
+        } while (!connectValues(forests.get(number++), previous, step.next()[slot]));
+      }
+    }
+    return number;
+  }
+
+  /** Joins the trees of two values in a disjoint-set forest; false if they are in one tree. */
+  private static boolean connectValues(Map<Integer, Integer> parents, int previous, int next) {
+    int previousRoot = findRoot(parents, previous);
+    int nextRoot = findRoot(parents, next);
+    if (previousRoot != nextRoot) {
+      parents.put(nextRoot, previousRoot);
+    }
+    return previousRoot != nextRoot;
+  }
+
+  private static int findRoot(Map<Integer, Integer> parents, int value) {
+    int root = value;
+    for (Integer parent = parents.get(root); parent != null; parent = parents.get(root)) {
+      root = parent;
+    }
+    return root;
   }
 
   /** Puts {@code change} into the first set that it is independent of; false if there is none. */

@@ -128,7 +128,9 @@ public final class FollowRule {
    */
   int chooseUpdateIndex(int followedIndex, CountedPlan counted) {
     Splice splice = Splice.createForUpdate(slots, counted, ownSlotCount);
-    PlanParts parts = PlanParts.createForUpdate(slots, /* hasRounds= */ true);
+    // The night of a short plan follows from its morning, so it is no reason for another candidate.
+    boolean isShort = Math.max(ownSlotCount, counted.ownSlotCount()) <= slots.getDaySlotCount();
+    PlanParts parts = PlanParts.createForUpdate(slots, /* hasRounds= */ true).withDayOnly(isShort);
     IntFunction<int[]> getWatts = index -> splice.computeWatts(slots, plans.getWatts(index));
     IntUnaryOperator countParts =
         index -> Integer.bitCount(parts.findChangedParts(counted.watts(), getWatts.apply(index)));

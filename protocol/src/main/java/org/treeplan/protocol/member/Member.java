@@ -5,7 +5,9 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.treeplan.core.optimize.PlanChooser;
 import org.treeplan.protocol.agent.AgentContext;
 import org.treeplan.protocol.attendance.Deviation;
@@ -14,7 +16,6 @@ import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.message.MaskedReply;
 import org.treeplan.protocol.message.MemberStatus;
 import org.treeplan.protocol.message.Message;
-import org.treeplan.protocol.message.Poll;
 import org.treeplan.protocol.message.ReplyLayout;
 import org.treeplan.protocol.privacy.Change;
 import org.treeplan.protocol.privacy.Part;
@@ -181,7 +182,9 @@ public final class Member {
     if (!countsTowardMinMovers()) {
       return new Change(0, 0, /* isExposed= */ true);
     }
-    PlanParts parts = PlanParts.createForUpdate(poll.slots(), poll.poll().hasRounds());
+    PlanParts parts =
+        PlanParts.createForUpdate(poll.slots(), poll.poll().hasRounds())
+            .withDayOnly(poll.isDayOnly());
     NamedPlan counted = plans.getCounted();
     NamedPlan next = plans.getUpdateTarget();
     // The profile is public, so leaving it discloses as much as a change from zero.
@@ -194,7 +197,7 @@ public final class Member {
         changedParts,
         novelParts,
         plans.isExposed(),
-        !plans.isExposed() && !fitsBudget(poll, parts, next, changedParts & ~novelParts),
+        changedParts != 0 && !fitsBudget(parts, next, changedParts & ~novelParts),
         counted == null
             && next.getPlan().localCost() != 0
             && !poll.request().search().objective().weights().isZero());
@@ -208,7 +211,7 @@ public final class Member {
     if (next.equals(counted)) {
       return maskDelta(poll, base, counted, statistics, Change.NONE);
     }
-    PlanParts parts = PlanParts.createForMoves(poll.slots());
+    PlanParts parts = PlanParts.createForMoves(poll.slots()).withDayOnly(poll.isDayOnly());
     int changedParts = MOVE_PARTS & parts.findChangedParts(counted.getWatts(), next.getWatts());
     boolean isForbidden = (changedParts & poll.source().lookaheadMode().getFixedParts()) != 0;
     // No count hides a change of the local cost alone.
@@ -219,7 +222,7 @@ public final class Member {
       return maskDelta(poll, base, next, statistics, Change.NONE);
     }
     int novelParts = changedParts & findNovelParts(poll, parts, next, Stream::empty);
-    if (!plans.isExposed() && !fitsBudget(poll, parts, next, changedParts & ~novelParts)) {
+    if (novelParts != changedParts && !fitsBudget(parts, next, changedParts & ~novelParts)) {
       return maskDelta(poll, base, counted, statistics, Change.NONE);
     }
     boolean abstains = novelParts != changedParts && (seed & 1) == 0;
@@ -242,32 +245,39 @@ public final class Member {
         () -> {
           seen.resolvePlans(plans);
           List<Optional<CountedPlan>> found = seen.listPlans();
-          return found.contains(Optional.<CountedPlan>empty())
+          if (found.contains(Optional.<CountedPlan>empty())) {
+            return 0;
+          }
+          List<int[]> known =
+              Stream.concat(
+                      found.stream().map(plan -> plan.orElseThrow().watts()),
+                      plans.streamUnnamedWatts())
+                  .toList();
+          return plans.getCounted() == null && PlanParts.repeatsSlots(known, next.getWatts())
               ? 0
-              : parts.findNovelParts(
-                  Stream.concat(
-                          found.stream().map(plan -> plan.orElseThrow().watts()),
-                          plans.streamUnnamedWatts())
-                      .toList(),
-                  next.getWatts(),
-                  laterPlans.get());
+              : parts.findNovelParts(known, next.getWatts(), laterPlans.get());
         });
   }
 
   /**
-   * Applies the {@link ChangeBudget} to the {@code knownParts}, in which {@code next} is not novel.
+   * Applies the {@link ChangeBudget} to the {@code knownParts}, in which {@code next} is not novel,
+   * and to each slot that an update changes. A revision of other slots does not make a slot's
+   * change new.
    */
-  private boolean fitsBudget(MemberPoll poll, PlanParts parts, NamedPlan next, int knownParts) {
-    if (knownParts == 0) {
+  private boolean fitsBudget(PlanParts parts, NamedPlan next, int knownParts) {
+    if (!requiresPrivacy() || plans.isExposed()) {
       return true;
     }
-    if (poll.poll().historyId() == Poll.INCOMPLETE_HISTORY || history.hasLostRun()) {
-      // No total of a planning run has readings.
-      int totalCount =
-          poll.request().getKind().countsReadings()
-              ? context.getSpec().getOrdinal() - 1
-              : poll.poll().seenCount();
-      return ChangeBudget.permitsTotal(masker.getMinMovers(), totalCount + history.countLostRuns());
+    int minMovers = masker.getMinMovers();
+    int lostRunCount = history.countLostRuns();
+    int maxSetCount = ChangeBudget.countSets(minMovers, lostRunCount, 0);
+    if (seen.countSteps() < maxSetCount
+        || (lostRunCount > 0
+            && ChangeBudget.permitsTotal(minMovers, seen.getTotalCount() + lostRunCount))) {
+      return true;
+    }
+    if (plans.getCounted() == null && knownParts != 0 && seen.countJoins() >= maxSetCount) {
+      return false;
     }
     return next.fitsBudget(
         seen,
@@ -275,16 +285,39 @@ public final class Member {
         () -> {
           seen.resolvePlans(plans);
           List<SeenPlans.Step> steps = seen.listSteps();
-          steps.add(new SeenPlans.Step(findPreviousWatts(parts, next), next.getWatts()));
-          return parts.fitsBudget(knownParts, steps, masker.getMinMovers());
+          int setCount =
+              ChangeBudget.countSets(minMovers, lostRunCount, seen.countSteps() - steps.size());
+          SeenPlans.Step step = SeenPlans.Step.create(findPreviousWatts(parts), next.getWatts());
+          return parts.fitsBudget(
+                  knownParts, Stream.concat(steps.stream(), Stream.of(step)).toList(), setCount)
+              && (!plans.getStatus().canUpdate()
+                  || fitsSlots(parts, steps, step, knownParts, setCount));
         });
+  }
+
+  /** A move needs no such check: it changes the same slots by the same watts after any revision. */
+  private boolean fitsSlots(
+      PlanParts parts,
+      List<SeenPlans.Step> earlier,
+      SeenPlans.Step step,
+      int knownParts,
+      int setCount) {
+    NamedPlan counted = plans.getCounted();
+    SeenPlans.Step delta =
+        SeenPlans.Step.create(counted == null ? null : counted.getWatts(), step.next());
+    List<SeenPlans.Step> steps = Stream.concat(earlier.stream(), Stream.of(step)).toList();
+    return (knownParts == 0 || !parts.hasExhaustedSlot(earlier, setCount))
+        && IntStream.range(0, step.next().length)
+            .filter(delta::changesSlot)
+            .allMatch(slot -> ChangeBudget.findSlotSet(steps, slot) <= setCount);
   }
 
   /**
    * Returns the start of the step that the next total would show. An update starts from the last
-   * round, so that total is a restart unless the counted plan is the latest seen one.
+   * round, so that total is a restart, and the result null, unless the counted plan is the latest
+   * seen one.
    */
-  private int[] findPreviousWatts(PlanParts parts, NamedPlan next) {
+  private int @Nullable [] findPreviousWatts(PlanParts parts) {
     NamedPlan counted = plans.getCounted();
     return seen.findLatestPlan()
         .map(CountedPlan::watts)
@@ -292,7 +325,7 @@ public final class Member {
             latest ->
                 !plans.getStatus().canUpdate()
                     || (counted != null && parts.findChangedParts(latest, counted.getWatts()) == 0))
-        .orElseGet(() -> new int[next.getWatts().length]);
+        .orElse(null);
   }
 
   private MaskedReply createDryRun(MemberPoll poll, Token base) {

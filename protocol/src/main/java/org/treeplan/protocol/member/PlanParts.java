@@ -23,12 +23,23 @@ record PlanParts(RunSlots slots, int lookaheadEndSlot, boolean repeatsMorning) {
   /** A smaller residual of a seen plan is a floating-point error, and no direction. */
   private static final double MIN_BASIS_NORM = 1e-3;
 
+  /** Fewer equal slots occur by chance between independent forecasts. */
+  private static final int MIN_REPEATED_SLOT_COUNT = 4;
+
+  /** One return to a slot's earlier value, which takes the second set, occurs by chance too. */
+  private static final int MIN_EXHAUSTED_SET = 3;
+
   static PlanParts createForUpdate(RunSlots slots, boolean hasRounds) {
     return new PlanParts(slots, slots.getDeltaFreeze(hasRounds).endSlot(), true);
   }
 
   static PlanParts createForMoves(RunSlots slots) {
     return new PlanParts(slots, slots.getFreeze().endSlot(), slots.repeatsMorningInMoves());
+  }
+
+  /** The night of a zone without a lookahead is only its morning, which is in its load. */
+  PlanParts withDayOnly(boolean isDayOnly) {
+    return isDayOnly ? new PlanParts(slots, slots.getDaySlotCount(), repeatsMorning) : this;
   }
 
   int findChangedParts(int[] counted, int[] next) {
@@ -43,12 +54,8 @@ record PlanParts(RunSlots slots, int lookaheadEndSlot, boolean repeatsMorning) {
     for (int slot = daySlotCount; slot < lookaheadEndSlot; slot++) {
       boolean isSame = getLookaheadWatts(counted, slot) == getLookaheadWatts(next, slot);
       parts |= isSame ? 0 : Change.getBit(Part.LOOKAHEAD);
+      parts |= counted[slot] == next[slot] ? 0 : Change.getBit(Part.NIGHT);
     }
-    boolean changesNight =
-        (parts & Change.getBit(Part.LOOKAHEAD)) != 0
-            && !Arrays.equals(
-                counted, daySlotCount, lookaheadEndSlot, next, daySlotCount, lookaheadEndSlot);
-    parts |= changesNight ? Change.getBit(Part.NIGHT) : 0;
     return parts | (energyChange == 0 ? 0 : Change.getBit(Part.ENERGY));
   }
 
@@ -82,11 +89,22 @@ record PlanParts(RunSlots slots, int lookaheadEndSlot, boolean repeatsMorning) {
     return parts;
   }
 
+  /**
+   * Returns whether {@code next} has the values of one of the {@code seen} plans in several slots.
+   * A total that begins again from the profiles would cancel the home there.
+   */
+  static boolean repeatsSlots(List<int[]> seen, int[] next) {
+    return seen.stream()
+        .anyMatch(
+            watts ->
+                IntStream.range(0, Math.min(watts.length, next.length))
+                        .filter(slot -> next[slot] != 0 && next[slot] == watts[slot])
+                        .count()
+                    >= MIN_REPEATED_SLOT_COUNT);
+  }
+
   /** Returns whether the last of {@code steps} is within the budget of each of {@code parts}. */
-  boolean fitsBudget(int parts, List<SeenPlans.Step> steps, int minMovers) {
-    if (new ChangeBudget(minMovers).fitsAny(steps.size())) {
-      return true;
-    }
+  boolean fitsBudget(int parts, List<SeenPlans.Step> steps, int setCount) {
     for (Part part : Part.values()) {
       if ((parts & Change.getBit(part)) == 0) {
         continue;
@@ -98,7 +116,7 @@ record PlanParts(RunSlots slots, int lookaheadEndSlot, boolean repeatsMorning) {
             case LOOKAHEAD -> this::selectLookahead;
             case NIGHT -> this::selectNight;
           };
-      ChangeBudget budget = new ChangeBudget(minMovers);
+      ChangeBudget budget = new ChangeBudget(setCount);
       boolean fits = true;
       for (SeenPlans.Step step : steps) {
         double[] change = selectPart.apply(step.next());
@@ -111,6 +129,16 @@ record PlanParts(RunSlots slots, int lookaheadEndSlot, boolean repeatsMorning) {
       }
     }
     return true;
+  }
+
+  /**
+   * Returns whether the home has repeated the change of an unfrozen slot until its budget ran out.
+   * It would stay there, and so fill a split without hiding those that still change that slot.
+   */
+  boolean hasExhaustedSlot(List<SeenPlans.Step> steps, int setCount) {
+    return IntStream.range(slots.getFreeze().firstSlot(), lookaheadEndSlot)
+        .anyMatch(
+            slot -> ChangeBudget.findSlotSet(steps, slot) >= Math.max(setCount, MIN_EXHAUSTED_SET));
   }
 
   /** Each distinct energy is an unknown of its own, so it gets an axis. */

@@ -8,7 +8,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.treeplan.protocol.message.Poll;
 import org.treeplan.protocol.token.Token;
 
@@ -19,8 +21,19 @@ final class SeenPlans {
 
   private static final long[] NO_DIGESTS = {};
 
-  /** A change in a seen total. After a restart, {@code previous} is all zeros. */
-  record Step(int[] previous, int[] next) {}
+  /**
+   * A change in a seen total. A join is the first one, or follows a restart, and starts at zeros.
+   */
+  record Step(int[] previous, int[] next, boolean isJoin) {
+    static Step create(int @Nullable [] previous, int[] next) {
+      return new Step(previous == null ? new int[next.length] : previous, next, previous == null);
+    }
+
+    /** Ignores the small drift of a forecast, whose values recur by chance. */
+    boolean changesSlot(int slot) {
+      return Math.abs((long) next[slot] - previous[slot]) >= PlanParts.MIN_RESIDUAL_WATTS;
+    }
+  }
 
   private long historyId = Poll.INCOMPLETE_HISTORY;
   private int totalCount;
@@ -44,12 +57,7 @@ final class SeenPlans {
       version++;
     }
     int seenCount = poll.poll().seenCount();
-    if (totalCount >= seenCount) {
-      return;
-    }
-    if (historyId == Poll.INCOMPLETE_HISTORY) {
-      totalCount = seenCount;
-    } else if (poll.hasSeenTokensFrom(row, totalCount)) {
+    if (totalCount < seenCount && poll.hasSeenTokensFrom(row, totalCount)) {
       List<Token> tokens = poll.streamSeenTokens(row).toList();
       // The poll may repeat tokens whose acknowledgement the coordinator lacks.
       for (Token token : tokens.subList(tokens.indexOf(lastToken) + 1, tokens.size())) {
@@ -75,6 +83,21 @@ final class SeenPlans {
   /** Returns whether the digests are those of all totals that the operator has at {@code poll}. */
   boolean isComplete(Poll poll) {
     return historyId != Poll.INCOMPLETE_HISTORY && totalCount >= poll.seenCount();
+  }
+
+  /**
+   * Returns how often a total has begun with the member's whole plan: first, or after a restart.
+   */
+  int countJoins() {
+    return (int)
+        IntStream.range(0, digests.length)
+            .filter(index -> index == 0 || digests[index - 1] == RESTART)
+            .count();
+  }
+
+  /** Returns the number of changes, also to lost plans. */
+  int countSteps() {
+    return (int) streamDigests().count();
   }
 
   /** Returns a non-negative number that changes whenever the digests do. */
@@ -119,7 +142,7 @@ final class SeenPlans {
     for (long digest : digests) {
       int[] next = findPlan(digest).map(CountedPlan::watts).orElse(null);
       if (next != null) {
-        steps.add(new Step(previous == null ? new int[next.length] : previous, next));
+        steps.add(Step.create(previous, next));
       }
       previous = next;
     }

@@ -33,19 +33,20 @@ public record OpeningPolicy(int minMovers) {
    */
   public boolean canOpenDelta(SumSize size) {
     PartCounts parts = size.parts();
+    int nightMoverCount = parts.lookaheadMoverCount() == 0 ? 0 : parts.nightMoverCount();
     if (size.isUpdate()) {
       return IntStream.of(
               size.moverCount(),
               parts.energyMoverCount(),
               parts.lookaheadMoverCount(),
-              parts.nightMoverCount())
+              nightMoverCount)
           .allMatch(count -> count == 0 || count >= minMovers);
     }
     return canOpenStatistics(size)
         && hidesMovers(size.moverCount(), size.anonymousCount())
         && hidesPart(parts.loadMoverCount(), parts.loadAnonymousCount())
         && hidesPart(parts.lookaheadMoverCount(), parts.lookaheadAnonymousCount())
-        && hidesPart(parts.nightMoverCount(), parts.nightAnonymousCount());
+        && hidesPart(nightMoverCount, parts.nightAnonymousCount());
   }
 
   private boolean hidesPart(int moverCount, int anonymousCount) {

@@ -12,8 +12,9 @@ public enum Part {
   LOOKAHEAD,
 
   /**
-   * The power after midnight itself. A longer plan that only changes its morning changes {@link
-   * #LOOKAHEAD}, but hides nobody's night. Only a change of that part can be one of this part.
+   * The power after midnight itself, with the mornings that short plans repeat there. A longer plan
+   * that only changes its morning changes {@link #LOOKAHEAD}, but hides nobody in this part. A sum
+   * without a change of the lookahead only repeats its morning here, and is exempt.
    */
   NIGHT
 }

@@ -100,7 +100,10 @@ public final class UpdateSelection {
       countsByChangedParts[changedParts]++;
       countsByNovelParts[changedParts & change.anonymousParts()]++;
     }
+    // Fewer changes of the lookahead are left out themselves, which exempts the night.
+    boolean hasLookahead = sumCounts(countsByChangedParts, Part.LOOKAHEAD) >= minMovers;
     return Arrays.stream(Part.values())
+        .filter(part -> part != Part.NIGHT || hasLookahead)
         .filter(
             part -> {
               int moverCount = sumCounts(countsByChangedParts, part);

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -22,6 +21,8 @@ import org.treeplan.protocol.token.TokenTable;
 /** What the later polls and runs of a date know about the totals that the operator has seen. */
 class SeenHistoryTest {
   private static final String DATE = TestLedger.DATE;
+
+  private static final long RESTART_NONCE = Token.STANDARD_PROFILE.nonce();
 
   private final TestLedger ledger = new TestLedger();
 
@@ -70,8 +71,10 @@ class SeenHistoryTest {
       row += expected.size();
     }
     assertThat(seen.tokens().getSize()).isEqualTo(row).isGreaterThan(agentCount);
-    assertThat(history.selectTokens(new int[] {0, 5000}, new int[2]).tokens().countJoined())
-        .isZero();
+    // Agents without tokens get only the markers of the four restarts.
+    SeenTokens markers = history.selectTokens(new int[] {0, 5000}, new int[2]);
+    assertThat(markers.tokenCounts()).containsOnly(4);
+    assertThat(markers.tokens().countJoined()).isZero();
   }
 
   @Test
@@ -96,15 +99,15 @@ class SeenHistoryTest {
 
   @Test
   void followsAgentNumbersAcrossRostersAndZones() {
-    ledger.completeFirstRun(ledger.createRequest(DATE), 9, 9, 9, 9);
+    long key = ledger.completeFirstRun(ledger.createRequest(DATE), 9, 9, 9, 9).getSpec().key();
     ledger.removeAgent(0);
     ledger.setFeeders(0, 1);
 
     RunRecord fresh = ledger.openRun(ledger.createFreshRequest(DATE, TestLedger.MIN_MOVERS));
     long nonce = ledger.recordToken(fresh, 0);
 
-    assertThat(listNonces(fresh, 0)).hasSize(1);
-    assertThat(listNonces(fresh, 1)).hasSize(2).endsWith(nonce);
+    assertThat(listNonces(fresh, 0)).containsExactly(key, RESTART_NONCE);
+    assertThat(listNonces(fresh, 1)).containsExactly(key, RESTART_NONCE, nonce);
   }
 
   @Test
@@ -151,19 +154,19 @@ class SeenHistoryTest {
   }
 
   @Test
-  void isIncompleteAfterARestoreButStillCountsTotals() {
-    ledger.completeFirstRun(ledger.createRequest(DATE), 9, 9, 9, 9);
+  void isIncompleteAfterARestoreButKeepsItsTokens() {
+    long key = ledger.completeFirstRun(ledger.createRequest(DATE), 9, 9, 9, 9).getSpec().key();
     ledger.execute(new Command.MarkRestored(1));
 
     RunRecord maybeLost = ledger.openRun(ledger.createRequest("2027-01-20"));
     RunRecord amendment = ledger.openRun(ledger.createRequest(DATE));
     RunRecord later = ledger.openRun(ledger.createRequest("2027-01-22"));
-    ledger.recordToken(amendment, 0);
+    long nonce = ledger.recordToken(amendment, 0);
 
     assertThat(Stream.of(maybeLost, amendment, later).map(run -> ledger.getHistory(run).getId()))
         .containsExactly(Poll.INCOMPLETE_HISTORY, Poll.INCOMPLETE_HISTORY, later.getSpec().key());
     assertThat(ledger.getHistory(amendment).getCount()).isEqualTo(2);
-    assertThat(listNonces(amendment, 0)).isEmpty();
+    assertThat(listNonces(amendment, 0)).containsExactly(key, nonce);
   }
 
   @Test
@@ -193,7 +196,10 @@ class SeenHistoryTest {
   }
 
   private long[] listNonces(RunRecord run, int agentNumber) {
-    SeenTokens seen = ledger.getHistory(run).selectTokens(new int[] {agentNumber}, new int[1]);
-    return Arrays.stream(seen.tokens().nonces()).filter(nonce -> nonce != 0).toArray();
+    return ledger
+        .getHistory(run)
+        .selectTokens(new int[] {agentNumber}, new int[1])
+        .tokens()
+        .nonces();
   }
 }

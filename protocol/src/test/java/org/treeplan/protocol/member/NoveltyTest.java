@@ -28,6 +28,7 @@ class NoveltyTest {
   private static final int LOAD = Change.getBit(Part.LOAD);
   private static final int ENERGY = Change.getBit(Part.ENERGY);
   private static final int LOOKAHEAD = Change.getBit(Part.LOOKAHEAD);
+  private static final int NIGHT = Change.getBit(Part.NIGHT);
   private static final int POLL_COUNT = 400;
 
   private TestHome home = new TestHome(createRequest(32), createPlans(DAY, BASE_WATTS, 18, 3, 13));
@@ -139,8 +140,7 @@ class NoveltyTest {
     home = new TestHome(createLookaheadRequest(false), createPlans(HORIZON, BASE_WATTS, 26, 20));
     home.commitUpdate();
 
-    int night = Change.getBit(Part.NIGHT);
-    assertNeedsCoin(20, LOAD | LOOKAHEAD | night, LOAD | night);
+    assertNeedsCoin(20, LOAD | LOOKAHEAD | NIGHT, LOAD | NIGHT);
   }
 
   @ParameterizedTest
@@ -148,13 +148,16 @@ class NoveltyTest {
   void aShortPlanNeverChangesTheLookahead(boolean hasPrices) {
     home = new TestHome(createLookaheadRequest(hasPrices), createPlans(DAY, BASE_WATTS, 7, 3));
     assertThat(home.pollStatus().message().update().changes(Part.LOOKAHEAD)).isFalse();
-    assertThat(home.commitUpdate().pollMove(3).hasMoveCounts(new Change(LOAD, LOAD, false)))
+    // Under prices, a move does not repeat the morning after midnight.
+    int parts = hasPrices ? LOAD : LOAD | NIGHT;
+    assertThat(home.commitUpdate().pollMove(3).hasMoveCounts(new Change(parts, parts, false)))
         .isTrue();
     home.moveLoad(3);
 
     home.submitPlans(createPlans(DAY, 400, 7, 3));
 
-    assertThat(home.pollStatus().message().update().changedParts()).isEqualTo(LOAD | ENERGY);
+    assertThat(home.pollStatus().message().update().changedParts())
+        .isEqualTo(LOAD | ENERGY | NIGHT);
   }
 
   @Test
@@ -162,6 +165,19 @@ class NoveltyTest {
     home.commitUpdate().seenTokens.add(new Token(1, 2, 0));
 
     assertNeedsCoin(3, LOAD, 0);
+  }
+
+  /** With k = 32 a home has 17 sets, and each lost plan may have filled one. */
+  @ParameterizedTest
+  @CsvSource({"0, false", "16, true"})
+  void lostPlansUseUpTheBudget(int lostPlanCount, boolean exceedsBudget) {
+    for (int digest = 1; digest <= lostPlanCount; digest++) {
+      home.seenTokens.add(new Token(digest, digest, 0));
+    }
+    home.commitUpdate().submitPlans(createPlans(DAY, 400, 18));
+    home.commitUpdate().submitPlans(createPlans(DAY, BASE_WATTS, 18));
+
+    assertThat(home.pollStatus().message().update().exceedsBudget()).isEqualTo(exceedsBudget);
   }
 
   @Test

@@ -9,7 +9,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
-import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.message.MaskedReply;
 import org.treeplan.protocol.message.Message;
@@ -27,8 +26,6 @@ final class CiphertextChecker {
   /** Uniform bits exceed this many standard deviations with probability below 10^-13. */
   private static final double MAX_DEVIATIONS = 8;
 
-  private static final int BACKUP_NONCE_BYTES = 12;
-
   private record Sample(String field, boolean isMover) {}
 
   private static final class BitCounts {
@@ -40,10 +37,9 @@ final class CiphertextChecker {
   private final Set<Long> blindings = new HashSet<>();
   private final Set<Long> maskChecksums = new HashSet<>();
   private final Map<Long, Map<Integer, Long>> tokensByNonce = new HashMap<>();
-  private final Map<ByteBuffer, ByteBuffer> backupsByNonce = new HashMap<>();
+
   private final Map<Sample, BitCounts> bitCounts = new HashMap<>();
   private final Set<Integer> replyLengths = new HashSet<>();
-  private final Set<Integer> backupLengths = new HashSet<>();
 
   void checkReply(Message.MemberAnswer answer, UnmaskedReply unmasked, ReplyTruth truth) {
     Token polled = unmasked.polledToken();
@@ -105,21 +101,6 @@ final class CiphertextChecker {
         PRIVATE,
         () -> "agent " + truth.agent() + " has a zero or repeated blinding value");
     addWord(new Sample("blinding", truth.isMover()), blinding);
-  }
-
-  /** A backup starts with its nonce. Simulated homes have no setpoints, whose length would vary. */
-  void checkBackup(Command.Backup backup) {
-    byte[] bytes = backup.ciphertext();
-    backupLengths.add(bytes.length);
-    require(
-        backupLengths.size() == 1,
-        PRIVATE,
-        () -> "the backup of agent " + backup.agent() + " differs from others in its length");
-    require(
-        isOnlyValue(
-            backupsByNonce, ByteBuffer.wrap(bytes, 0, BACKUP_NONCE_BYTES), ByteBuffer.wrap(bytes)),
-        PRIVATE,
-        () -> "agent " + backup.agent() + " encrypts two backups with one nonce");
   }
 
   private void addWord(Sample sample, long word) {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -20,21 +21,23 @@ import org.treeplan.testkit.simulation.check.TotalTruth;
 
 /**
  * Finds the fewest homes that a linear combination of a date's totals leaves in a part, per zone.
- * Each distinct energy of a home is an unknown of its own, because an observer who could cancel one
- * home's energies by their ratio would already know them. The energy of moves is exempt, so only a
- * total with an update of the energy can end a combination of that part.
+ * Each distinct energy of a home, or value of a slot alone, is an unknown of its own, because an
+ * observer who could cancel one home's energies by their ratio would already know them. The energy
+ * of moves is exempt, so only a total with an update of the energy can end a combination of that
+ * part.
  */
 final class DisclosureAudit {
   /** A combination whose latest total is {@code total}, and in which only {@code agents} remain. */
-  record Remainder(TotalTruth total, int zone, Part part, int[] agents) {
+  record Remainder(TotalTruth total, int zone, String subject, int[] agents) {
     String describe() {
       return "%s and earlier totals leave the %s of agents %s in zone %s"
-          .formatted(
-              total.describe(),
-              part.name().toLowerCase(Locale.ROOT),
-              Arrays.toString(agents),
-              zone);
+          .formatted(total.describe(), subject, Arrays.toString(agents), zone);
     }
+  }
+
+  /** Gives projection number {@code seed} of a plan, modulo {@link CombinationSearch#PRIME}. */
+  private interface Projection {
+    long projectPlan(CountedPlan plan, long seed);
   }
 
   /** The total of one zone. */
@@ -58,8 +61,11 @@ final class DisclosureAudit {
     return minMovers == 1 ? 1 : Math.max(2, (minMovers + 3) / 4);
   }
 
-  /** Returns the smallest remainder of each zone and part that is below the zone's limit. */
-  List<Remainder> findRemainders(IntUnaryOperator limitByZone) {
+  /**
+   * Returns the smallest remainder below its zone's limit in each part, and in each of {@code
+   * slots} alone.
+   */
+  List<Remainder> findRemainders(IntUnaryOperator limitByZone, int... slots) {
     List<Remainder> remainders = new ArrayList<>();
     List<Column> zones = listColumns(latest);
     for (int index = 0; index < zones.size(); index++) {
@@ -67,14 +73,26 @@ final class DisclosureAudit {
       BitSet agents = (BitSet) zones.get(zone).agents().clone();
       List<Column> columns = collectOverlappingColumns(agents, zones.subList(0, zone));
       columns.add(zones.get(zone));
+      Map<String, Projection> projections = new LinkedHashMap<>();
       for (Part part : Part.values()) {
         if (isAudited(part, zones.get(zone))) {
-          CombinationSearch.findMinRemainder(
-                  agents.stream().mapToObj(agent -> new HomeTerms(agent, part, columns)).toList(),
-                  limitByZone.applyAsInt(zone))
-              .ifPresent(found -> remainders.add(new Remainder(latest, zone, part, found)));
+          projections.put(
+              part.name().toLowerCase(Locale.ROOT), (plan, seed) -> projectPart(part, plan, seed));
         }
       }
+      for (int slot : slots) {
+        projections.put(
+            "slot " + slot,
+            (plan, seed) -> projectValue(plan.isJoined() ? plan.getWatts()[slot] : 0, seed));
+      }
+      projections.forEach(
+          (subject, projection) ->
+              CombinationSearch.findMinRemainder(
+                      agents.stream()
+                          .mapToObj(agent -> new HomeTerms(agent, projection, columns))
+                          .toList(),
+                      limitByZone.applyAsInt(zone))
+                  .ifPresent(found -> remainders.add(new Remainder(latest, zone, subject, found))));
     }
     return remainders;
   }
@@ -88,17 +106,21 @@ final class DisclosureAudit {
       case LOOKAHEAD -> latest.run().getRequest().includesLookahead();
       case NIGHT ->
           latest.run().getRequest().includesLookahead()
-              && column.agents().stream().anyMatch(this::hasNewNight);
+              && hasChange(Part.NIGHT, column)
+              && hasChange(Part.LOOKAHEAD, column);
     };
   }
 
-  /** The mornings that short plans repeat are a part of the load, like any other slots. */
-  private boolean hasNewNight(int agent) {
+  /** Without a change of the lookahead, the night only repeats the change of the morning. */
+  private boolean hasChange(Part part, Column column) {
+    return column.agents().stream().anyMatch(agent -> hasChange(part, agent));
+  }
+
+  private boolean hasChange(Part part, int agent) {
     return earlierColumns.stream()
         .filter(column -> column.agents().get(agent))
         .reduce((first, second) -> second)
-        .filter(
-            last -> parts.differIn(Part.NIGHT, last.total().plans()[agent], latest.plans()[agent]))
+        .filter(last -> parts.differIn(part, last.total().plans()[agent], latest.plans()[agent]))
         .isPresent();
   }
 
@@ -158,15 +180,31 @@ final class DisclosureAudit {
     return overlapping;
   }
 
-  private final class HomeTerms implements CombinationSearch.Home {
+  private long projectPart(Part part, CountedPlan plan, long seed) {
+    long[] values = parts.computeValues(part, plan);
+    if (part == Part.ENERGY) {
+      return projectValue(values[0], seed);
+    }
+    long sum = 0;
+    for (int slot = 0; slot < values.length; slot++) {
+      sum = (sum + (SplitMix.mix(seed, slot) >>> 34) * values[slot]) % CombinationSearch.PRIME;
+    }
+    return Math.floorMod(sum, CombinationSearch.PRIME);
+  }
+
+  private static long projectValue(long value, long seed) {
+    return value == 0 ? 0 : Math.floorMod(SplitMix.mix(seed, value), CombinationSearch.PRIME);
+  }
+
+  private static final class HomeTerms implements CombinationSearch.Home {
     private final int agent;
-    private final Part part;
+    private final Projection projection;
     private final List<Column> columns;
     private final List<long[]> rows = new ArrayList<>();
 
-    HomeTerms(int agent, Part part, List<Column> columns) {
+    HomeTerms(int agent, Projection projection, List<Column> columns) {
       this.agent = agent;
-      this.part = part;
+      this.projection = projection;
       this.columns = columns;
     }
 
@@ -185,25 +223,12 @@ final class DisclosureAudit {
                     column ->
                         column.agents().get(agent)
                             ? projections.computeIfAbsent(
-                                column.total().plans()[agent], plan -> projectPlan(plan, index))
+                                column.total().plans()[agent],
+                                plan -> projection.projectPlan(plan, SplitMix.mix(agent, index)))
                             : 0)
                 .toArray());
       }
       return rows.get(index).clone();
-    }
-
-    private long projectPlan(CountedPlan plan, int index) {
-      long seed = SplitMix.mix(agent, index);
-      if (part == Part.ENERGY) {
-        long energy = parts.computeValues(part, plan)[0];
-        return energy == 0 ? 0 : Math.floorMod(SplitMix.mix(seed, energy), CombinationSearch.PRIME);
-      }
-      long[] values = parts.computeValues(part, plan);
-      long sum = 0;
-      for (int slot = 0; slot < values.length; slot++) {
-        sum = (sum + (SplitMix.mix(seed, slot) >>> 34) * values[slot]) % CombinationSearch.PRIME;
-      }
-      return Math.floorMod(sum, CombinationSearch.PRIME);
     }
   }
 }

@@ -133,10 +133,15 @@ final class Knowledge {
 
   /**
    * Each part needs no change or k of them. Exposed sites hide nobody, and the energy of moves is
-   * exempt.
+   * exempt. So is a night that only repeats the morning.
    */
   private void checkChangeCounts(String subject, List<ReplyTruth> movers) {
+    boolean changesLookahead =
+        movers.stream().anyMatch(reply -> !reply.isExposed() && reply.isLookaheadMover());
     for (Part part : Part.values()) {
+      if (part == Part.NIGHT && !changesLookahead) {
+        continue;
+      }
       long count =
           movers.stream()
               .filter(reply -> !reply.isExposed() && reply.changedParts().contains(part))

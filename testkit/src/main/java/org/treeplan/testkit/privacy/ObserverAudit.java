@@ -145,7 +145,7 @@ final class ObserverAudit implements Observer {
   }
 
   /** Returns each remainder below {@code limitByMinMovers} of its zone's {@code min_movers}. */
-  List<DisclosureAudit.Remainder> findRemainders(IntUnaryOperator limitByMinMovers) {
+  List<DisclosureAudit.Remainder> findRemainders(IntUnaryOperator limitByMinMovers, int... slots) {
     List<TotalTruth> totals = new ArrayList<>(rounds.getRecordedTotals());
     listUnrecordedSightings().stream()
         .map(sighting -> sighting.total().truth())
@@ -153,13 +153,15 @@ final class ObserverAudit implements Observer {
         .forEach(totals::add);
     return IntStream.range(0, totals.size())
         .mapToObj(
-            index -> findRemainders(totals.subList(0, index), totals.get(index), limitByMinMovers))
+            index ->
+                findRemainders(
+                    totals.subList(0, index), totals.get(index), limitByMinMovers, slots))
         .flatMap(List::stream)
         .toList();
   }
 
   private List<DisclosureAudit.Remainder> findRemainders(
-      List<TotalTruth> all, TotalTruth latest, IntUnaryOperator limitByMinMovers) {
+      List<TotalTruth> all, TotalTruth latest, IntUnaryOperator limitByMinMovers, int[] slots) {
     RunTruth run = latest.run();
     List<TotalTruth> earlier =
         all.stream().filter(total -> getScope(total.run()).equals(getScope(run))).toList();
@@ -176,7 +178,8 @@ final class ObserverAudit implements Observer {
         .findRemainders(
             zone ->
                 limitByMinMovers.applyAsInt(
-                    Math.min(maxMinMovers, run.getSpec().getMinMovers(zone))));
+                    Math.min(maxMinMovers, run.getSpec().getMinMovers(zone))),
+            slots);
   }
 
   /** Returns what the first total of some date adds to that of the first date. */

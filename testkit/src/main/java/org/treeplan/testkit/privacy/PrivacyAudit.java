@@ -33,6 +33,7 @@ public final class PrivacyAudit implements Observer {
   private final RoundChecker rounds;
   private final Parties parties;
   private final ObserverAudit observer;
+  private final BackupChecker backups = new BackupChecker();
   private final Map<Long, RunTranscript> transcriptsByRun = new LinkedHashMap<>();
 
   private PrivacyAudit(CheckedCluster cluster) {
@@ -56,6 +57,11 @@ public final class PrivacyAudit implements Observer {
       return;
     }
     recordKey(from, message);
+    if (message instanceof Message.Forwarded forwarded
+        && forwarded.call() instanceof Call.LedgerRequest request
+        && request.request() instanceof Command.StoreBackups store) {
+      backups.checkUpload(store);
+    }
     findRun(message)
         .ifPresent(
             run ->
@@ -74,14 +80,16 @@ public final class PrivacyAudit implements Observer {
   /**
    * Returns every sum that a party can open so far, in order of time. Throws a {@link Violation} if
    * one of them or a combination of seen totals has too few homes.
+   *
+   * @param slots slots that every home affects. The equations of each are also solved alone
    */
-  public List<OpenedSum> verifyOpenableSums() {
+  public List<OpenedSum> verifyOpenableSums(int... slots) {
     List<OpenedSum> sums =
         transcriptsByRun.values().stream()
             .flatMap(run -> run.verifyOpenableSums().stream())
             .toList();
     List<DisclosureAudit.Remainder> leaks =
-        observer.findRemainders(DisclosureAudit::getMinHomeCount);
+        observer.findRemainders(DisclosureAudit::getMinHomeCount, slots);
     Violation.require(
         leaks.isEmpty(),
         Violation.Invariant.PRIVATE,
@@ -141,10 +149,6 @@ public final class PrivacyAudit implements Observer {
     } else if (call instanceof Call.RoleResponse response) {
       return OptionalLong.of(response.run());
     }
-    return call instanceof Call.LedgerRequest request
-            && request.request() instanceof Command.StoreBackups store
-            && store.run() != Command.StoreBackups.NO_RUN
-        ? OptionalLong.of(store.run())
-        : OptionalLong.empty();
+    return OptionalLong.empty();
   }
 }

@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.treeplan.protocol.message.CohortSum;
-import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.MaskedReply;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.Party;
@@ -99,10 +98,6 @@ final class ReplyLog {
     return new ReplyTruth.HolderSet(
         holders.stream().mapToInt(Party::agent).toArray(),
         holders.stream().mapToInt(holder -> parties.getKeyOwner(holder.publicKey())).toArray());
-  }
-
-  void recordBackup(Command.Backup backup) {
-    ciphertexts.checkBackup(backup);
   }
 
   /** An agent that restarts can answer a poll again, under a new key. The relay sums one answer. */

@@ -14,7 +14,6 @@ import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.protocol.message.Call;
-import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.Party;
 import org.treeplan.protocol.message.Poll;
@@ -112,9 +111,6 @@ final class RunTranscript {
         answeredRequests.add(id);
         recordResult(response.sender(), task, response.result());
       }
-    } else if (call instanceof Call.LedgerRequest request
-        && request.request() instanceof Command.StoreBackups store) {
-      store.backups().forEach(replies::recordBackup);
     }
   }
 

@@ -1,20 +1,20 @@
 package org.treeplan.testkit.simulation;
 
-import org.treeplan.protocol.host.KnownRound;
-import org.treeplan.protocol.run.RunSpec;
-import org.treeplan.protocol.run.RunPhase;
-import org.treeplan.protocol.message.Message;
-import java.util.Optional;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.treeplan.testkit.simulation.SimulatedDate.PEAK;
 import static org.treeplan.testkit.simulation.SimulatedDate.SLOT_COUNT;
 
 import java.util.Arrays;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.core.plan.PlanSet;
+import org.treeplan.protocol.host.KnownRound;
+import org.treeplan.protocol.message.Message;
+import org.treeplan.protocol.run.RunPhase;
+import org.treeplan.protocol.run.RunSpec;
 
 /** What the operator computes from one date's lookahead and the next date's morning. */
 class AdjacentDatesTest {
@@ -47,7 +47,9 @@ class AdjacentDatesTest {
    */
   @Test
   void hostsKnowThePreviousResultAtRoundZero() {
-    SimulatedDate date = SimulatedDate.createEnrolled(IntStream.range(0, HOME_COUNT).mapToObj(agent -> createPlans(agent, 0)).toList());
+    SimulatedDate date =
+        SimulatedDate.createEnrolled(
+            IntStream.range(0, HOME_COUNT).mapToObj(agent -> createPlans(agent, 0)).toList());
     date.cluster.openRun(date.createRequest(PEAK, 300, false).withLookahead(NIGHT_COUNT, PEAK), 0);
     date.simulation.getEvents().runFor(20 * EventQueue.SECOND);
     RunSpec first = date.cluster.getLatestRun().getSpec();
@@ -62,18 +64,43 @@ class AdjacentDatesTest {
 
     date.advanceDate();
     date.cluster.openRun(date.createRequest(PEAK, 60, false).withLookahead(NIGHT_COUNT, PEAK), 0);
-    date.waitUntil(() -> date.cluster.getRounds().getRuns().size() == 2 && !date.cluster.getLatestRun().getRounds().isEmpty());
+    date.waitUntil(
+        () ->
+            date.cluster.getRounds().getRuns().size() == 2
+                && !date.cluster.getLatestRun().getRounds().isEmpty());
 
     assertThat(IntStream.range(0, HOME_COUNT))
-        .allMatch(agent -> date.simulation.getHost(agent).findRoundInForce(first.request().date()).filter(KnownRound::isFinal).isPresent());
+        .allMatch(
+            agent ->
+                date.simulation
+                    .getHost(agent)
+                    .findRoundInForce(first.request().date())
+                    .filter(KnownRound::isFinal)
+                    .isPresent());
   }
 
   private static Message.RunList reopenRun(Message.RunList list, long key) {
     return new Message.RunList(
         list.runs().stream()
-            .map(run -> run.run() == key ? new Message.RunSummary(key, run.id(), RunPhase.OPTIMIZING, run.agentCount(), true, false, Optional.empty()) : run)
+            .map(
+                run ->
+                    run.run() == key
+                        ? new Message.RunSummary(
+                            key,
+                            run.id(),
+                            RunPhase.OPTIMIZING,
+                            run.agentCount(),
+                            true,
+                            false,
+                            Optional.empty())
+                        : run)
             .toList(),
-        list.runCount(), list.ledgerTimeMillis(), list.revocationHash(), list.gatewayListHash(), list.hostCount(), list.restoredAtMillis());
+        list.runCount(),
+        list.ledgerTimeMillis(),
+        list.revocationHash(),
+        list.gatewayListHash(),
+        list.hostCount(),
+        list.restoredAtMillis());
   }
 
   private static long[] executeRun(SimulatedDate date) {

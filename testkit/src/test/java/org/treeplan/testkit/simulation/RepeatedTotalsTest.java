@@ -14,6 +14,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.member.MeterReadings;
@@ -32,6 +33,12 @@ class RepeatedTotalsTest {
 
   private static final int HOME_COUNT = 3 * Math.max(8, MIN_MOVERS);
   private static final int RUN_COUNT = 4 * Math.max(8, MIN_MOVERS);
+  private static final int OWN_LOAD_SLOT = 30;
+
+  /** Every home affects these: with its base load alone, and with the load of its own. */
+  private static final int[] AUDITED_SLOTS = {10, OWN_LOAD_SLOT};
+
+  private static final int FIRST_REVISED_SLOT = 56;
   private static final int EARLY_SLOT = 84;
   private static final int LATE_SLOT = 90;
 
@@ -71,6 +78,74 @@ class RepeatedTotalsTest {
     verifyTotals();
   }
 
+  /** The load is novel each time, and only the energy is not. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void partialRevisionsIsolateNoHomeInAnotherSlot(boolean isFresh) {
+    date.executeRun(createPrices(EARLY_SLOT));
+    for (int run = 1; run < RUN_COUNT; run++) {
+      int revision = run;
+      int factor = isFresh ? 0 : run % 2;
+      date.submitPlans(
+          IntStream.range(0, HOME_COUNT), agent -> reviseEvening(agent, factor, revision));
+      if (isFresh) {
+        executeFreshRun();
+      } else {
+        date.executeRun(createRollingRequest(date, 0));
+      }
+    }
+
+    verifyTotals();
+  }
+
+  /** Both the load and the energy are novel, so only the unrevised slots call for a split. */
+  @Test
+  void aFreshRunAfterPartialRevisionsDoesNotIsolateAnOfflineHome() {
+    date.executeRun(createPrices(EARLY_SLOT));
+    date.submitPlans(
+        IntStream.range(0, HOME_COUNT),
+        agent ->
+            date.getPlans(agent)
+                .withWatts(
+                    index ->
+                        addLoad(
+                            date.getPlans(agent).getWatts(index),
+                            FIRST_REVISED_SLOT,
+                            4,
+                            300 + agent)));
+    date.simulation.getAgentFaults().crashAgent(0, 60 * EventQueue.SECOND);
+
+    executeFreshRun();
+
+    assertThat(date.cluster.getLatestRun().getRounds()).isNotEmpty();
+    audit.verifyOpenableSums(AUDITED_SLOTS);
+  }
+
+  /** A restore makes no plan novel, but new forecasts are independent of the known ones. */
+  @Test
+  void newForecastsAreCountedLongAfterARestore() {
+    date.executeRun(createPrices(EARLY_SLOT));
+    SimulatedLog.Backup backup = date.simulation.getLog().createBackup();
+    for (int run = 0; run < MIN_MOVERS + 2; run++) {
+      int revision = run;
+      amendPlans(
+          agent ->
+              createPlans(agent, 0)
+                  .withWatts(
+                      index ->
+                          new SplittableRandom(revision * HOME_COUNT + agent)
+                              .ints(SLOT_COUNT, 200, 2000)
+                              .toArray()),
+          0);
+      assertThat(date.countWaitingAgents()).isLessThan(HOME_COUNT);
+      if (run == 0) {
+        restoreBackup(backup);
+      }
+    }
+
+    verifyTotals();
+  }
+
   @Test
   void alternatingPricesIsolateNoHome() {
     date.withMinMovers(MIN_MOVERS / 2);
@@ -95,24 +170,44 @@ class RepeatedTotalsTest {
     double revisionShare = random.nextDouble();
     int versionCount = random.nextInt(2, 5);
     int planningCount = random.nextInt(1, RUN_COUNT * 3 / 2);
+    double partialShare = random.nextDouble(2);
+    double restoreShare = Math.max(0, random.nextDouble(-0.1, 0.1));
     date.executeRun(createPrices(EARLY_SLOT));
+    SimulatedLog.Backup backup = date.simulation.getLog().createBackup();
+    int factor = 0;
+    boolean hasOutages = random.nextBoolean();
     for (int run = 1; run < Math.min(planningCount, RUN_COUNT); run++) {
       date.simulation
           .getAgentFaults()
-          .crashAgent(random.nextInt(HOME_COUNT), random.nextInt(4) / 3 * 20L * EventQueue.SECOND);
-      if (random.nextDouble() < freshShare) {
+          .crashAgent(
+              random.nextInt(HOME_COUNT),
+              hasOutages ? random.nextInt(4) / 3 * 20L * EventQueue.SECOND : 0);
+      boolean isFresh = random.nextDouble() < freshShare;
+      boolean isRevised = random.nextDouble() < revisionShare;
+      if (isRevised) {
+        factor = isFresh ? factor : random.nextInt(versionCount);
+        int nextFactor = factor;
+        int revision = random.nextDouble() < partialShare ? run : 0;
+        date.submitPlans(
+            IntStream.range(0, HOME_COUNT), agent -> reviseEvening(agent, nextFactor, revision));
+      }
+      if (isFresh) {
         executeFreshRun();
-
-      } else if (random.nextDouble() < revisionShare) {
-        int factor = random.nextInt(versionCount);
-        amendPlans(agent -> createPlans(agent, factor), 0);
+      } else if (isRevised) {
+        date.executeRun(createRollingRequest(date, 0));
       } else {
         date.executeRun(createPrices(random.nextBoolean() ? LATE_SLOT : EARLY_SLOT));
+      }
+      if (random.nextDouble() < restoreShare) {
+        restoreBackup(backup);
+      } else if (random.nextInt(4) == 0) {
+        backup = date.simulation.getLog().createBackup();
       }
     }
     collectReadings(RUN_COUNT - planningCount, versionCount);
 
-    audit.verifyOpenableSums();
+    // One offline home can be the only one in which two totals differ in a slot.
+    audit.verifyOpenableSums(hasOutages ? new int[0] : AUDITED_SLOTS);
   }
 
   @Test
@@ -165,8 +260,35 @@ class RepeatedTotalsTest {
   }
 
   private void verifyTotals() {
+
     assertThat(date.cluster.getRounds().getRecordedTotals()).hasSizeGreaterThan(MIN_MOVERS / 4);
-    audit.verifyOpenableSums();
+    audit.verifyOpenableSums(AUDITED_SLOTS);
+  }
+
+  private void restoreBackup(SimulatedLog.Backup backup) {
+    date.simulation.getLog().restoreBackup(backup, EventQueue.SECOND);
+    date.simulation.getEvents().runFor(30 * EventQueue.SECOND);
+  }
+
+  /**
+   * A positive {@code revision} redistributes some slots, and changes their sum by at most 24 W.
+   */
+  private static PlanSet reviseEvening(int agent, int factor, int revision) {
+    PlanSet plans = createPlans(agent, factor);
+    return revision == 0
+        ? plans
+        : plans.withWatts(
+            index -> {
+              SplittableRandom random = new SplittableRandom(~(revision * HOME_COUNT + agent));
+              int[] watts = plans.getWatts(index).clone();
+              for (int slot = FIRST_REVISED_SLOT; slot < EARLY_SLOT; slot += 2) {
+                int changeWatts = random.nextInt(-100, 101);
+                watts[slot] += changeWatts;
+                watts[slot + 1] -= changeWatts;
+              }
+              watts[FIRST_REVISED_SLOT] += random.nextInt(-24, 25);
+              return watts;
+            });
   }
 
   /** Once the homes have used up their budgets, the run ends without a round. */
@@ -197,8 +319,8 @@ class RepeatedTotalsTest {
     int[] base =
         addLoad(
             new SplittableRandom(agent).ints(SLOT_COUNT, 100, 600).toArray(),
-            30 + agent % 50,
-            8,
+            OWN_LOAD_SLOT - agent % 8,
+            8 + agent % 13,
             factor * (60 + agent));
     return SimulatedDate.createPlans(
         addLoad(base, EARLY_SLOT, 1, 2000 + agent), addLoad(base, LATE_SLOT, 1, 2000 + agent));

@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.testkit.simulation.check.RunTruth;
 
@@ -28,9 +27,6 @@ class RevisedFreshRunsTest {
   private record Equation(int[] agents, long sumWatts) {}
 
   @Test
-  @ExpectedToFail(
-      value = "the budget is per part, but the equations are per slot",
-      withExceptions = AssertionError.class)
   void doNotGiveAnUnrevisedSlotOfAnyHome() {
     SimulatedDate date =
         SimulatedDate.createEnrolled(

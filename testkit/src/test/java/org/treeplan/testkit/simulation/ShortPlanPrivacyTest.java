@@ -10,7 +10,6 @@ import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.core.plan.PlanSet;
 
 /** Only the plans of home 0 end at midnight, so only its morning is repeated in the lookahead. */
@@ -20,9 +19,6 @@ class ShortPlanPrivacyTest {
   private static final int CHARGE_SLOT = 7;
 
   @Test
-  @ExpectedToFail(
-      value = "a repeated morning counts only as a change of the load",
-      withExceptions = AssertionError.class)
   void theLookaheadDoesNotGiveTheMorningOfTheOnlyShortPlan() {
     SimulatedDate date =
         SimulatedDate.createEnrolled(

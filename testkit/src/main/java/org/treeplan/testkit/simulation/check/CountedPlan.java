@@ -108,6 +108,15 @@ public final class CountedPlan {
     return plan;
   }
 
+  /** Returns the plan in this one's history with which the home has left its standard profile. */
+  CountedPlan findFirstPlan() {
+    CountedPlan plan = this;
+    while (plan.previous != null && plan.previous.isJoined()) {
+      plan = plan.previous;
+    }
+    return plan;
+  }
+
   /** Returns whether an update lies between {@code ancestor} and this plan. */
   @SuppressWarnings("ReferenceEquality")
   boolean isUpdatedSince(CountedPlan ancestor) {

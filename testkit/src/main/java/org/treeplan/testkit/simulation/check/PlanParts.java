@@ -48,9 +48,7 @@ public final class PlanParts {
   }
 
   public boolean differIn(Part part, CountedPlan first, CountedPlan second) {
-    // A short plan's night only repeats its morning, which is in its load.
     return !first.equals(second)
-        && (part != Part.NIGHT || differIn(Part.LOOKAHEAD, first, second))
         && !Arrays.equals(computeValues(part, first), computeValues(part, second));
   }
 }

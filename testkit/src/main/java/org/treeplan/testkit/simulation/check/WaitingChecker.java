@@ -5,6 +5,7 @@ import static org.treeplan.testkit.simulation.Violation.require;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -46,6 +47,9 @@ final class WaitingChecker implements Observer {
   /** A random split leaves out at least this many homes, whatever k is. */
   static final int MIN_SPLIT_SIZE = 8;
 
+  /** Fewer repetitions cannot have used up the budget of a slot. */
+  private static final int MIN_EXHAUSTED_REPEAT_COUNT = 2;
+
   private static final long RESULT_TIMEOUT_NANOS = 60 * SECOND;
 
   /** An agent's latest reply to an update. It is opened once a poll has its token. */
@@ -71,6 +75,9 @@ final class WaitingChecker implements Observer {
   private final RoundChecker rounds;
   private final Map<RunTruth, Updates> updatesByRun = new HashMap<>();
 
+  /** By a home's first plan, the slots that were frozen then, and still count its profile. */
+  private final Map<CountedPlan, Integer> profileSlotCounts = new HashMap<>();
+
   WaitingChecker(Simulation simulation, RoundChecker rounds) {
     this.simulation = simulation;
     this.rounds = rounds;
@@ -79,6 +86,18 @@ final class WaitingChecker implements Observer {
   @Override
   public void onSend(int from, int to, Message message, byte[] bytes) {
     if (message instanceof Message.MemberAnswer answer) {
+      rounds
+          .getReplies()
+          .findCurrentReply()
+          .filter(
+              reply ->
+                  !reply.previous().isJoined()
+                      && reply.next().isJoined()
+                      && reply.poll().hasRounds())
+          .ifPresent(
+              reply ->
+                  profileSlotCounts.put(
+                      reply.next(), rounds.getRun(answer.run()).getRequest().getFrozenSlotCount()));
       rounds
           .getReplies()
           .findCurrentReply()
@@ -188,9 +207,7 @@ final class WaitingChecker implements Observer {
   }
 
   private void checkStatus(RunTruth run, int agent, AgentStatus status) {
-    boolean isWaiting =
-        run.isWaiting(agent)
-            || findFrozenDeviation(run, agent).orElse(status == AgentStatus.WAITING);
+    boolean isWaiting = run.isWaiting(agent) || deviatesInFrozenSlots(run, agent);
     require(
         status == (isWaiting ? AgentStatus.WAITING : AgentStatus.SELECTED),
         Invariant.REPORTED,
@@ -200,29 +217,33 @@ final class WaitingChecker implements Observer {
   }
 
   /**
-   * Returns whether the candidates differ from the counted plan in the frozen slots that had not
-   * elapsed at the opening. It is empty if they differ from each other there. A real host offers
-   * none such, but a simulated disk does if it has no record of what it has served.
+   * Returns whether the frozen slots that had not elapsed at the opening count the standard
+   * profile, or differ in the candidate that is nearest to the counted plan in all frozen slots.
    */
-  private static Optional<Boolean> findFrozenDeviation(RunTruth run, int agent) {
+  private boolean deviatesInFrozenSlots(RunTruth run, int agent) {
     RunRequest request = run.getRequest();
-    int[] counted = run.getCountedPlan(agent).getWatts();
-    int[] slots =
-        IntStream.range(0, request.getFrozenSlotCount())
-            .filter(slot -> request.getSlotStartMillis(slot + 1) > run.getSpec().openedAtMillis())
-            .toArray();
-    Set<Boolean> outcomes =
+    CountedPlan counted = run.getCountedPlan(agent);
+    int profileSlotCount = profileSlotCounts.getOrDefault(counted.findFirstPlan(), 0);
+    int[] nearest =
         run.listCandidates(agent).stream()
+            .filter(
+                candidate ->
+                    candidate.getLocalCost()
+                        == counted.findCandidate().orElseThrow().getLocalCost())
             .map(CountedPlan.Candidate::getWatts)
-            .map(watts -> Arrays.stream(slots).anyMatch(slot -> watts[slot] != counted[slot]))
-            .collect(Collectors.toSet());
-    // A home that has joined under a freeze cannot tell that it equals its standard profile there.
-    int[] profile = run.resolveToken(agent, Token.STANDARD_PROFILE).getWatts();
-    boolean equalsProfile =
-        slots.length > 0
-            && outcomes.contains(false)
-            && Arrays.stream(slots).allMatch(slot -> counted[slot] == profile[slot]);
-    return outcomes.size() == 1 && !equalsProfile ? outcomes.stream().findAny() : Optional.empty();
+            .filter(watts -> run.isCounted(agent, watts))
+            .min(
+                Comparator.comparingDouble(
+                    watts ->
+                        computeNorm(
+                            IntStream.range(profileSlotCount, request.getFrozenSlotCount())
+                                .mapToDouble(
+                                    slot -> (double) watts[slot] - counted.getWatts()[slot])
+                                .toArray())))
+            .orElse(counted.getWatts());
+    return IntStream.range(0, request.getFrozenSlotCount())
+        .filter(slot -> request.getSlotStartMillis(slot + 1) > run.getSpec().openedAtMillis())
+        .anyMatch(slot -> slot < profileSlotCount || nearest[slot] != counted.getWatts()[slot]);
   }
 
   /**
@@ -316,17 +337,64 @@ final class WaitingChecker implements Observer {
   }
 
   /**
-   * Returns whether the agent may still make any change: it has made at most k/2 in the date's
-   * totals. After a restore, each total and each run counts.
+   * Returns whether the agent may make its change: its candidates repeat nothing, or it has
+   * repeated fewer than k/2 changes. Each change of a home that has lost data may be a repetition,
+   * and so may each run that a restore has lost.
    */
   private boolean hasBudget(RunTruth run, int agent, int minMovers) {
     List<TotalTruth> totals = listSeenTotals(run, agent);
-    if (simulation.getLog().isRestored()) {
-      return totals.size() + totals.stream().map(TotalTruth::run).distinct().count()
-          < Math.max(minMovers, MIN_SPLIT_SIZE);
+    boolean isRestored = simulation.getLog().isRestored();
+    long runCount = totals.stream().map(TotalTruth::run).distinct().count();
+    if (isRestored && runCount >= Math.max(minMovers, MIN_SPLIT_SIZE)) {
+      return false;
     }
-    return listSeenPlans(run, agent).stream().filter(CountedPlan::isJoined).count()
-        <= minMovers / 2;
+    List<int[]> earlier = new ArrayList<>();
+    int repeatCount = 0;
+    for (int index = 0; index < totals.size(); index++) {
+      CountedPlan plan = totals.get(index).plans()[agent];
+      if (plan.isJoined() && (index == 0 || !plan.equals(totals.get(index - 1).plans()[agent]))) {
+        repeatCount +=
+            isNewPlan(run, earlier, plan.getWatts())
+                    && !simulation.getHost(agent).getDisk().isDamaged()
+                ? 0
+                : 1;
+        earlier.add(plan.getWatts());
+      }
+    }
+    return repeatCount + (isRestored ? runCount : 0) < minMovers / 2
+        || (isRestored
+            ? totals.size() + runCount < Math.max(minMovers, MIN_SPLIT_SIZE)
+            : earlier.size() <= minMovers / 2)
+        || (repeatCount < MIN_EXHAUSTED_REPEAT_COUNT
+            && run.listCandidates(agent).stream()
+                .allMatch(candidate -> isNewPlan(run, earlier, candidate.getWatts())));
+  }
+
+  /**
+   * Returns whether {@code watts} is independent of the {@code earlier} plans in the load and in
+   * the morning that a lookahead repeats, has another energy, and returns to them in no slot.
+   */
+  private static boolean isNewPlan(RunTruth run, List<int[]> earlier, int[] watts) {
+    RunRequest request = run.getRequest();
+    PlanParts parts = new PlanParts(request);
+    int firstSlot = request.getFreeze().firstSlot();
+    int morningSlotCount = request.getSlotCount() - request.getDaySlotCount();
+    return earlier.stream()
+            .allMatch(known -> parts.computeEnergy(known) != parts.computeEnergy(watts))
+        && IntStream.of(request.getDaySlotCount(), morningSlotCount)
+            .filter(endSlot -> endSlot > firstSlot)
+            .allMatch(
+                endSlot ->
+                    isIndependent(
+                        earlier,
+                        List.of(watts),
+                        values ->
+                            Arrays.stream(values, firstSlot, endSlot).asDoubleStream().toArray()))
+        && IntStream.range(firstSlot, request.getDaySlotCount())
+            .noneMatch(
+                slot ->
+                    earlier.stream().anyMatch(known -> known[slot] == watts[slot])
+                        && earlier.get(earlier.size() - 1)[slot] != watts[slot]);
   }
 
   /** Such a home also needs k others that change the lookahead. */
@@ -419,16 +487,27 @@ final class WaitingChecker implements Observer {
 
   /** Returns whether no combination of the seen plans is near a candidate, in one part. */
   private boolean isIndependent(RunTruth run, int agent, Function<int[], double[]> selectPart) {
+    return isIndependent(
+        listSeenPlans(run, agent).stream()
+            .filter(CountedPlan::isJoined)
+            .map(CountedPlan::getWatts)
+            .toList(),
+        run.listCandidates(agent).stream().map(CountedPlan.Candidate::getWatts).toList(),
+        selectPart);
+  }
+
+  private static boolean isIndependent(
+      List<int[]> seen, List<int[]> candidates, Function<int[], double[]> selectPart) {
     List<double[]> basis = new ArrayList<>();
-    for (CountedPlan plan : listSeenPlans(run, agent)) {
-      double[] residual = computeResidual(selectPart.apply(plan.getWatts()), basis);
+    for (int[] watts : seen) {
+      double[] residual = computeResidual(selectPart.apply(watts), basis);
       double norm = computeNorm(residual);
-      if (plan.isJoined() && norm > 1e-6) {
+      if (norm > 1e-6) {
         basis.add(Arrays.stream(residual).map(value -> value / norm).toArray());
       }
     }
-    return run.listCandidates(agent).stream()
-        .map(candidate -> computeResidual(selectPart.apply(candidate.getWatts()), basis))
+    return candidates.stream()
+        .map(watts -> computeResidual(selectPart.apply(watts), basis))
         .allMatch(residual -> computeNorm(residual) > NOVEL_WATTS * Math.sqrt(residual.length));
   }
 
