@@ -43,6 +43,14 @@ class PlanSearchTest {
     assertThat(resolver.findPlans(digests)).containsOnlyKeys(digests);
     assertThat(readCount).isLessThan(5 * AMENDMENT_COUNT);
     assertThat(resolver.findPlans(Set.of(1L))).isEmpty();
+
+    // A home that waits resolves its ever older plan at each read of its instruction.
+    versions.add(0, TestPlans.createPlans(DAY, 900, 21, 22, 23));
+    for (long digest : digests) {
+      readCount = 0;
+      assertThat(resolver.findPlans(Set.of(digest))).containsOnlyKeys(digest);
+      assertThat(readCount).isEqualTo(1);
+    }
   }
 
   /** The counted submission is lost, and a later run has frozen the slot that the next revises. */
