@@ -3,6 +3,7 @@ package org.treeplan.core.search;
 import java.util.Arrays;
 import java.util.List;
 import org.treeplan.core.cost.Objective;
+import org.treeplan.core.optimize.ApproximateCost;
 import org.treeplan.core.plan.Aggregate;
 
 /**
@@ -17,13 +18,15 @@ final class MinimumGain {
   private static final double MAX_MOVER_SHARE = 0.1;
 
   private final SearchProblem problem;
-  private List<long[]> startTotals;
+  private ApproximateCost startCost;
+  private double startDayPeakWatts;
   private long moveCount;
   private boolean hasNewPlans;
 
   MinimumGain(SearchProblem problem, List<long[]> committedTotals) {
     this.problem = problem;
-    startTotals = committedTotals;
+    startCost = problem.computeCost(committedTotals);
+    startDayPeakWatts = computeDayPeakWatts(committedTotals);
   }
 
   void recordMoves(int count) {
@@ -36,7 +39,8 @@ final class MinimumGain {
 
   /** Forgets the uncommitted moves and plans. */
   void revertTo(List<long[]> committedTotals) {
-    startTotals = committedTotals;
+    startCost = problem.computeCost(committedTotals);
+    startDayPeakWatts = computeDayPeakWatts(committedTotals);
     moveCount = 0;
     hasNewPlans = false;
   }
@@ -48,11 +52,11 @@ final class MinimumGain {
         || hasNewPlans
         || !objective.getCostFunction().isPeak()
         || !objective.weights().isZero()
-        || !problem.computeCost(startTotals).meetsLimits()) {
+        || !startCost.meetsLimits()) {
       return true;
     }
-    return hasGained(problem.computeCost(startTotals).value(), problem.computeCost(totals).value())
-        || hasGained(computeDayPeakWatts(startTotals), computeDayPeakWatts(totals));
+    return hasGained(startCost.value(), problem.computeCost(totals).value())
+        || hasGained(startDayPeakWatts, computeDayPeakWatts(totals));
   }
 
   private boolean hasGained(double startWatts, double watts) {

@@ -81,8 +81,8 @@ final class SoftLimit extends SoftTerm {
   /** The part of the highest excess that larger steps may still remove. */
   private double removableWatts;
 
-  /** The excesses beyond {@link #MAX_PRICED_EXCESS}, as negative values. */
-  private double[] unpricedWatts;
+  /** The excesses beyond {@link #MAX_PRICED_EXCESS}, as negative values; empty if there is none. */
+  private double[] unpricedWatts = {};
 
   private int violatedIterationCount;
   private double reheatedShare;
@@ -97,7 +97,6 @@ final class SoftLimit extends SoftTerm {
     this.slotCount = slotCount;
     this.weight = weight;
     maximum = new SoftMaximum(PEAK, 2 * slotCount);
-    unpricedWatts = new double[2 * slotCount];
   }
 
   /**
@@ -199,6 +198,9 @@ final class SoftLimit extends SoftTerm {
         Arrays.stream(limit.computeExcesses(watts))
             .map(excess -> Math.min(0, (isConceded ? 0 : MAX_PRICED_EXCESS) * widthWatts - excess))
             .toArray();
+    if (Arrays.stream(unpricedWatts).allMatch(excess -> excess == 0)) {
+      unpricedWatts = new double[0];
+    }
     double[] sides = maximum.computePrices(computePricedExcesses(watts), widthWatts);
     prices =
         Vectors.createVector(
@@ -268,7 +270,9 @@ final class SoftLimit extends SoftTerm {
 
   private double[] computePricedExcesses(double[] watts) {
     double[] excesses = limit.computeExcesses(watts);
-    Vectors.addScaled(excesses, 1, unpricedWatts);
+    if (unpricedWatts.length > 0) {
+      Vectors.addScaled(excesses, 1, unpricedWatts);
+    }
     return excesses;
   }
 

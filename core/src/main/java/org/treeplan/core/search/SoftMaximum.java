@@ -15,14 +15,10 @@ final class SoftMaximum {
 
   private final CostFunction peak;
   private final double[] logMultipliers;
-  private final double[] shiftedWatts;
-  private final double[] unusedPrices;
 
   SoftMaximum(CostFunction peak, int valueCount) {
     this.peak = peak;
     logMultipliers = new double[valueCount];
-    shiftedWatts = new double[valueCount];
-    unusedPrices = new double[valueCount];
   }
 
   /** Returns the gradient of {@link #computeValue}, which adds up to about 1. */
@@ -34,7 +30,8 @@ final class SoftMaximum {
   }
 
   double computeValue(double[] watts, double widthWatts) {
-    return peak.computeSurrogate(addMultipliers(watts, widthWatts), widthWatts, unusedPrices);
+    return peak.computeSurrogate(
+        addMultipliers(watts, widthWatts), widthWatts, new double[watts.length]);
   }
 
   /** Multiplies each multiplier by e to the power of its entry in {@code rises}. */
@@ -59,7 +56,9 @@ final class SoftMaximum {
     Arrays.setAll(logMultipliers, index -> StrictMath.log(Math.max(MIN_PRICE, prices[index])));
   }
 
+  /** A root has one instance per grid node, so none keeps a scratch array. */
   private double[] addMultipliers(double[] watts, double widthWatts) {
+    double[] shiftedWatts = new double[watts.length];
     for (int index = 0; index < watts.length; index++) {
       shiftedWatts[index] = watts[index] + widthWatts * logMultipliers[index];
     }

@@ -23,6 +23,7 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.treeplan.node.runtime.HeapBudget;
 import org.treeplan.node.tls.Credentials;
 import org.treeplan.protocol.runtime.HostRefusal;
 import org.treeplan.protocol.runtime.Network;
@@ -54,6 +55,9 @@ public final class Transport<M> implements Network<M>, AutoCloseable {
 
   /** The transports on one thread share these buffers, which thus stay in the cache. */
   private static final ThreadLocal<WireWriter> WRITERS = ThreadLocal.withInitial(WireWriter::new);
+
+  /** A home that is the root sends megabytes once per round. */
+  private static final long MAX_RETAINED_WRITER_BYTES = HeapBudget.getBytes() / 64;
 
   private static final int INPUT_ARRAY_BYTES = 16 << 10;
   private static final ThreadLocal<byte[]> INPUT_ARRAYS =
@@ -256,17 +260,24 @@ public final class Transport<M> implements Network<M>, AutoCloseable {
 
   @Override
   public void send(int peer, M message) {
-    WireWriter writer = WRITERS.get();
-    codec.write(writer, outputFault.apply(message));
+    WireWriter writer = writeMessage(message);
     sendObserver.accept(message, writer.getLength());
     sendBody(peer, writer.getArray(), writer.getLength());
   }
 
   /** Thread-safe. */
   byte[] encodeMessage(M message) {
+    WireWriter writer = writeMessage(message);
+    return Arrays.copyOf(writer.getArray(), writer.getLength());
+  }
+
+  private WireWriter writeMessage(M message) {
     WireWriter writer = WRITERS.get();
     codec.write(writer, outputFault.apply(message));
-    return Arrays.copyOf(writer.getArray(), writer.getLength());
+    if (writer.getArray().length > MAX_RETAINED_WRITER_BYTES) {
+      WRITERS.remove();
+    }
+    return writer;
   }
 
   /** Sends the encoded message in the first {@code length} bytes of {@code body}. */

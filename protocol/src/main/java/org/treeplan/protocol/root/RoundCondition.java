@@ -1,6 +1,8 @@
 package org.treeplan.protocol.root;
 
+import java.util.Objects;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.treeplan.core.search.LimitProof;
 import org.treeplan.protocol.message.MemberCounts;
 import org.treeplan.protocol.message.RoleTask;
@@ -22,9 +24,12 @@ import org.treeplan.protocol.run.RunTerms;
 final class RoundCondition {
   private final RunSpec spec;
   private final WithheldRounds rounds;
-  private final Assessor assessor;
+
+  /** Null in an unconditional run, like {@link #last}; each has all zone totals. */
+  private final @Nullable Assessor assessor;
+
   private boolean isWithholding;
-  private RoundProposal last;
+  private @Nullable RoundProposal last;
   private boolean isAssessed;
   private long moveCount;
   private long lastMoveCount;
@@ -32,10 +37,14 @@ final class RoundCondition {
   RoundCondition(RunSpec spec, WithheldRounds rounds, RoleTask.Baseline baseline) {
     this.spec = spec;
     this.rounds = rounds;
-    last = baseline.round();
-    assessor = new Assessor(spec.request(), getLastTotals(), baseline.amendedWatts());
+    boolean isConditional = spec.request().terms().isConditional();
+    last = isConditional ? baseline.round() : null;
+    assessor =
+        isConditional
+            ? new Assessor(spec.request(), getLastTotals(), baseline.amendedWatts())
+            : null;
     boolean hasRound = baseline.state() == RunState.OPTIMIZING;
-    isWithholding = spec.request().terms().isConditional() && !hasRound;
+    isWithholding = isConditional && !hasRound;
     isAssessed = !isWithholding;
     // Only the earlier root has counted the moves up to the committed round.
     moveCount = hasRound ? spec.roster().getAgentCount() : 0;
@@ -83,19 +92,20 @@ final class RoundCondition {
     isAssessed = true;
     int agentCount = spec.roster().getAgentCount();
     return Optional.of(
-        assessor.assessTotals(
-            getLastTotals(),
-            new Assessment.HomeCounts(
-                (int) Math.min(lastMoveCount, agentCount),
-                members.waitingCount(),
-                agentCount - members.activeCount() + members.optOutCount()),
-            last.stopReport().stream()
-                .flatMap(report -> report.proofs().stream())
-                .mapToInt(LimitProof::nodeIndex)
-                .toArray()));
+        Objects.requireNonNull(assessor)
+            .assessTotals(
+                getLastTotals(),
+                new Assessment.HomeCounts(
+                    (int) Math.min(lastMoveCount, agentCount),
+                    members.waitingCount(),
+                    agentCount - members.activeCount() + members.optOutCount()),
+                Objects.requireNonNull(last).stopReport().stream()
+                    .flatMap(report -> report.proofs().stream())
+                    .mapToInt(LimitProof::nodeIndex)
+                    .toArray()));
   }
 
   private Assessor.Totals getLastTotals() {
-    return new Assessor.Totals(spec.getGrid(), last.listZoneTotals());
+    return new Assessor.Totals(spec.getGrid(), Objects.requireNonNull(last).listZoneTotals());
   }
 }
