@@ -12,17 +12,22 @@ import org.treeplan.node.devices.DeviceDescription;
 public final class ChargerRegistry {
   private record Key(int agentNumber, String device) {}
 
-  private record Entry(int minWatts, List<String> warnings) {}
+  private record Entry(int minWatts, boolean isStoppedLocally, List<String> warnings) {}
 
   private final Map<Key, Entry> entries = new ConcurrentHashMap<>();
 
   /** Adds or updates the charger of {@code device}, whose lowest limit is {@code minWatts}. */
-  public void putCharger(AgentConfig agent, String device, int minWatts, List<String> warnings) {
-    entries.put(new Key(agent.number(), device), new Entry(minWatts, List.copyOf(warnings)));
+  public void putCharger(AgentConfig agent, String device, int minWatts, boolean isStoppedLocally, List<String> warnings) {
+    entries.put(new Key(agent.number(), device), new Entry(minWatts, isStoppedLocally, List.copyOf(warnings)));
   }
 
   public boolean hasCharger(AgentConfig agent, String device) {
     return findEntry(agent, device).isPresent();
+  }
+
+  /** Returns whether the charger's user has stopped it, and it has not started since. */
+  public boolean isStoppedLocally(AgentConfig agent, String device) {
+    return findEntry(agent, device).filter(Entry::isStoppedLocally).isPresent();
   }
 
   /** Raises a car's {@code min_power_watts} to its charger's, so that no plan has less. */

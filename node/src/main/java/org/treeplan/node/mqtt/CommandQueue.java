@@ -108,10 +108,12 @@ final class CommandQueue {
         MAX_COMMAND_BYTES);
     DeviceEvent event = Json.parse(command.payload(), DeviceEvent.class);
     SessionState session = devices.getDevice(agent, name).session();
+    boolean isChargeNow = event.type() == DeviceEvent.Type.CHARGE_NOW;
     if (session != null
         && isRepetition(event, session)
         && !isArrival(name, event)
-        && (event.energyKwh() == null || devices.isLatestEvent(agent, name, event))) {
+        && !(isChargeNow && devices.getChargers().isStoppedLocally(agent, name))
+        && ((event.energyKwh() == null && !isChargeNow) || devices.isLatestEvent(agent, name, event))) {
       return "repeated";
     }
     devices.applyEvent(agent, name, event);

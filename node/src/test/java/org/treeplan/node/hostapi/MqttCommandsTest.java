@@ -78,6 +78,15 @@ class MqttCommandsTest extends HomeRoutesFixture {
   }
 
   @Test
+  void aBareChargeNowExtendsAPartialCharge() throws IOException {
+    sendCommands("{'type':'charge_now','energy_kwh':2}");
+
+    assertThat(sendCommands(CHARGE_NOW)).isEqualTo("accepted");
+
+    assertThat(getPlan().get("energy_kwh").asDouble()).isEqualTo(22.2);
+  }
+
+  @Test
   void anotherValueOrAnEndedChargeMakesANewEvent() throws IOException {
     sendCommands(PLUGGED_IN);
     assertThat(sendCommands(PLUGGED_IN.replace("06:30", "05:30"))).isEqualTo("accepted");
