@@ -17,8 +17,15 @@ public final class ChargerRegistry {
   private final Map<Key, Entry> entries = new ConcurrentHashMap<>();
 
   /** Adds or updates the charger of {@code device}, whose lowest limit is {@code minWatts}. */
-  public void putCharger(AgentConfig agent, String device, int minWatts, boolean isStoppedLocally, List<String> warnings) {
-    entries.put(new Key(agent.number(), device), new Entry(minWatts, isStoppedLocally, List.copyOf(warnings)));
+  public void putCharger(
+      AgentConfig agent,
+      String device,
+      int minWatts,
+      boolean isStoppedLocally,
+      List<String> warnings) {
+    entries.put(
+        new Key(agent.number(), device),
+        new Entry(minWatts, isStoppedLocally, List.copyOf(warnings)));
   }
 
   public boolean hasCharger(AgentConfig agent, String device) {

@@ -16,7 +16,9 @@ import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.Certificate;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import javax.net.ssl.TrustManagerFactory;
@@ -39,6 +41,7 @@ final class BrokerConnection implements AutoCloseable {
   private final MqttConfig config;
   private final Mqtt3Publish will;
   private final Mqtt3AsyncClient client;
+  private final Queue<Runnable> unconfirmedDeliveries = new ConcurrentLinkedQueue<>();
   private volatile String lastFailure = "";
   private volatile boolean isClosed;
 
@@ -118,6 +121,33 @@ final class BrokerConnection implements AutoCloseable {
     }
   }
 
+  /**
+   * Runs {@code onLoss} if the connection ends before the broker has confirmed the messages so far.
+   * A broker that has lost power stays connected until the keep-alive times out.
+   */
+  void confirmDelivery(Runnable onLoss) {
+    unconfirmedDeliveries.add(onLoss);
+    if (isConnected()) {
+      // This request has no effect. Its answer shows that the broker has outlasted the messages.
+      var unused =
+          client
+              .unsubscribeWith()
+              .topicFilter(will.getTopic().filter())
+              .send()
+              .thenRun(() -> unconfirmedDeliveries.remove(onLoss));
+    } else {
+      reportLosses();
+    }
+  }
+
+  private void reportLosses() {
+    for (Runnable onLoss = unconfirmedDeliveries.poll();
+        onLoss != null;
+        onLoss = unconfirmedDeliveries.poll()) {
+      onLoss.run();
+    }
+  }
+
   void deleteRetainedMessage(String topic) {
     publishMessage(topic, "", true);
   }
@@ -137,6 +167,9 @@ final class BrokerConnection implements AutoCloseable {
   }
 
   private void handleDisconnect(MqttClientDisconnectedContext context) {
+    if (!isClosed) {
+      reportLosses();
+    }
     Throwable cause = context.getCause();
     while (cause.getCause() != null) {
       cause = cause.getCause();

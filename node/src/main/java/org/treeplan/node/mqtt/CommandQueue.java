@@ -113,7 +113,8 @@ final class CommandQueue {
         && isRepetition(event, session)
         && !isArrival(name, event)
         && !(isChargeNow && devices.getChargers().isStoppedLocally(agent, name))
-        && ((event.energyKwh() == null && !isChargeNow) || devices.isLatestEvent(agent, name, event))) {
+        && ((event.energyKwh() == null && !isChargeNow)
+            || devices.isLatestEvent(agent, name, event))) {
       return "repeated";
     }
     devices.applyEvent(agent, name, event);

@@ -96,6 +96,19 @@ final class MissedRuns {
     }
   }
 
+  /** Returns the action that takes back all later publications, if the broker has lost them. */
+  synchronized Runnable createRollback() {
+    Instant time = publishedUntil;
+    return () -> {
+      synchronized (this) {
+        if (time != null && publishedUntil != null && time.isBefore(publishedUntil)) {
+          publishedUntil = time;
+          needsWrite = true;
+        }
+      }
+    };
+  }
+
   /**
    * Every poll publishes, so a long interval is a gap, whether an outage, a pause or a clock step
    * caused it.

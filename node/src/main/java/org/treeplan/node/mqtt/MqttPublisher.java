@@ -233,10 +233,10 @@ public final class MqttPublisher implements AutoCloseable {
                 findDevices(agent)));
       }
     }
+    boolean hasSwitched = changes.stream().anyMatch(this::hasSwitchedDevice);
+    Runnable rollback = missedRuns.createRollback();
     // The time follows the reads, so it is not before the start of a run that they have found.
-    missedRuns.recordPublication(
-        instructions.getCurrentTime().toInstant(),
-        changes.stream().anyMatch(this::hasSwitchedDevice));
+    missedRuns.recordPublication(instructions.getCurrentTime().toInstant(), hasSwitched);
     for (AgentStates states : changes) {
       publishChanges(states.payloadsByTopic());
       publishDevices(states.agent(), states.devices());
@@ -245,6 +245,9 @@ public final class MqttPublisher implements AutoCloseable {
       getCommands(agent)
           .findLastResult()
           .ifPresent(result -> publishChanges(EntityStates.formatCommand(agent, result)));
+    }
+    if (hasSwitched) {
+      broker.confirmDelivery(rollback);
     }
     wasConnected = isConnected;
   }

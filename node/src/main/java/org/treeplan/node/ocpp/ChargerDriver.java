@@ -270,6 +270,11 @@ final class ChargerDriver {
     warnings = current;
     devices
         .getChargers()
-        .putCharger(agent, charger.device(), ChargePlan.computeMinWatts(charger), state.localStopTime != null, current);
+        .putCharger(
+            agent,
+            charger.device(),
+            ChargePlan.computeMinWatts(charger),
+            state.localStopTime != null,
+            current);
   }
 }
