@@ -8,6 +8,7 @@ import static org.treeplan.testkit.simulation.SimulatedDate.createPlans;
 
 import java.util.Arrays;
 import java.util.SplittableRandom;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,7 +34,8 @@ class InheritedPlanTest {
       value = "returns to a seen plan need twice min_movers homes, so a random group stays moved",
       withExceptions = AssertionError.class)
   void aSmallRosterMeetsACapThatNeedsNearlyAllDefaultPlans() {
-    assertMeetsCap(150, 1);
+    // Some seeds pass by chance.
+    LongStream.of(2, 3, 1).forEach(seed -> assertMeetsCap(150, seed));
   }
 
   private static void assertMeetsCap(int homeCount, long seed) {
