@@ -1,5 +1,8 @@
 package org.treeplan.node.hostapi;
 
+import org.treeplan.protocol.ledger.TestBackupLedger;
+import org.treeplan.protocol.host.TestBackupClient;
+import org.treeplan.protocol.host.KnownRound;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.treeplan.node.hostapi.PlanBuilder.DEVICE;
 
@@ -24,7 +27,7 @@ import org.treeplan.core.calendar.DeliveryDay;
 /**
  * Seeded histories of a home with a described car. They mix edits, submitted plans, opt-outs and
  * runs for two dates with old, empty and damaged disks, on which further requests arrive before the
- * backups are read. A model keeps the latest request of each kind, and the home must follow it
+ * backups are read. The host's own uploader and reader exchange them with the ledger's catalog, over a network that delays, repeats and reorders uploads. A model keeps the latest request of each kind, and the home must follow it
  * after each connection.
  */
 class BackupHistoryTest extends HomeRoutesFixture {
@@ -46,6 +49,8 @@ class BackupHistoryTest extends HomeRoutesFixture {
   private final List<Path> oldDisks = new ArrayList<>();
   private final List<String> history = new ArrayList<>();
   private SplittableRandom random;
+private TestBackupLedger backupLedger;
+private TestBackupClient backupClient;
   private double hour;
 
   static IntStream listSeeds() {
@@ -59,11 +64,13 @@ class BackupHistoryTest extends HomeRoutesFixture {
     random = new SplittableRandom(seed);
     hour = seed % 2 == 0 ? -6 : 1;
     setHour(hour);
-    editCar();
+backupLedger = new TestBackupLedger(new SplittableRandom(~seed));
+connectHost();
+editCar();
     for (int event = 0; event < EVENT_COUNT; event++) {
       advanceClock();
       api.checkTime();
-      storeBackups();
+backupClient.uploadBackups(listResults());
       switch (random.nextInt(10)) {
         case 0 -> {
           recordEvent("copy of the disk");
@@ -84,7 +91,25 @@ class BackupHistoryTest extends HomeRoutesFixture {
     noRequestThatHasReachedTheLedgerIsLost(seed);
   }
 
-  private void loseData() throws IOException {
+  /** Does what a new process does when it first reaches the ledger. */
+private void connectHost() {
+  backupClient = new TestBackupClient(AGENT.toIdentity(), homePlans, rounds, backupLedger, () -> now.toEpochMilli(), () -> {
+    rounds.close();
+    store.runOnLoader(() -> {}, Runnable::run).join();
+rounds.getServed().syncChanges();
+});
+  host.onPlans = backupClient::notifyPlans;
+  nextLedger.restoreCountedPlan();
+  ledger.restoreCountedPlan();
+  backupClient.readBackups(listResults());
+  host.hasQuorum = true;
+}
+
+private List<KnownRound> listResults() {
+  return Stream.of(ledger, nextLedger).filter(TestRounds::hasResult).map(runs -> runs.createRound(true)).toList();
+}
+
+private void loseData() throws IOException {
     int kind = random.nextInt(4);
     if (kind == 0) {
       damageFile();
@@ -107,7 +132,7 @@ class BackupHistoryTest extends HomeRoutesFixture {
       }
     }
     recordEvent("connection");
-    readBackups();
+connectHost();
     api.checkTime();
   }
 

@@ -1,5 +1,6 @@
 package org.treeplan.node.hostapi;
 
+import java.util.function.BiConsumer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -94,6 +95,8 @@ class HostApiTest {
     /** Lets a test change the state in the middle of a request. */
     volatile Runnable onTimeQuery = () -> {};
 
+volatile BiConsumer<Integer, String> onPlans = (agent, date) -> {};
+
     volatile int wrongSecretAgent = -1;
     volatile int removedAgent = -1;
     volatile List<Selection> selections = List.of();
@@ -106,7 +109,9 @@ class HostApiTest {
     volatile Duration ledgerClockOffset = Duration.ZERO;
 
     @Override
-    public void notifyPlans(int agent, String date) {}
+    public void notifyPlans(int agent, String date) {
+onPlans.accept(agent, date);
+}
 
     @Override
     public CompletableFuture<Selections> getSelections(String runId, OptionalInt round) {
