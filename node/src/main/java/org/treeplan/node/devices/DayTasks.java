@@ -170,15 +170,14 @@ public record DayTasks(
   /**
    * Returns what a device has drawn before a date's first plans: only a heat pump runs by itself.
    */
-  public int getUnplannedWatts(int device, int minute) {
+  public int[] createUnplannedSchedule(int device) {
+    int[] schedule = new int[getSetpointEnd(device)];
     for (Task task : tasks) {
-      if (task instanceof PausableTask pump
-          && pump.device() == device
-          && minute >= pump.startMinute()) {
-        return pump.watts();
+      if (task instanceof PausableTask pump && pump.device() == device) {
+        Arrays.fill(schedule, pump.startMinute(), schedule.length, pump.watts());
       }
     }
-    return 0;
+    return schedule;
   }
 
   /** Returns the setpoint in the middle of each minute of the plans. */

@@ -199,13 +199,13 @@ record DeviceDraft(
     int[] watts = unnamedWatts.clone();
     var setpoints = new ArrayList<Setpoint>();
     for (int device = 0; device < names.size(); device++) {
-      int[] own = new int[tasks.getSetpointEnd(device)];
-      for (int minute = 0; device < candidate.length && minute < own.length; minute++) {
-        own[minute] =
-            minute < generator.nowMinute()
-                ? tasks.getUnplannedWatts(device, minute)
-                : candidate[device][minute];
-        watts[minute] += own[minute];
+      int[] own = tasks.createUnplannedSchedule(device);
+      if (device < candidate.length) {
+        int first = Math.min(generator.nowMinute(), own.length);
+        System.arraycopy(candidate[device], first, own, first, own.length - first);
+        for (int minute = 0; minute < own.length; minute++) {
+          watts[minute] += own[minute];
+        }
       }
       setpoints.add(new Setpoint(names.get(device), StepSeries.ofSlots(own, 60)));
     }
