@@ -190,7 +190,7 @@ public final class DeviceControl {
     return home.withLog(home.log().withEntry(entry));
   }
 
-  private boolean hasLedgerTime() {
+  public boolean hasLedgerTime() {
     return schedule.host().getLedgerTimeMillis().isPresent();
   }
 

@@ -84,8 +84,8 @@ final class CarReporter {
           state.hasLongAbsence
               || (awaySince != null
                   && !awaySince.plus(ConnectorTracker.MAX_REPLUG_DELAY).isAfter(now));
-      state.replayRange =
-          isMissed ? new TimeRange(departureTime, computeReplayEnd(car, departureTime, now)) : null;
+      Instant lastDeparture = awaySince == null ? departureTime : awaySince;
+state.replayRange = isMissed ? new TimeRange(lastDeparture, computeReplayEnd(car, lastDeparture, now)) : null;
       applyReport(isMissed ? ChargerReport.MISSED_DEPARTURE : ChargerReport.DEPARTURE);
       isReportedPlugged = false;
     } else if (state.hasLongAbsence && car.filter(each -> hasJustLeft(each, now)).isPresent()) {
@@ -107,7 +107,7 @@ final class CarReporter {
   }
 
   /**
-   * Events that have followed the only departure concern the next stay, until their session ends.
+   * Events that have followed the last departure concern the next stay, until their session ends.
    * If its time is unknown, they do so only if the arrival may be from the same queue of messages.
    */
   private Instant computeReplayEnd(Optional<Device> car, Instant departureTime, Instant now) {
@@ -115,8 +115,7 @@ final class CarReporter {
     return car.map(device -> device.progress().session())
         .filter(
             unused ->
-                departureTime.equals(state.stampedDepartureTime)
-                    && departureTime.equals(state.awaySince))
+                departureTime.equals(state.stampedDepartureTime))
         .map(session -> TimeRange.findLater(queueEnd, session.end()))
         .orElse(queueEnd);
   }
@@ -169,12 +168,14 @@ final class CarReporter {
     if (range.countSeconds() == 0) {
       return;
     }
+    // A loss restarts an immediate charge in the next minute, and no later report concerns the time before that.
+    var reported = immediate == null ? range : new TimeRange(range.start(), devices.getRevisionStart());
     List<TimeRange> losses =
         history.listUndelivered(
-            devices.listDispatches(agent, car, range),
-            range,
+            devices.listDispatches(agent, car, reported),
+            reported,
             immediate == null ? countStart : TimeRange.findLater(countStart, immediate.start()));
-    if (losses.stream().mapToLong(TimeRange::countSeconds).sum() >= MIN_LOSS.toSeconds()) {
+    if (losses.stream().map(range::intersect).mapToLong(TimeRange::countSeconds).sum() >= MIN_LOSS.toSeconds()) {
       lossReportTime = now;
       LOG.info("The charger of {} has not followed the plan in {}", name, losses);
       reportLosses(

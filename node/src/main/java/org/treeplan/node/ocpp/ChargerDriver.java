@@ -81,6 +81,7 @@ final class ChargerDriver {
 
   void startSession(Connection newConnection, Instant now, boolean isBoot) {
     connection = newConnection;
+tracker.recordClock(now, devices.hasLedgerTime());
     tracker.recordConnection(now, isBoot);
     profile.recordConnection();
     startBackoff.resetDelay();
@@ -106,8 +107,8 @@ final class ChargerDriver {
   }
 
   void synchronizeCharger(Instant now) {
-    Connection target = connection;
-    if (target != null && needsStatus) {
+    tracker.recordClock(now, devices.hasLedgerTime());
+Connection target = connection; if (target != null && needsStatus) {
       needsStatus = false;
       var trigger = new TriggerMessageRequest(TriggerMessageRequestType.StatusNotification);
       trigger.setConnectorId(charger.connector());

@@ -17,7 +17,8 @@ import org.treeplan.node.devices.TimeRange;
  */
 @JsonAutoDetect(fieldVisibility = Visibility.ANY)
 final class ChargerRecord {
-  record MeterReading(Instant time, int wattHours) {}
+  /** {@code timestamp} is the charger's, and {@code time} the one that the host has recorded. */
+record TransactionStart(Instant time, Instant timestamp, int meterWattHours) {}
 
   static final int VERSION = 1;
 
@@ -40,7 +41,7 @@ final class ChargerRecord {
   /** Null until a status has told whether a car is plugged in. */
   @Nullable Boolean isPlugged;
 
-  /** The first departure that the device's log lacks. */
+  /** Of the departures that the device's log lacks, the latest before a long absence, or else the first. */
   @Nullable Instant departureTime;
 
   /** When the car left, if it is not back. */
@@ -67,6 +68,6 @@ final class ChargerRecord {
   /** Whether a message has named a connector that the host does not drive. */
   boolean hasOtherConnector;
 
-  /** The meter at the start of the open transaction. */
-  @Nullable MeterReading startReading;
+  /** Null unless a start has been received, and no stop since. */
+@Nullable TransactionStart openStart;
 }

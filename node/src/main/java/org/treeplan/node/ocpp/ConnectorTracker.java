@@ -56,14 +56,33 @@ final class ConnectorTracker {
 
   private boolean hasStoppedAtZero;
 
+/** Whether this process has seen a boot or a start. */
+private boolean hasSeenInterruption;
+
+/** The latest reading of a clock that the ledger has not confirmed. */
+private @Nullable Instant unconfirmedTime;
+
   ConnectorTracker(ChargerRecord state) {
     this.state = state;
     history = new DeliveryHistory(state);
     silenceStart = state.contactTime;
+}
+
+/**
+ * A host that boots with a stale clock dates the transactions too early. The time that the correction skips then precedes them, and may have been a power loss.
+ */
+void recordClock(Instant now, boolean isConfirmed) {
+  Instant previous = unconfirmedTime;
+  if (previous != null && now.isAfter(previous.plus(MAX_CLOCK_ERROR)) && hasSeenInterruption) {
+state.openStart = null;
+    history.recordGap(new TimeRange(previous, now));
   }
+  unconfirmedTime = isConfirmed ? null : now;
+}
 
   void recordConnection(Instant now, boolean isBoot) {
-    hasBooted = isBoot || (hasBooted && isCatchingUp);
+    hasSeenInterruption |= isBoot;
+hasBooted = isBoot || (hasBooted && isCatchingUp);
     silenceStart = TimeRange.findEarlier(state.contactTime, now);
     connectionTime = now;
     messageTime = now;
@@ -109,7 +128,8 @@ final class ConnectorTracker {
     confirmQueuedDeparture();
     recordPresence(true, time);
     history.recordTransaction(time, true);
-    state.startReading = new ChargerRecord.MeterReading(time, meterWattHours);
+hasSeenInterruption = true;
+    state.openStart = new ChargerRecord.TransactionStart(time, timestamp, meterWattHours);
     state.localStopTime = null;
     hasStoppedAtZero = false;
     replaceStatus(now, time, ChargePointStatus.SuspendedEV);
@@ -120,25 +140,20 @@ final class ConnectorTracker {
     Reason cause = Objects.requireNonNullElse(reason, Reason.Local);
     // Without a clock that runs during a power loss, a charger stamps the stop when it boots.
     boolean isUsable = cause != Reason.PowerLoss && isPlausible(now, timestamp);
-    Instant time =
-        isUsable || !mayBeQueued(now)
-            ? findQueuedTime(now, timestamp).orElse(now)
-            : TimeRange.findEarlier(now, history.getTransitionTime(silenceStart));
+    Instant statedTime = findQueuedTime(now, timestamp).or(() -> findDelayedTime(now, timestamp)).orElse(now);
+    Instant time = isUsable || !mayBeQueued(now) ? statedTime : TimeRange.findEarlier(statedTime, history.getTransitionTime(silenceStart));
     Instant justBefore = time.minus(MAX_CLOCK_ERROR);
     boolean isCausedByLimit =
         history.getLimitWatts(time) == 0
             && (history.getLimitWatts(justBefore) > 0
                 || history.getTransitionTime(justBefore).isAfter(justBefore));
-    // Other reasons can have that stamp too, and the silence before a boot may be a power loss.
-    boolean mayBeBootTime =
-        hasBooted && (cause == Reason.Reboot || findQueuedTime(now, timestamp).isEmpty());
+    // Any reason can have that stamp, and the silence before a boot may be a power loss.
     Instant earliestEnd =
-        mayBeBootTime ? TimeRange.findEarlier(time, history.getTransitionTime(silenceStart)) : time;
-    Instant latestEnd =
-        isPlausible(now, timestamp) ? findQueuedTime(now, timestamp).orElse(now) : now;
+        hasBooted ? TimeRange.findEarlier(time, history.getTransitionTime(silenceStart)) : time;
+    
     history.recordTransaction(
-        history.computeMeteredEnd(new TimeRange(earliestEnd, latestEnd), meterWattHours), false);
-    state.startReading = null;
+        history.computeMeteredEnd(new TimeRange(earliestEnd, statedTime), meterWattHours), false);
+    state.openStart = null;
     switch (cause) {
       case PowerLoss, Reboot, HardReset, SoftReset -> {}
       case EVDisconnected -> {
@@ -263,7 +278,10 @@ final class ConnectorTracker {
       hasStoppedAtZero = false;
     }
     if (isPlugged) {
-      state.hasLongAbsence |= awaySince != null && !awaySince.plus(MAX_REPLUG_DELAY).isAfter(time);
+      if (awaySince != null && !awaySince.plus(MAX_REPLUG_DELAY).isAfter(time)) {
+  state.hasLongAbsence = true;
+  state.departureTime = state.departureTime == null ? null : awaySince;
+}
       state.awaySince = null;
     } else if (awaySince == null) {
       state.awaySince = time;
@@ -316,7 +334,17 @@ final class ConnectorTracker {
         .filter(time -> time.isBefore(connectionTime.minus(MAX_CLOCK_ERROR)));
   }
 
-  /** A new disk does not know when the silence began. */
+  /**
+   * A stop can wait behind a long queue, or for a later connection. Its distance from the start's timestamp tells that, whatever the offset of the charger's clock.
+   */
+  private Optional<Instant> findDelayedTime(Instant now, Instant timestamp) {
+    return Optional.ofNullable(state.openStart)
+        .filter(start -> timestamp.isAfter(start.timestamp()))
+        .map(start -> start.time().plus(Duration.between(start.timestamp(), timestamp)))
+        .filter(time -> time.isBefore(now.minus(MAX_CLOCK_ERROR)));
+  }
+
+/** A new disk does not know when the silence began. */
   private boolean isPlausible(Instant now, Instant timestamp) {
     Instant earliest =
         state.transactions.isEmpty() || state.transactions.firstKey().isAfter(silenceStart)

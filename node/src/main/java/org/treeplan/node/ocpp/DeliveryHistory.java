@@ -44,7 +44,16 @@ record DeliveryHistory(ChargerRecord state) {
     replaceTail(state.transactions, time, isActive);
   }
 
-  /** The charger follows {@code limits} from {@code time} on. */
+  /** Records that {@code range} had no transaction, and keeps what follows it. */
+void recordGap(TimeRange range) {
+  findValue(state.transactions, range.end()).ifPresent(isActive -> {
+    state.transactions.subMap(range.start(), range.end()).clear();
+    state.transactions.put(range.start(), false);
+    state.transactions.put(range.end(), isActive);
+  });
+}
+
+/** The charger follows {@code limits} from {@code time} on. */
   void recordLimits(Instant time, NavigableMap<Instant, Integer> limits) {
     replaceTail(state.limits, time, findValue(limits, time).orElse(ChargePlan.NO_LIMIT));
     limits.tailMap(time, false).forEach((start, watts) -> replaceTail(state.limits, start, watts));
@@ -110,15 +119,15 @@ record DeliveryHistory(ChargerRecord state) {
    * meter shows at its stop. Without a plausible reading, that is the start of {@code bounds}.
    */
   Instant computeMeteredEnd(TimeRange bounds, int stopWattHours) {
-    ChargerRecord.MeterReading reading = state.startReading;
-    if (reading == null || bounds.countSeconds() == 0) {
+    ChargerRecord.TransactionStart opened = state.openStart;
+if (opened == null || bounds.countSeconds() == 0) {
       return bounds.start();
     }
-    var range = new TimeRange(reading.time(), bounds.end());
+    var range = new TimeRange(opened.time(), bounds.end());
     var times = new TreeSet<>(List.of(range.start(), range.end()));
     times.addAll(state.limits.keySet());
     times.addAll(state.transactions.keySet());
-    long meteredWattSeconds = 3600 * ((long) stopWattHours - reading.wattHours());
+    long meteredWattSeconds = 3600 * ((long) stopWattHours - opened.meterWattHours());
     long allowedWattSeconds = 0;
     for (Instant start : times.stream().filter(range::contains).toList()) {
       int watts = Math.min(getAllowedWatts(start), MAX_AC_WATTS);

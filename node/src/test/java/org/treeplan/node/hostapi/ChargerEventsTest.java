@@ -224,7 +224,7 @@ class ChargerEventsTest extends HomeRoutesFixture {
   }
 
   @ParameterizedTest
-  @CsvSource({"Reboot, 0", "Reboot, 10", "Other, 0"})
+  @CsvSource({"Reboot, 0", "Reboot, 10", "Other, 0", "Other, 3", "HardReset, 10", "Local, 3"})
   void aStopThatIsStampedAtBootDatesFromTheSilence(Reason reason, int connectionDelayMinutes)
       throws IOException {
     TestCharger charger = connectCharger();
@@ -397,7 +397,72 @@ class ChargerEventsTest extends HomeRoutesFixture {
     assertThat(fetchRemainingKwh()).isCloseTo(7.4 * (80 * 110 + 16 * 10) / 3600, within(0.02));
   }
 
-  private void postEvent(String event) throws IOException {
+  @Test
+  void theTimeThatAStaleClockSkipsIsNotDelivered() throws IOException {
+    TestCharger charger = connectCharger();
+    setHour(17);
+    sendStatus(charger, ChargePointStatus.SuspendedEVSE);
+    int transactionId = charger.startTransaction(1, now);
+    host.hasLedgerTime = false;
+restartHost();
+charger = connectCharger(); charger.sendBoot();
+    charger.stopTransaction(transactionId, now, Reason.PowerLoss);
+    sendStatus(charger, ChargePointStatus.Preparing);
+    charger.startTransaction(1, now);
+    sendStatus(charger, ChargePointStatus.SuspendedEVSE);
+
+    setHour(23);
+host.hasLedgerTime = true;
+    api.checkTime();
+    pollDriver(charger);
+
+    assertThat(fetchRemainingKwh()).isCloseTo(SESSION_KWH, within(0.2));
+  }
+
+  /** A charger whose clock is behind stamps its starts that way too. */
+  @ParameterizedTest
+  @CsvSource({"true, 0, 22.2", "false, 0, 22.2", "false, 90, 0"})
+  void aStopThatArrivesLateKeepsItsTime(boolean reconnects, int clockLagMinutes, double expectedKwh) throws IOException {
+    TestCharger charger = connectCharger();
+    sendStatus(charger, ChargePointStatus.SuspendedEVSE);
+    setHour(17);
+    int transactionId = charger.startTransaction(1, now.minusSeconds(60L * clockLagMinutes));
+    setHour(22.5);
+    sendStatus(charger, ChargePointStatus.SuspendedEVSE);
+    if (reconnects) {
+      charger.closeConnection();
+      charger.openConnection();
+    }
+
+    charger.stopTransaction(transactionId, now.minusSeconds(5400), Reason.EVDisconnected);
+    charger.startTransaction(1, now.minusSeconds(60L * Math.max(30, clockLagMinutes)));
+    sendStatus(charger, ChargePointStatus.SuspendedEVSE);
+
+    assertThat(fetchRemainingKwh()).isEqualTo(expectedKwh);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"16, 22.2", "21.9, 2"})
+  void aStatedEnergyEndsWithItsUnseenStay(double secondDepartureHour, double expectedKwh) throws IOException {
+    TestCharger charger = connectCharger();
+    sendStatus(charger, ChargePointStatus.SuspendedEVSE);
+    int transactionId = charger.startTransaction(1, now);
+    charger.closeConnection();
+    setHour(14.1);
+    postEvent("{\"type\": \"plugged_in\", \"energy_kwh\": 2}");
+    setHour(22.1);
+
+    charger.openConnection();
+    charger.stopTransaction(transactionId, ChargerFixture.toTime(13), Reason.EVDisconnected);
+    transactionId = charger.startTransaction(1, ChargerFixture.toTime(14));
+    charger.stopTransaction(transactionId, ChargerFixture.toTime(secondDepartureHour), Reason.EVDisconnected);
+    charger.startTransaction(1, ChargerFixture.toTime(22));
+    sendStatus(charger, ChargePointStatus.SuspendedEVSE);
+
+    assertThat(fetchRemainingKwh()).isEqualTo(expectedKwh);
+  }
+
+private void postEvent(String event) throws IOException {
     sendRequest("POST", "devices/car/events", event);
   }
 

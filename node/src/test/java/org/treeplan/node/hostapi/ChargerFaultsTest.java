@@ -111,7 +111,20 @@ class ChargerFaultsTest extends ChargerFixture {
   }
 
   @Test
-  void aLocalStopHoldsUntilTheMemberAsksForACharge() throws IOException {
+  void aBlockedExtraChargeKeepsItsEnergy() throws IOException {
+    charger.rejectsStarts = true;
+    plugCarAt(13);
+    sendRequest("POST", "devices/car/events", "{\"type\": \"skip\"}");
+    sendRequest("POST", "devices/car/events", "{\"type\": \"charge_now\", \"energy_kwh\": 1.5}");
+    runUntil(13.6);
+
+    charger.rejectsStarts = false;
+    runUntil(14.2);
+
+    assertThat(charger.chargedKwh).isCloseTo(1.5, within(TOLERANCE_KWH));
+  }
+
+@Test void aLocalStopHoldsUntilTheMemberAsksForACharge() throws IOException {
     plugCarAt(17.5);
     runUntil(19);
     charger.stopTransaction(Reason.Local);

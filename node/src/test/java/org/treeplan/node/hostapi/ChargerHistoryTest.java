@@ -43,7 +43,8 @@ class ChargerHistoryTest extends ChargerFixture {
   private final List<String> steps = new ArrayList<>();
   private SplittableRandom random;
   private Instant lastFaultTime = Instant.EPOCH;
-  private double neededKwh;
+  private Reason bootReason = Reason.PowerLoss;
+private double neededKwh;
   private Instant departure = Instant.EPOCH;
 
   static IntStream listSeeds() {
@@ -63,6 +64,8 @@ class ChargerHistoryTest extends ChargerFixture {
     charger.hasUnusableTimestamps = random.nextInt(3) == 0;
     charger.startsWithoutRequest = random.nextInt(3) == 0;
     charger.hasMeter = seed % 2 == 0;
+charger.dropsBeforeQueue = seed % 4 == 1;
+bootReason = seed % 3 == 0 ? Reason.Other : Reason.PowerLoss;
     startHome();
     if (random.nextBoolean()) {
       charger.addForeignProfile(random.nextInt(2), ChargingProfilePurposeType.TxDefaultProfile, 0);
@@ -120,7 +123,7 @@ class ChargerHistoryTest extends ChargerFixture {
     if (!hasHomePower || faultEnds.containsKey(Fault.CHARGER_POWER)) {
       charger.cutPower();
     } else if (!charger.hasPower()) {
-      charger.restorePower(Reason.PowerLoss);
+      charger.restorePower(bootReason);
     }
     if (!hasHomePower || faultEnds.containsKey(Fault.HOST)) {
       stopHost();

@@ -51,6 +51,9 @@ public final class ChargerModel implements TestCharger.Responder {
   public boolean sendsStatusBeforeQueue;
   public boolean hasUnusableTimestamps;
   public boolean hasMeter;
+
+/** Whether a connection that has a queue to send first drops after the status. */
+public boolean dropsBeforeQueue;
   public boolean startsWithoutRequest;
   public boolean rejectsStarts;
   public boolean rejectsProfiles;
@@ -76,7 +79,8 @@ public final class ChargerModel implements TestCharger.Responder {
   private boolean isInTransaction;
   private boolean isFinishing;
   private boolean isStartAccepted;
-  private int transactionId;
+  private boolean hasDropped;
+private int transactionId;
   private double meterKwh = 1234;
 
   public ChargerModel(Supplier<Instant> getNow) {
@@ -103,9 +107,11 @@ public final class ChargerModel implements TestCharger.Responder {
         return;
       }
     }
-    if (sendsStatusBeforeQueue) {
-      sendStatus();
-    }
+    hasDropped = dropsBeforeQueue && !hasDropped && !queue.isEmpty();
+if (sendsStatusBeforeQueue || hasDropped) { sendStatus(); }
+if (hasDropped) {
+  return;
+}
     sendMessages();
   }
 
@@ -173,7 +179,10 @@ public final class ChargerModel implements TestCharger.Responder {
 
   /** Makes the transitions that are due, and sends what it can. */
   public void updateState() {
-    if (!hasPower) {
+if (hasDropped) {
+  closeConnection();
+}
+if (!hasPower) {
       return;
     }
     if (isStartAccepted && hasCar && !isInTransaction) {
