@@ -85,7 +85,8 @@ final class CarReporter {
               || (awaySince != null
                   && !awaySince.plus(ConnectorTracker.MAX_REPLUG_DELAY).isAfter(now));
       Instant lastDeparture = awaySince == null ? departureTime : awaySince;
-state.replayRange = isMissed ? new TimeRange(lastDeparture, computeReplayEnd(car, lastDeparture, now)) : null;
+      state.replayRange =
+          isMissed ? new TimeRange(lastDeparture, computeReplayEnd(car, lastDeparture, now)) : null;
       applyReport(isMissed ? ChargerReport.MISSED_DEPARTURE : ChargerReport.DEPARTURE);
       isReportedPlugged = false;
     } else if (state.hasLongAbsence && car.filter(each -> hasJustLeft(each, now)).isPresent()) {
@@ -113,9 +114,7 @@ state.replayRange = isMissed ? new TimeRange(lastDeparture, computeReplayEnd(car
   private Instant computeReplayEnd(Optional<Device> car, Instant departureTime, Instant now) {
     Instant queueEnd = now.plus(ConnectorTracker.MAX_QUEUE_DELAY);
     return car.map(device -> device.progress().session())
-        .filter(
-            unused ->
-                departureTime.equals(state.stampedDepartureTime))
+        .filter(unused -> departureTime.equals(state.stampedDepartureTime))
         .map(session -> TimeRange.findLater(queueEnd, session.end()))
         .orElse(queueEnd);
   }
@@ -168,14 +167,17 @@ state.replayRange = isMissed ? new TimeRange(lastDeparture, computeReplayEnd(car
     if (range.countSeconds() == 0) {
       return;
     }
-    // A loss restarts an immediate charge in the next minute, and no later report concerns the time before that.
-    var reported = immediate == null ? range : new TimeRange(range.start(), devices.getRevisionStart());
+    // A loss restarts an immediate charge in the next minute, and no later report concerns the time
+    // before that.
+    var reported =
+        immediate == null ? range : new TimeRange(range.start(), devices.getRevisionStart());
     List<TimeRange> losses =
         history.listUndelivered(
             devices.listDispatches(agent, car, reported),
             reported,
             immediate == null ? countStart : TimeRange.findLater(countStart, immediate.start()));
-    if (losses.stream().map(range::intersect).mapToLong(TimeRange::countSeconds).sum() >= MIN_LOSS.toSeconds()) {
+    if (losses.stream().map(range::intersect).mapToLong(TimeRange::countSeconds).sum()
+        >= MIN_LOSS.toSeconds()) {
       lossReportTime = now;
       LOG.info("The charger of {} has not followed the plan in {}", name, losses);
       reportLosses(

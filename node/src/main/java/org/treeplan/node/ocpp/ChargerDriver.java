@@ -81,7 +81,7 @@ final class ChargerDriver {
 
   void startSession(Connection newConnection, Instant now, boolean isBoot) {
     connection = newConnection;
-tracker.recordClock(now, devices.hasLedgerTime());
+    tracker.recordClock(now, devices.hasLedgerTime());
     tracker.recordConnection(now, isBoot);
     profile.recordConnection();
     startBackoff.resetDelay();
@@ -108,7 +108,8 @@ tracker.recordClock(now, devices.hasLedgerTime());
 
   void synchronizeCharger(Instant now) {
     tracker.recordClock(now, devices.hasLedgerTime());
-Connection target = connection; if (target != null && needsStatus) {
+    Connection target = connection;
+    if (target != null && needsStatus) {
       needsStatus = false;
       var trigger = new TriggerMessageRequest(TriggerMessageRequestType.StatusNotification);
       trigger.setConnectorId(charger.connector());

@@ -18,7 +18,7 @@ import org.treeplan.node.devices.TimeRange;
 @JsonAutoDetect(fieldVisibility = Visibility.ANY)
 final class ChargerRecord {
   /** {@code timestamp} is the charger's, and {@code time} the one that the host has recorded. */
-record TransactionStart(Instant time, Instant timestamp, int meterWattHours) {}
+  record TransactionStart(Instant time, Instant timestamp, int meterWattHours) {}
 
   static final int VERSION = 1;
 
@@ -41,7 +41,10 @@ record TransactionStart(Instant time, Instant timestamp, int meterWattHours) {}
   /** Null until a status has told whether a car is plugged in. */
   @Nullable Boolean isPlugged;
 
-  /** Of the departures that the device's log lacks, the latest before a long absence, or else the first. */
+  /**
+   * Of the departures that the device's log lacks, the latest before a long absence, or else the
+   * first.
+   */
   @Nullable Instant departureTime;
 
   /** When the car left, if it is not back. */
@@ -69,5 +72,5 @@ record TransactionStart(Instant time, Instant timestamp, int meterWattHours) {}
   boolean hasOtherConnector;
 
   /** Null unless a start has been received, and no stop since. */
-@Nullable TransactionStart openStart;
+  @Nullable TransactionStart openStart;
 }

@@ -56,33 +56,34 @@ final class ConnectorTracker {
 
   private boolean hasStoppedAtZero;
 
-/** Whether this process has seen a boot or a start. */
-private boolean hasSeenInterruption;
+  /** Whether this process has seen a boot or a start. */
+  private boolean hasSeenInterruption;
 
-/** The latest reading of a clock that the ledger has not confirmed. */
-private @Nullable Instant unconfirmedTime;
+  /** The latest reading of a clock that the ledger has not confirmed. */
+  private @Nullable Instant unconfirmedTime;
 
   ConnectorTracker(ChargerRecord state) {
     this.state = state;
     history = new DeliveryHistory(state);
     silenceStart = state.contactTime;
-}
-
-/**
- * A host that boots with a stale clock dates the transactions too early. The time that the correction skips then precedes them, and may have been a power loss.
- */
-void recordClock(Instant now, boolean isConfirmed) {
-  Instant previous = unconfirmedTime;
-  if (previous != null && now.isAfter(previous.plus(MAX_CLOCK_ERROR)) && hasSeenInterruption) {
-state.openStart = null;
-    history.recordGap(new TimeRange(previous, now));
   }
-  unconfirmedTime = isConfirmed ? null : now;
-}
+
+  /**
+   * A host that boots with a stale clock dates the transactions too early. The time that the
+   * correction skips then precedes them, and may have been a power loss.
+   */
+  void recordClock(Instant now, boolean isConfirmed) {
+    Instant previous = unconfirmedTime;
+    if (previous != null && now.isAfter(previous.plus(MAX_CLOCK_ERROR)) && hasSeenInterruption) {
+      state.openStart = null;
+      history.recordGap(new TimeRange(previous, now));
+    }
+    unconfirmedTime = isConfirmed ? null : now;
+  }
 
   void recordConnection(Instant now, boolean isBoot) {
     hasSeenInterruption |= isBoot;
-hasBooted = isBoot || (hasBooted && isCatchingUp);
+    hasBooted = isBoot || (hasBooted && isCatchingUp);
     silenceStart = TimeRange.findEarlier(state.contactTime, now);
     connectionTime = now;
     messageTime = now;
@@ -128,7 +129,7 @@ hasBooted = isBoot || (hasBooted && isCatchingUp);
     confirmQueuedDeparture();
     recordPresence(true, time);
     history.recordTransaction(time, true);
-hasSeenInterruption = true;
+    hasSeenInterruption = true;
     state.openStart = new ChargerRecord.TransactionStart(time, timestamp, meterWattHours);
     state.localStopTime = null;
     hasStoppedAtZero = false;
@@ -140,8 +141,12 @@ hasSeenInterruption = true;
     Reason cause = Objects.requireNonNullElse(reason, Reason.Local);
     // Without a clock that runs during a power loss, a charger stamps the stop when it boots.
     boolean isUsable = cause != Reason.PowerLoss && isPlausible(now, timestamp);
-    Instant statedTime = findQueuedTime(now, timestamp).or(() -> findDelayedTime(now, timestamp)).orElse(now);
-    Instant time = isUsable || !mayBeQueued(now) ? statedTime : TimeRange.findEarlier(statedTime, history.getTransitionTime(silenceStart));
+    Instant statedTime =
+        findQueuedTime(now, timestamp).or(() -> findDelayedTime(now, timestamp)).orElse(now);
+    Instant time =
+        isUsable || !mayBeQueued(now)
+            ? statedTime
+            : TimeRange.findEarlier(statedTime, history.getTransitionTime(silenceStart));
     Instant justBefore = time.minus(MAX_CLOCK_ERROR);
     boolean isCausedByLimit =
         history.getLimitWatts(time) == 0
@@ -150,7 +155,7 @@ hasSeenInterruption = true;
     // Any reason can have that stamp, and the silence before a boot may be a power loss.
     Instant earliestEnd =
         hasBooted ? TimeRange.findEarlier(time, history.getTransitionTime(silenceStart)) : time;
-    
+
     history.recordTransaction(
         history.computeMeteredEnd(new TimeRange(earliestEnd, statedTime), meterWattHours), false);
     state.openStart = null;
@@ -279,9 +284,9 @@ hasSeenInterruption = true;
     }
     if (isPlugged) {
       if (awaySince != null && !awaySince.plus(MAX_REPLUG_DELAY).isAfter(time)) {
-  state.hasLongAbsence = true;
-  state.departureTime = state.departureTime == null ? null : awaySince;
-}
+        state.hasLongAbsence = true;
+        state.departureTime = state.departureTime == null ? null : awaySince;
+      }
       state.awaySince = null;
     } else if (awaySince == null) {
       state.awaySince = time;
@@ -335,7 +340,8 @@ hasSeenInterruption = true;
   }
 
   /**
-   * A stop can wait behind a long queue, or for a later connection. Its distance from the start's timestamp tells that, whatever the offset of the charger's clock.
+   * A stop can wait behind a long queue, or for a later connection. Its distance from the start's
+   * timestamp tells that, whatever the offset of the charger's clock.
    */
   private Optional<Instant> findDelayedTime(Instant now, Instant timestamp) {
     return Optional.ofNullable(state.openStart)
@@ -344,7 +350,7 @@ hasSeenInterruption = true;
         .filter(time -> time.isBefore(now.minus(MAX_CLOCK_ERROR)));
   }
 
-/** A new disk does not know when the silence began. */
+  /** A new disk does not know when the silence began. */
   private boolean isPlausible(Instant now, Instant timestamp) {
     Instant earliest =
         state.transactions.isEmpty() || state.transactions.firstKey().isAfter(silenceStart)

@@ -45,15 +45,17 @@ record DeliveryHistory(ChargerRecord state) {
   }
 
   /** Records that {@code range} had no transaction, and keeps what follows it. */
-void recordGap(TimeRange range) {
-  findValue(state.transactions, range.end()).ifPresent(isActive -> {
-    state.transactions.subMap(range.start(), range.end()).clear();
-    state.transactions.put(range.start(), false);
-    state.transactions.put(range.end(), isActive);
-  });
-}
+  void recordGap(TimeRange range) {
+    findValue(state.transactions, range.end())
+        .ifPresent(
+            isActive -> {
+              state.transactions.subMap(range.start(), range.end()).clear();
+              state.transactions.put(range.start(), false);
+              state.transactions.put(range.end(), isActive);
+            });
+  }
 
-/** The charger follows {@code limits} from {@code time} on. */
+  /** The charger follows {@code limits} from {@code time} on. */
   void recordLimits(Instant time, NavigableMap<Instant, Integer> limits) {
     replaceTail(state.limits, time, findValue(limits, time).orElse(ChargePlan.NO_LIMIT));
     limits.tailMap(time, false).forEach((start, watts) -> replaceTail(state.limits, start, watts));
@@ -120,7 +122,7 @@ void recordGap(TimeRange range) {
    */
   Instant computeMeteredEnd(TimeRange bounds, int stopWattHours) {
     ChargerRecord.TransactionStart opened = state.openStart;
-if (opened == null || bounds.countSeconds() == 0) {
+    if (opened == null || bounds.countSeconds() == 0) {
       return bounds.start();
     }
     var range = new TimeRange(opened.time(), bounds.end());

@@ -58,12 +58,12 @@ public record StepSeries(int[] startSeconds, double[] values) {
 
   public static StepSeries ofSlots(int[] watts, int slotSeconds) {
     var builder = new Builder();
-for (int slot = 0; slot < watts.length; slot++) {
-  if (slot == 0 || watts[slot] != watts[slot - 1]) {
-    builder.addStep(slot * slotSeconds, watts[slot]);
-  }
-}
-return builder.addStep(watts.length * slotSeconds, Double.NaN).build();
+    for (int slot = 0; slot < watts.length; slot++) {
+      if (slot == 0 || watts[slot] != watts[slot - 1]) {
+        builder.addStep(slot * slotSeconds, watts[slot]);
+      }
+    }
+    return builder.addStep(watts.length * slotSeconds, Double.NaN).build();
   }
 
   public boolean isEmpty() {

@@ -1,8 +1,5 @@
 package org.treeplan.node.hostapi;
 
-import org.treeplan.protocol.ledger.TestBackupLedger;
-import org.treeplan.protocol.host.TestBackupClient;
-import org.treeplan.protocol.host.KnownRound;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.treeplan.node.hostapi.PlanBuilder.DEVICE;
 
@@ -23,12 +20,16 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.treeplan.core.calendar.DeliveryDay;
+import org.treeplan.protocol.host.KnownRound;
+import org.treeplan.protocol.host.TestBackupClient;
+import org.treeplan.protocol.ledger.TestBackupLedger;
 
 /**
  * Seeded histories of a home with a described car. They mix edits, submitted plans, opt-outs and
  * runs for two dates with old, empty and damaged disks, on which further requests arrive before the
- * backups are read. The host's own uploader and reader exchange them with the ledger's catalog, over a network that delays, repeats and reorders uploads. A model keeps the latest request of each kind, and the home must follow it
- * after each connection.
+ * backups are read. The host's own uploader and reader exchange them with the ledger's catalog,
+ * over a network that delays, repeats and reorders uploads. A model keeps the latest request of
+ * each kind, and the home must follow it after each connection.
  */
 class BackupHistoryTest extends HomeRoutesFixture {
   private static final List<DeliveryDay> DAYS = List.of(TODAY, TOMORROW);
@@ -49,8 +50,8 @@ class BackupHistoryTest extends HomeRoutesFixture {
   private final List<Path> oldDisks = new ArrayList<>();
   private final List<String> history = new ArrayList<>();
   private SplittableRandom random;
-private TestBackupLedger backupLedger;
-private TestBackupClient backupClient;
+  private TestBackupLedger backupLedger;
+  private TestBackupClient backupClient;
   private double hour;
 
   static IntStream listSeeds() {
@@ -64,13 +65,13 @@ private TestBackupClient backupClient;
     random = new SplittableRandom(seed);
     hour = seed % 2 == 0 ? -6 : 1;
     setHour(hour);
-backupLedger = new TestBackupLedger(new SplittableRandom(~seed));
-connectHost();
-editCar();
+    backupLedger = new TestBackupLedger(new SplittableRandom(~seed));
+    connectHost();
+    editCar();
     for (int event = 0; event < EVENT_COUNT; event++) {
       advanceClock();
       api.checkTime();
-backupClient.uploadBackups(listResults());
+      backupClient.uploadBackups(listResults());
       switch (random.nextInt(10)) {
         case 0 -> {
           recordEvent("copy of the disk");
@@ -92,24 +93,34 @@ backupClient.uploadBackups(listResults());
   }
 
   /** Does what a new process does when it first reaches the ledger. */
-private void connectHost() {
-  backupClient = new TestBackupClient(AGENT.toIdentity(), homePlans, rounds, backupLedger, () -> now.toEpochMilli(), () -> {
-    rounds.close();
-    store.runOnLoader(() -> {}, Runnable::run).join();
-rounds.getServed().syncChanges();
-});
-  host.onPlans = backupClient::notifyPlans;
-  nextLedger.restoreCountedPlan();
-  ledger.restoreCountedPlan();
-  backupClient.readBackups(listResults());
-  host.hasQuorum = true;
-}
+  private void connectHost() {
+    backupClient =
+        new TestBackupClient(
+            AGENT.toIdentity(),
+            homePlans,
+            rounds,
+            backupLedger,
+            () -> now.toEpochMilli(),
+            () -> {
+              rounds.close();
+              store.runOnLoader(() -> {}, Runnable::run).join();
+              rounds.getServed().syncChanges();
+            });
+    host.onPlans = backupClient::notifyPlans;
+    nextLedger.restoreCountedPlan();
+    ledger.restoreCountedPlan();
+    backupClient.readBackups(listResults());
+    host.hasQuorum = true;
+  }
 
-private List<KnownRound> listResults() {
-  return Stream.of(ledger, nextLedger).filter(TestRounds::hasResult).map(runs -> runs.createRound(true)).toList();
-}
+  private List<KnownRound> listResults() {
+    return Stream.of(ledger, nextLedger)
+        .filter(TestRounds::hasResult)
+        .map(runs -> runs.createRound(true))
+        .toList();
+  }
 
-private void loseData() throws IOException {
+  private void loseData() throws IOException {
     int kind = random.nextInt(4);
     if (kind == 0) {
       damageFile();
@@ -132,7 +143,7 @@ private void loseData() throws IOException {
       }
     }
     recordEvent("connection");
-connectHost();
+    connectHost();
     api.checkTime();
   }
 

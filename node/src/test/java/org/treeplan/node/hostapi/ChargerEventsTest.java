@@ -404,15 +404,16 @@ class ChargerEventsTest extends HomeRoutesFixture {
     sendStatus(charger, ChargePointStatus.SuspendedEVSE);
     int transactionId = charger.startTransaction(1, now);
     host.hasLedgerTime = false;
-restartHost();
-charger = connectCharger(); charger.sendBoot();
+    restartHost();
+    charger = connectCharger();
+    charger.sendBoot();
     charger.stopTransaction(transactionId, now, Reason.PowerLoss);
     sendStatus(charger, ChargePointStatus.Preparing);
     charger.startTransaction(1, now);
     sendStatus(charger, ChargePointStatus.SuspendedEVSE);
 
     setHour(23);
-host.hasLedgerTime = true;
+    host.hasLedgerTime = true;
     api.checkTime();
     pollDriver(charger);
 
@@ -422,7 +423,8 @@ host.hasLedgerTime = true;
   /** A charger whose clock is behind stamps its starts that way too. */
   @ParameterizedTest
   @CsvSource({"true, 0, 22.2", "false, 0, 22.2", "false, 90, 0"})
-  void aStopThatArrivesLateKeepsItsTime(boolean reconnects, int clockLagMinutes, double expectedKwh) throws IOException {
+  void aStopThatArrivesLateKeepsItsTime(boolean reconnects, int clockLagMinutes, double expectedKwh)
+      throws IOException {
     TestCharger charger = connectCharger();
     sendStatus(charger, ChargePointStatus.SuspendedEVSE);
     setHour(17);
@@ -443,7 +445,8 @@ host.hasLedgerTime = true;
 
   @ParameterizedTest
   @CsvSource({"16, 22.2", "21.9, 2"})
-  void aStatedEnergyEndsWithItsUnseenStay(double secondDepartureHour, double expectedKwh) throws IOException {
+  void aStatedEnergyEndsWithItsUnseenStay(double secondDepartureHour, double expectedKwh)
+      throws IOException {
     TestCharger charger = connectCharger();
     sendStatus(charger, ChargePointStatus.SuspendedEVSE);
     int transactionId = charger.startTransaction(1, now);
@@ -455,14 +458,15 @@ host.hasLedgerTime = true;
     charger.openConnection();
     charger.stopTransaction(transactionId, ChargerFixture.toTime(13), Reason.EVDisconnected);
     transactionId = charger.startTransaction(1, ChargerFixture.toTime(14));
-    charger.stopTransaction(transactionId, ChargerFixture.toTime(secondDepartureHour), Reason.EVDisconnected);
+    charger.stopTransaction(
+        transactionId, ChargerFixture.toTime(secondDepartureHour), Reason.EVDisconnected);
     charger.startTransaction(1, ChargerFixture.toTime(22));
     sendStatus(charger, ChargePointStatus.SuspendedEVSE);
 
     assertThat(fetchRemainingKwh()).isEqualTo(expectedKwh);
   }
 
-private void postEvent(String event) throws IOException {
+  private void postEvent(String event) throws IOException {
     sendRequest("POST", "devices/car/events", event);
   }
 

@@ -124,7 +124,8 @@ class ChargerFaultsTest extends ChargerFixture {
     assertThat(charger.chargedKwh).isCloseTo(1.5, within(TOLERANCE_KWH));
   }
 
-@Test void aLocalStopHoldsUntilTheMemberAsksForACharge() throws IOException {
+  @Test
+  void aLocalStopHoldsUntilTheMemberAsksForACharge() throws IOException {
     plugCarAt(17.5);
     runUntil(19);
     charger.stopTransaction(Reason.Local);

@@ -44,7 +44,7 @@ class ChargerHistoryTest extends ChargerFixture {
   private SplittableRandom random;
   private Instant lastFaultTime = Instant.EPOCH;
   private Reason bootReason = Reason.PowerLoss;
-private double neededKwh;
+  private double neededKwh;
   private Instant departure = Instant.EPOCH;
 
   static IntStream listSeeds() {
@@ -64,8 +64,8 @@ private double neededKwh;
     charger.hasUnusableTimestamps = random.nextInt(3) == 0;
     charger.startsWithoutRequest = random.nextInt(3) == 0;
     charger.hasMeter = seed % 2 == 0;
-charger.dropsBeforeQueue = seed % 4 == 1;
-bootReason = seed % 3 == 0 ? Reason.Other : Reason.PowerLoss;
+    charger.dropsBeforeQueue = seed % 4 == 1;
+    bootReason = seed % 3 == 0 ? Reason.Other : Reason.PowerLoss;
     startHome();
     if (random.nextBoolean()) {
       charger.addForeignProfile(random.nextInt(2), ChargingProfilePurposeType.TxDefaultProfile, 0);

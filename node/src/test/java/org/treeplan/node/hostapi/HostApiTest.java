@@ -1,6 +1,5 @@
 package org.treeplan.node.hostapi;
 
-import java.util.function.BiConsumer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -24,6 +23,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -95,7 +95,7 @@ class HostApiTest {
     /** Lets a test change the state in the middle of a request. */
     volatile Runnable onTimeQuery = () -> {};
 
-volatile BiConsumer<Integer, String> onPlans = (agent, date) -> {};
+    volatile BiConsumer<Integer, String> onPlans = (agent, date) -> {};
 
     volatile int wrongSecretAgent = -1;
     volatile int removedAgent = -1;
@@ -110,8 +110,8 @@ volatile BiConsumer<Integer, String> onPlans = (agent, date) -> {};
 
     @Override
     public void notifyPlans(int agent, String date) {
-onPlans.accept(agent, date);
-}
+      onPlans.accept(agent, date);
+    }
 
     @Override
     public CompletableFuture<Selections> getSelections(String runId, OptionalInt round) {

@@ -52,8 +52,9 @@ public final class ChargerModel implements TestCharger.Responder {
   public boolean hasUnusableTimestamps;
   public boolean hasMeter;
 
-/** Whether a connection that has a queue to send first drops after the status. */
-public boolean dropsBeforeQueue;
+  /** Whether a connection that has a queue to send first drops after the status. */
+  public boolean dropsBeforeQueue;
+
   public boolean startsWithoutRequest;
   public boolean rejectsStarts;
   public boolean rejectsProfiles;
@@ -80,7 +81,7 @@ public boolean dropsBeforeQueue;
   private boolean isFinishing;
   private boolean isStartAccepted;
   private boolean hasDropped;
-private int transactionId;
+  private int transactionId;
   private double meterKwh = 1234;
 
   public ChargerModel(Supplier<Instant> getNow) {
@@ -108,10 +109,12 @@ private int transactionId;
       }
     }
     hasDropped = dropsBeforeQueue && !hasDropped && !queue.isEmpty();
-if (sendsStatusBeforeQueue || hasDropped) { sendStatus(); }
-if (hasDropped) {
-  return;
-}
+    if (sendsStatusBeforeQueue || hasDropped) {
+      sendStatus();
+    }
+    if (hasDropped) {
+      return;
+    }
     sendMessages();
   }
 
@@ -179,10 +182,10 @@ if (hasDropped) {
 
   /** Makes the transitions that are due, and sends what it can. */
   public void updateState() {
-if (hasDropped) {
-  closeConnection();
-}
-if (!hasPower) {
+    if (hasDropped) {
+      closeConnection();
+    }
+    if (!hasPower) {
       return;
     }
     if (isStartAccepted && hasCar && !isInTransaction) {

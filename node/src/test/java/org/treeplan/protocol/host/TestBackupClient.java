@@ -7,21 +7,20 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
-
-import org.treeplan.protocol.ledger.TestBackupLedger;
-import java.util.Set;
-import org.treeplan.protocol.runtime.Scheduler;
-import org.treeplan.protocol.member.AgentIdentity;
-import org.treeplan.protocol.member.PlanSource;
-import org.treeplan.protocol.member.MeterSource;
-import org.treeplan.protocol.runtime.AgentFaults;
-import org.treeplan.protocol.authority.DropCounter;
 import org.treeplan.protocol.agent.LedgerClient;
+import org.treeplan.protocol.authority.DropCounter;
+import org.treeplan.protocol.ledger.TestBackupLedger;
+import org.treeplan.protocol.member.AgentIdentity;
+import org.treeplan.protocol.member.MeterSource;
+import org.treeplan.protocol.member.PlanSource;
 import org.treeplan.protocol.message.Call;
+import org.treeplan.protocol.runtime.AgentFaults;
+import org.treeplan.protocol.runtime.Scheduler;
 
 /** One process's real {@link HomeStateReader} and {@link BackupUploader}, in virtual time. */
 public final class TestBackupClient {
@@ -63,33 +62,65 @@ public final class TestBackupClient {
   private final BackupUploader uploader;
 
   /** {@code awaitDisk} returns once the stores' own threads are idle. */
-  public TestBackupClient(AgentIdentity identity, PlanSource plans, RoundStore store, TestBackupLedger ledger, LongSupplier ledgerTimeMillis, Runnable awaitDisk) {
+  public TestBackupClient(
+      AgentIdentity identity,
+      PlanSource plans,
+      RoundStore store,
+      TestBackupLedger ledger,
+      LongSupplier ledgerTimeMillis,
+      Runnable awaitDisk) {
     this.ledger = ledger;
     this.awaitDisk = awaitDisk;
     var random = new SplittableRandom(0);
     // Backups need neither peers nor their keys.
-    var environment = new HostEnvironment(scheduler, null, random, null, plans, MeterSource.NONE, store, AgentFaults.NONE, new DropCounter());
+    var environment =
+        new HostEnvironment(
+            scheduler,
+            null,
+            random,
+            null,
+            plans,
+            MeterSource.NONE,
+            store,
+            AgentFaults.NONE,
+            new DropCounter());
     Map<Integer, AgentIdentity> identities = Map.of(identity.getNumber(), identity);
-    client = new LedgerClient(scheduler, () -> List.of(-1), () -> -1, (replica, call, isRetry) -> sendCall(call), random);
+    client =
+        new LedgerClient(
+            scheduler,
+            () -> List.of(-1),
+            () -> -1,
+            (replica, call, isRetry) -> sendCall(call),
+            random);
     reader = new HomeStateReader(environment, client, identities, this::finishAttempt);
-    uploader = new BackupUploader(environment, client, new BackupService(environment, client, identities, (date, agent) -> {}), reader, ledgerTimeMillis);
+    uploader =
+        new BackupUploader(
+            environment,
+            client,
+            new BackupService(environment, client, identities, (date, agent) -> {}),
+            reader,
+            ledgerTimeMillis);
     uploader.start(agent -> true);
   }
 
   /** Merges the ledger's backups into the disk, and then uploads what is due. */
   public void readBackups(List<KnownRound> results) {
     reader.start(/* mayHaveBackups= */ true);
-// A thread of the stores can pass its result on just after it has become idle.
-while (!reader.getLatestAttempt().isDone()) {
-uploadBackups(results);
-}
-assertThat(reader.getLatestAttempt().join().isComplete()).isTrue();
+    // A thread of the stores can pass its result on just after it has become idle.
+    while (!reader.getLatestAttempt().isDone()) {
+      uploadBackups(results);
+    }
+    assertThat(reader.getLatestAttempt().join().isComplete()).isTrue();
   }
 
   /** Returns once the ledger has confirmed every backup that is due. */
   public void uploadBackups(List<KnownRound> results) {
     uploader.setResults(
-        results.stream().collect(Collectors.toMap(round -> round.request().date(), round -> new BackupUploader.Result(round, new BitSet(), 0, 1))),
+        results.stream()
+            .collect(
+                Collectors.toMap(
+                    round -> round.request().date(),
+                    round -> new BackupUploader.Result(round, new BitSet(), 0, 1))),
         Set.of());
     long endNanos = scheduler.getNanoTime() + MAX_EXCHANGE_TIME.toNanos();
     List<Runnable> tasks;
@@ -111,6 +142,11 @@ assertThat(reader.getLatestAttempt().join().isComplete()).isTrue();
   }
 
   private void sendCall(Call.LedgerRequest call) {
-    ledger.answerRequest(call.request()).ifPresent(reply -> scheduler.execute(() -> client.receive(-1, new Call.LedgerResponse(call.id(), reply))));
+    ledger
+        .answerRequest(call.request())
+        .ifPresent(
+            reply ->
+                scheduler.execute(
+                    () -> client.receive(-1, new Call.LedgerResponse(call.id(), reply))));
   }
 }
