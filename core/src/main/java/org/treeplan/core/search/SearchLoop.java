@@ -416,6 +416,11 @@ public final class SearchLoop {
     return phases.getReason().isPresent();
   }
 
+  /** Returns whether the search has stopped, or only a bound or a probe is left. */
+  public boolean isStopping() {
+    return phases.getState().reason().isPresent();
+  }
+
   /** Returns whether the search has spent its iterations on a limit that may be feasible. */
   public boolean hasAbandonedLimit() {
     return phases

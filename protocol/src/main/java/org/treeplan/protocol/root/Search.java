@@ -258,7 +258,7 @@ final class Search {
     } else if (isSettling && !rounds.hasUpdate() && !rounds.isAtLastRound()) {
       rounds.revertAllZones();
       returnToLastRound();
-    } else if (rounds.hasUpdate() && (isBlocked || loop.isStopped())) {
+    } else if (rounds.hasUpdate() && (isBlocked || loop.isStopping())) {
       handleUnfitUpdate(isBlocked);
     } else if (rounds.hasUpdate() && !rounds.hasBest() && loop.hasEndedPhase()) {
       revertRefusedZones();
@@ -326,9 +326,16 @@ final class Search {
     }
   }
 
-  /** The search has stopped, and every total with the updates is worse than the last round. */
+  /**
+   * The search is stopping, and every total with the updates is worse than the last round. It does
+   * not wait for the stop, which homes that keep returning would postpone until the close.
+   */
   private void handleUnfitUpdate(boolean isBlocked) {
     if (!isBlocked && loop.resumeToward(rounds.getLast().copyUnfrozenSlots())) {
+      return;
+    }
+    if (!isBlocked && loop.needsAllReplies()) {
+      // Slow homes get one turn to make the update fit.
       return;
     }
     rounds.revertUnfitZones();
