@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -101,7 +102,14 @@ class InfeasibleLimitTest {
       value = "the peak ends 1.5% of the saving higher",
       withExceptions = AssertionError.class)
   void thePeakIsWithinOnePercentOfACentralSearch() {
-    City city = createCity(10);
+    thePeakOfEachHistoryIsWithinOnePercent(10);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  @EnabledIfSystemProperty(named = "treeplan.historyCount", matches = "\\d+")
+  void thePeakOfEachHistoryIsWithinOnePercent(int seed) {
+    City city = createCity(seed);
     long defaultWatts = Aggregate.getPeakWatts(city.model().getCommittedTotal());
 
     city.model().runUntilConverged();

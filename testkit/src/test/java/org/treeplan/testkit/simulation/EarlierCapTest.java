@@ -15,6 +15,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.core.cost.Limits;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.grid.Grid;
@@ -99,6 +100,30 @@ class EarlierCapTest {
     capped.executeAmendment(true);
     assertThat(capped.getCappedWatts()).isLessThanOrEqualTo(capWatts);
     capped.executeAmendment(false);
+    assertThat(capped.getCappedWatts()).isLessThanOrEqualTo(capWatts);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only the run that counts the revisions gives the cap priority",
+      withExceptions = AssertionError.class)
+  void isRestoredOnceHomesCanMoveAgain() {
+    CappedDate capped = createDate(0, 160);
+    long capWatts = capped.getCappedWatts() - 60_000;
+    capped.addCap(CAP_SLOT, REDUCTION_SLOT, capWatts);
+    capped.addCap(REDUCTION_SLOT, REDUCTION_SLOT + 12, -5_000_000);
+    int addedWatts = (int) (capWatts - capped.getCappedWatts() + 1000) / 160 + 1;
+    SimulatedDate date = capped.date();
+    date.submitPlans(
+        IntStream.range(0, 160),
+        agent ->
+            SimulatedDate.createPlans(
+                SimulatedDate.addLoad(date.getCountedWatts(agent), CAP_SLOT, 4, addedWatts)));
+    capped.executeAmendment(true);
+    date.submitPlans(IntStream.range(0, 160), agent -> createEveningPlans(agent, addedWatts));
+
+    capped.executeAmendment(false);
+
     assertThat(capped.getCappedWatts()).isLessThanOrEqualTo(capWatts);
   }
 
