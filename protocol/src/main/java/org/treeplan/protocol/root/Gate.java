@@ -34,24 +34,27 @@ final class Gate {
     searchMillis = Math.max(windowMillis / 4, Math.min(windowMillis / 2, MIN_SEARCH_MILLIS));
   }
 
-  /** Returns whether the gate closes now. Absent homes keep their selections in an amendment. */
+  /** Returns whether the gate closes now. Absent homes keep their selections in an amendment, which awaits them only while homes wait and others are returning. */
   boolean isDue(RoleTask.Decide task, boolean isAmendment) {
     RunRequest request = spec.request();
     boolean isReached =
         task.millisUntilGate() <= 0 || request.gateClosureMillis() <= request.startAtMillis();
     int presentCount = task.memberCounts().presentCount();
-    if (presentCount > maxPresentCount || lacksManyHomes(presentCount)) {
+    if (presentCount > maxPresentCount || (lacksManyHomes(presentCount) && !isAmendment)) {
       maxPresentCount = presentCount;
       lastReturnMillis = task.millisUntilFinal();
     }
+    boolean hasReturns = lastReturnMillis - task.millisUntilFinal() < RETURN_PAUSE_MILLIS;
     // The last few to return would be too few for an update of their own.
     boolean areHomesReturning =
         wasPostponed
-            && presentCount < spec.roster().getAgentCount()
-            && lastReturnMillis - task.millisUntilFinal() < RETURN_PAUSE_MILLIS;
+            && presentCount < spec.roster().getAgentCount() && hasReturns;
+    boolean expectsHomes =
+        isAmendment
+            ? hasReturns && task.memberCounts().waitingCount() > 0 && !request.terms().isConditional()
+            : !request.finalizeWhenConverged();
     boolean isPostponed =
-        !isAmendment
-            && !request.finalizeWhenConverged()
+        expectsHomes
             && (lacksManyHomes(presentCount) || areHomesReturning)
             && leavesTimeToWait(task);
     wasPostponed |= isReached && isPostponed;

@@ -50,6 +50,23 @@ class RollingAmendmentTest {
     date.cluster.checkFinalState();
   }
 
+  /** Those that an update misses would be too few for one of their own. */
+  @Test
+  void awaitsTheHomesThatAreStillReturningAfterAnOutage() {
+    SimulatedDate date = SimulatedDate.createEnrolled(WorkloadRun.generateHomes(120));
+    date.executeRun(PEAK);
+    date.raisePlans(IntStream.range(0, 120).filter(agent -> agent % 2 == 0), 100);
+    for (int agent = 90; agent < 120; agent++) {
+      date.simulation.getHost(agent).killFor((agent - 89) * EventQueue.SECOND / 2);
+    }
+
+    date.executeRun(createRequest(date, PEAK, 0, Condition.ALWAYS));
+    date.simulation.getEvents().runFor(30 * EventQueue.SECOND);
+
+    assertThat(date.countWaitingAgents()).isZero();
+    date.cluster.checkFinalState();
+  }
+
   /** A fifth of the homes revise per hour. */
   @Test
   void aWholeDayKeepsTheDisclosureRuleAndLeavesFewHomesWaiting() {
