@@ -34,7 +34,10 @@ final class Gate {
     searchMillis = Math.max(windowMillis / 4, Math.min(windowMillis / 2, MIN_SEARCH_MILLIS));
   }
 
-  /** Returns whether the gate closes now. Absent homes keep their selections in an amendment, which awaits them only while homes wait and others are returning. */
+  /**
+   * Returns whether the gate closes now. Absent homes keep their selections in an amendment, which
+   * awaits them only while homes wait and others are returning.
+   */
   boolean isDue(RoleTask.Decide task, boolean isAmendment) {
     RunRequest request = spec.request();
     boolean isReached =
@@ -47,11 +50,12 @@ final class Gate {
     boolean hasReturns = lastReturnMillis - task.millisUntilFinal() < RETURN_PAUSE_MILLIS;
     // The last few to return would be too few for an update of their own.
     boolean areHomesReturning =
-        wasPostponed
-            && presentCount < spec.roster().getAgentCount() && hasReturns;
+        wasPostponed && presentCount < spec.roster().getAgentCount() && hasReturns;
     boolean expectsHomes =
         isAmendment
-            ? hasReturns && task.memberCounts().waitingCount() > 0 && !request.terms().isConditional()
+            ? hasReturns
+                && task.memberCounts().waitingCount() > 0
+                && !request.terms().isConditional()
             : !request.finalizeWhenConverged();
     boolean isPostponed =
         expectsHomes

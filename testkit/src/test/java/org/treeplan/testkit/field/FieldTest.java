@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.OptionalDouble;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -83,6 +84,18 @@ class FieldTest {
   @ExpectedToFail(value = "the last few homes wait", withExceptions = AssertionError.class)
   void aRunWithHomesThatKeepFailingEndsWithinOnePercent() {
     assertThat(executeWithRepeatedFailures().get("gap_percent").doubleValue()).isLessThan(1);
+  }
+
+  /** The last update of this seed misses the last round's cost by 68 W in its first cycle. */
+  @Test
+  @Tag("slow")
+  void anUpdateThatNearlyFitsIsCountedWhileHomesKeepReturning() {
+    List<PlanSet> plans =
+        IntStream.range(0, 3000).mapToObj(agent -> HomeGenerator.generateHome(1, agent)).toList();
+
+    Map<String, Number> figures = new SimulatedField(5, plans).withRepeatedFailures().execute();
+
+    assertThat(figures.get("gap_percent").doubleValue()).isLessThan(1);
   }
 
   private static Map<String, Number> executeWithRepeatedFailures() {
