@@ -32,6 +32,7 @@ import org.treeplan.node.enrollment.EnrollmentBodies;
 import org.treeplan.node.tls.Certificates;
 import org.treeplan.node.tls.Pem;
 import org.treeplan.node.tls.Tls;
+import org.treeplan.protocol.grid.GridDefinition;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.registry.Fingerprints;
 import org.treeplan.protocol.registry.Invitation;
@@ -84,7 +85,12 @@ final class SyntheticEnrollment {
   private static RegistryCommand.Redeem createRedemption(Invitation invitation) {
     String key = Fingerprints.hashToken(invitation.agentId());
     return new RegistryCommand.Redeem(
-        invitation.tokenHash(), Optional.empty(), key, HexFormat.of().parseHex(key), new int[0]);
+        invitation.tokenHash(),
+        Optional.empty(),
+        key,
+        HexFormat.of().parseHex(key),
+        new int[0],
+        GridDefinition.MIN_NODE_MOVERS);
   }
 
   /** Reads the output of {@code enroll invite --csv}, whose rows are in the order of the homes. */

@@ -47,6 +47,7 @@ class LedgerYearTest {
     // A date keeps four runs, each with its request and up to three totals. With the zones and
     // the curves, one run has 60 KB.
     assertThat((measureResidentBytes(state) - earlierBytes) / 300).isLessThan(4 * 4_500);
+    assertThat(state.getBulkBytes()).isGreaterThan(365 * 20_000L);
     assertRoutineQueriesReadNoDisk(state);
     assertRetainedContent(state);
     byte[] snapshot = encodeSnapshot(state);
@@ -95,6 +96,7 @@ class LedgerYearTest {
         if (age > 7) {
           rounds.subList(1, rounds.size() - 1).clear();
         }
+        assertThat(run.runGrid().grid().nodes()).hasSize(NODE_COUNT);
         assertThat(actual.curves()).isEqualTo(expected.curves());
         assertThat(actual.rounds()).isEqualTo(rounds);
         assertThat(actual.tokens() == expected.tokens()).as(run.id()).isEqualTo(age <= 35);
