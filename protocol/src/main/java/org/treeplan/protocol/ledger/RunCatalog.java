@@ -56,8 +56,8 @@ final class RunCatalog {
 
   private static final long DAILY_LEAD_MILLIS = Duration.ofHours(25).toMillis();
 
-  /** Bounds the time for which one command blocks the ledger. The next one continues. */
-  private static final long MAX_PAGED_BYTES_PER_COMMAND = 256L << 20;
+  /** Spreads the backlog after an upgrade over several commands. A day adds fewer per command. */
+  private static final int MAX_PAGED_RUNS_PER_COMMAND = 8;
 
   private final Map<Long, RunRecord> runsByKey = new LinkedHashMap<>();
   private final Map<String, List<RunRecord>> runsByDate = new HashMap<>();
@@ -405,12 +405,17 @@ final class RunCatalog {
           retainedHistoryKeys.add(run.getHistoryKey());
         }
       } else if (baseKeys.contains(spec.key()) || !deleteIfReplacedRolling(run)) {
+        boolean wasPagedOut = run.findPage().isPresent();
         run.discardEarlierRounds();
         if (ageMillis > SELECTION_RETENTION_MILLIS
             && run.hasSelections()
             && !amendedKeys.contains(spec.key())) {
           run.storeAttendanceCounts();
           run.discardSelections();
+        }
+        // All runs of a date expire at once.
+        if (wasPagedOut && run.estimateBytes() > 0) {
+          pageOutRun(run);
         }
       }
     }
@@ -449,7 +454,7 @@ final class RunCatalog {
             .thenComparingInt(run -> run.getResidentSpec().number());
     Set<Long> visitedHistoryKeys = new HashSet<>(activeHistoryKeys);
     long residentBytes = 0;
-    long pagedBytes = 0;
+    int pagedCount = 0;
     for (RunRecord run :
         getAll().stream()
             .filter(other -> !other.getPhase().isActive())
@@ -463,13 +468,14 @@ final class RunCatalog {
       long historyBytes = stored == null ? 0 : stored.history.estimateBytes();
       residentBytes += runBytes + historyBytes;
       if (residentBytes <= budgetBytes
-          || pagedBytes > MAX_PAGED_BYTES_PER_COMMAND
+          || pagedCount >= MAX_PAGED_RUNS_PER_COMMAND
           || isInUse.test(run)) {
         continue;
       }
-      pagedBytes += runBytes + historyBytes;
+
       if (runBytes > 0) {
-        run.pageOut(findNewestPage(run.getRequest().date()));
+        pageOutRun(run);
+        pagedCount++;
       }
       if (stored != null && historyBytes > 0) {
         long blockId = getBlocks().writeBlock(HISTORY.encode(stored.history), BlockStore.NO_BLOCK);
@@ -478,11 +484,17 @@ final class RunCatalog {
     }
   }
 
-  private Optional<RunPager.Page> findNewestPage(String date) {
-    return streamByDate(date)
-        .filter(run -> run.getPhase() == RunPhase.FINAL)
-        .flatMap(run -> run.findPage().stream())
-        .max(Comparator.comparingLong(page -> page.blockIds()[0]));
+  /** A page keeps its base on disk, so that must have nothing that expires earlier. */
+  private void pageOutRun(RunRecord run) {
+    run.pageOut(
+        streamByDate(run.getRequest().date())
+            .filter(other -> other.getPhase() == RunPhase.FINAL)
+            .flatMap(other -> other.findPage().stream())
+            .filter(
+                page ->
+                    page.hasSelections() == run.hasSelections()
+                        && page.hasEarlierRounds() == run.hasEarlierRounds())
+            .max(Comparator.comparingLong(page -> page.blockIds()[0])));
   }
 
   private void deleteUnusedBlocks() {

@@ -45,7 +45,9 @@ final class SyntheticRun {
   Command createTokens(double share) {
     long nonce = Token.computeNonce(spec.key(), ++roundId);
     BitSet agents = new BitSet();
-    streamJoinedAgents().filter(agent -> random.nextDouble() < share).forEach(agents::set);
+    streamJoinedAgents()
+        .filter(agent -> agent == 0 || random.nextDouble() < share)
+        .forEach(agents::set);
     long[] ciphertexts = random.longs(agents.cardinality()).toArray();
     long[] tags =
         Arrays.stream(ciphertexts)

@@ -25,7 +25,7 @@ import org.treeplan.protocol.run.RunStatus;
 
 /** A year of runs with a grid, amendments, deliveries and backups, far above the heap budget. */
 class LedgerYearTest {
-  private static final int NODE_COUNT = 10;
+  private static final int NODE_COUNT = 5;
   private static final int AMENDMENT_COUNT = 3;
 
   /** What a run has when it closes, as hash codes. */
@@ -39,15 +39,17 @@ class LedgerYearTest {
   @Test
   void keepsEverythingForItsPeriodInABoundedHeap() throws IOException {
     LedgerState state = createState();
-    var days = new SyntheticDays(state, new SyntheticDays.Workload(1_000, NODE_COUNT, 100, 1));
+    var days = new SyntheticDays(state, new SyntheticDays.Workload(500, NODE_COUNT, 100, 1));
     applyDates(days, state, 65);
     long earlierBytes = measureResidentBytes(state);
+    long earlierBulkBytes = state.getBulkBytes();
     applyDates(days, state, 300);
 
     // A date keeps four runs, each with its request and up to three totals. With the zones and
-    // the curves, one run has 60 KB.
+    // the curves, one run has 30 KB.
     assertThat((measureResidentBytes(state) - earlierBytes) / 300).isLessThan(4 * 4_500);
-    assertThat(state.getBulkBytes()).isGreaterThan(365 * 20_000L);
+    // A date has 17 KB of curves and zone totals. Any selections would add 4 KB.
+    assertThat((state.getBulkBytes() - earlierBulkBytes) / 300).isBetween(10_000L, 20_000L);
     assertRoutineQueriesReadNoDisk(state);
     assertRetainedContent(state);
     byte[] snapshot = encodeSnapshot(state);
@@ -132,7 +134,7 @@ class LedgerYearTest {
   }
 
   private LedgerState createState() {
-    return new LedgerState(new Registry(), 0, this::createCountingBuffer, agentCount -> 1 << 20);
+    return new LedgerState(new Registry(), 0, this::createCountingBuffer, agentCount -> 256 << 10);
   }
 
   private AppendBuffer createCountingBuffer() {
