@@ -10,6 +10,7 @@ A model tester found it ([2480](2480-open-gaps-in-budget-night-and-reserve.md)).
 2. A home that has exhausted an unfrozen slot makes no other update that is not novel.
 3. A home that leaves its profile again is not novel if four slots equal a seen plan's. Otherwise two fresh runs gave the unrevised slots of the one home that was offline in the second.
 4. It joins at most 1 + k/2 times without novelty, counted from its tokens. So neither small noise nor another `--lookahead-hours`, under which it cannot resolve its earlier plans, gives it more.
+5. No split mixes homes that take four slots back to a seen plan from a plan, or from their profiles, with each other or with others that are not novel. The audit found this in 5 of 220 dates with k = 5, and 1 of 3 with k = 32: of the homes that one split had left out, each later one left out a third, and at last one.
 
 | option | result |
 | --- | --- |

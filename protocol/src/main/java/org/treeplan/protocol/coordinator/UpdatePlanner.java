@@ -220,8 +220,12 @@ final class UpdatePlanner {
   private UpdateSelection selectZone(int zone, int[] candidates, RandomGenerator random) {
     Function<int[], UpdateSelection> select =
         agents ->
-            new UpdateSelection(
-                run.spec.getMinMovers(zone), agents, run.waitingMembers::getChange, random);
+            UpdateSelection.create(
+                run.spec.getMinMovers(zone),
+                agents,
+                run.waitingMembers::getChange,
+                run.waitingMembers::isJoined,
+                random);
     int[] responsive =
         missedAgents.isEmpty()
             ? candidates

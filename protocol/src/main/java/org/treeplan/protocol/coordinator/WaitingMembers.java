@@ -8,6 +8,7 @@ import org.treeplan.protocol.message.MemberReport;
 import org.treeplan.protocol.message.MemberStatus;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.privacy.Change;
+import org.treeplan.protocol.token.Token;
 import org.treeplan.protocol.token.TokenTable;
 
 /**
@@ -102,11 +103,20 @@ final class WaitingMembers {
           0,
           change.isExposed(),
           change.exceedsBudget(),
-          change.addsLocalCost());
+          change.addsLocalCost(),
+          change.repeatsSlots());
     }
     return run.seenTotals.isLagging(agent)
         ? new Change(change.changedParts(), Change.ALL_PARTS, change.isExposed())
         : change;
+  }
+
+  /**
+   * Returns whether the committed round counted a candidate at a plan of its own at its latest
+   * statement.
+   */
+  boolean isJoined(int agent) {
+    return committedNonces[agent] != Token.STANDARD_PROFILE.nonce();
   }
 
   /** Returns how {@code agent} deviates from the plan of its committed token. */

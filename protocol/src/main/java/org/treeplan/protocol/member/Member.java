@@ -200,7 +200,30 @@ public final class Member {
         changedParts != 0 && !fitsBudget(parts, next, changedParts & ~novelParts),
         counted == null
             && next.getPlan().localCost() != 0
-            && !poll.request().search().objective().weights().isZero());
+            && !poll.request()
+                .search()
+                .objective()
+                .weights()
+                .isZero(), // Readings repeat the plan in each slot that they lack.
+        poll.poll().hasRounds()
+            && !poll.request().getKind().countsReadings()
+            && repeatsSlots(next));
+  }
+
+  /** Returns whether the change to {@code next} takes several slots back to a seen plan. */
+  private boolean repeatsSlots(NamedPlan next) {
+    if (!requiresPrivacy() || plans.isExposed()) {
+      return false;
+    }
+    seen.resolvePlans(plans);
+    return PlanParts.repeatsSlots(
+        seen.listPlans().stream().flatMap(Optional::stream).map(CountedPlan::watts).toList(),
+        createDelta(next.getWatts()));
+  }
+
+  private SeenPlans.Step createDelta(int[] nextWatts) {
+    NamedPlan counted = plans.getCounted();
+    return SeenPlans.Step.create(counted == null ? null : counted.getWatts(), nextWatts);
   }
 
   private MaskedReply createMove(MemberPoll poll, Token base) {
@@ -231,7 +254,10 @@ public final class Member {
         : maskDelta(poll, base, next, statistics, new Change(changedParts, novelParts, false));
   }
 
-  /** No part is novel if the operator may have a total whose plan this member does not know. */
+  /**
+   * No part is novel if the operator may have a total whose plan this member does not know, or if
+   * it joins again with some slots of a seen plan.
+   */
   private int findNovelParts(
       MemberPoll poll, PlanParts parts, NamedPlan next, Supplier<Stream<int[]>> laterPlans) {
     if (!requiresPrivacy()) {
@@ -245,17 +271,16 @@ public final class Member {
         () -> {
           seen.resolvePlans(plans);
           List<Optional<CountedPlan>> found = seen.listPlans();
-          if (found.contains(Optional.<CountedPlan>empty())) {
-            return 0;
-          }
-          List<int[]> known =
-              Stream.concat(
-                      found.stream().map(plan -> plan.orElseThrow().watts()),
-                      plans.streamUnnamedWatts())
-                  .toList();
-          return plans.getCounted() == null && PlanParts.repeatsSlots(known, next.getWatts())
+          return found.contains(Optional.<CountedPlan>empty())
+                  || (plans.getCounted() == null && repeatsSlots(next))
               ? 0
-              : parts.findNovelParts(known, next.getWatts(), laterPlans.get());
+              : parts.findNovelParts(
+                  Stream.concat(
+                          found.stream().map(plan -> plan.orElseThrow().watts()),
+                          plans.streamUnnamedWatts())
+                      .toList(),
+                  next.getWatts(),
+                  laterPlans.get());
         });
   }
 
@@ -302,9 +327,7 @@ public final class Member {
       SeenPlans.Step step,
       int knownParts,
       int setCount) {
-    NamedPlan counted = plans.getCounted();
-    SeenPlans.Step delta =
-        SeenPlans.Step.create(counted == null ? null : counted.getWatts(), step.next());
+    SeenPlans.Step delta = createDelta(step.next());
     List<SeenPlans.Step> steps = Stream.concat(earlier.stream(), Stream.of(step)).toList();
     return (knownParts == 0 || !parts.hasExhaustedSlot(earlier, setCount))
         && IntStream.range(0, step.next().length)

@@ -90,15 +90,16 @@ record PlanParts(RunSlots slots, int lookaheadEndSlot, boolean repeatsMorning) {
   }
 
   /**
-   * Returns whether {@code next} has the values of one of the {@code seen} plans in several slots.
-   * A total that begins again from the profiles would cancel the home there.
+   * Returns whether {@code delta} takes several slots to the values of one of the {@code seen}
+   * plans. The difference from that plan's total would cancel the home there.
    */
-  static boolean repeatsSlots(List<int[]> seen, int[] next) {
+  static boolean repeatsSlots(List<int[]> seen, SeenPlans.Step delta) {
+    int[] next = delta.next();
     return seen.stream()
         .anyMatch(
             watts ->
                 IntStream.range(0, Math.min(watts.length, next.length))
-                        .filter(slot -> next[slot] != 0 && next[slot] == watts[slot])
+                        .filter(slot -> next[slot] == watts[slot] && delta.changesSlot(slot))
                         .count()
                     >= MIN_REPEATED_SLOT_COUNT);
   }

@@ -12,6 +12,8 @@ package org.treeplan.protocol.privacy;
  * @param exceedsBudget whether the member has repeated its changes too often to make this one
  * @param addsLocalCost whether the run weighs local costs, and the member would leave its standard
  *     profile, which has none, for a plan that has one
+ * @param repeatsSlots whether an update after round 0 would take several slots back to their values
+ *     in a seen total
  */
 @SuppressWarnings("EnumOrdinal")
 public record Change(
@@ -19,13 +21,14 @@ public record Change(
     int anonymousParts,
     boolean isExposed,
     boolean exceedsBudget,
-    boolean addsLocalCost) {
+    boolean addsLocalCost,
+    boolean repeatsSlots) {
   public static final Change NONE = new Change(0, 0, false);
 
   public static final int ALL_PARTS = (1 << Part.values().length) - 1;
 
   public Change(int changedParts, int anonymousParts, boolean isExposed) {
-    this(changedParts, anonymousParts, isExposed, false, false);
+    this(changedParts, anonymousParts, isExposed, false, false, false);
   }
 
   public static int getBit(Part part) {

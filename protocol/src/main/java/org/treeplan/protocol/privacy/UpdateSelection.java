@@ -13,6 +13,7 @@ import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The members of one zone's update. In each {@link Part} it has no change, {@code minMovers} novel
@@ -66,6 +67,37 @@ public final class UpdateSelection {
     if (!hidesLocalCosts(members)) {
       members = Arrays.stream(members).filter(agent -> changes.apply(agent).isExposed()).toArray();
     }
+  }
+
+  /**
+   * Like the constructor, but a split is drawn within the largest of three groups, beside the novel
+   * homes: those that repeat no slots, those that do, and those that do from their profiles. One
+   * group need not change the slots of another, so mixed splits would leave ever fewer homes in
+   * those slots.
+   */
+  public static UpdateSelection create(
+      int minMovers,
+      int[] candidates,
+      IntFunction<Change> changes,
+      IntPredicate isJoined,
+      RandomGenerator random) {
+    UpdateSelection all = new UpdateSelection(minMovers, candidates, changes, random);
+    IntPredicate repeats = agent -> changes.apply(agent).repeatsSlots();
+    if (all.leftOutByPart.isEmpty() || Arrays.stream(candidates).noneMatch(repeats)) {
+      return all;
+    }
+    return Stream.of(repeats.negate(), repeats.and(isJoined), repeats.and(isJoined.negate()))
+        .map(
+            group ->
+                Arrays.stream(candidates)
+                    .filter(
+                        group.or(
+                            agent ->
+                                changes.apply(agent).isNovel() || changes.apply(agent).isExposed()))
+                    .toArray())
+        .map(agents -> new UpdateSelection(minMovers, agents, changes, random))
+        .max(Comparator.comparingInt(selection -> selection.members.length))
+        .orElseThrow();
   }
 
   /** Returns the selected agents, in the order of the candidates. */

@@ -121,6 +121,26 @@ class RepeatedTotalsTest {
     audit.verifyOpenableSums(AUDITED_SLOTS);
   }
 
+  /**
+   * The others go on revising their evenings. Each split of all homes would leave a third as many
+   * at their profiles or with their own load, and at last one.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void laterSplitsDoNotIsolateTheHomesThatOneHasLeftOut(boolean isFresh) {
+    date.executeRun(createPrices(EARLY_SLOT));
+    for (int run = 1; run <= 10; run++) {
+      int revision = run;
+      int factor = !isFresh && run % 5 == 1 ? 1 : 0;
+      amendPlans(agent -> reviseEvening(agent, factor, revision), 0);
+      if (isFresh && run % 5 == 1) {
+        executeFreshRun();
+      }
+    }
+
+    verifyTotals();
+  }
+
   /** A restore makes no plan novel, but new forecasts are independent of the known ones. */
   @Test
   void newForecastsAreCountedLongAfterARestore() {

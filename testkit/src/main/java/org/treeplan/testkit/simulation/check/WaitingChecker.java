@@ -328,12 +328,57 @@ final class WaitingChecker implements Observer {
                 .formatted(run.getId(), novelAtNight, zone));
     require(
         novelCount < minMovers
-            && changing.stream().filter(agent -> hasBudget(run, agent, minMovers)).count()
+            && countLargestGroup(
+                    run,
+                    changing.stream().filter(agent -> hasBudget(run, agent, minMovers)).toList())
                 < minMovers + 2 * Math.max(minMovers, MIN_SPLIT_SIZE),
         Invariant.LIVE,
         () ->
             "run %s never opened the new plans of agents %s in zone %s, of which %s are novel"
                 .formatted(run.getId(), changing, zone, novelCount));
+  }
+
+  /**
+   * A split is among the homes that take four slots back to a seen plan, either from a plan or from
+   * their profiles, or among the others.
+   */
+  private long countLargestGroup(RunTruth run, List<Integer> agents) {
+    int[] counts = new int[3];
+    for (int agent : agents) {
+      Set<Boolean> outcomes =
+          run.listCandidates(agent).stream()
+              .map(candidate -> repeatsSlots(run, agent, candidate.getWatts()))
+              .collect(Collectors.toSet());
+      if (outcomes.size() == 1) {
+        int repeatingGroup = run.getCountedPlan(agent).isJoined() ? 1 : 2;
+        counts[outcomes.contains(true) ? repeatingGroup : 0]++;
+      }
+    }
+    return Arrays.stream(counts).max().orElseThrow();
+  }
+
+  private boolean repeatsSlots(RunTruth run, int agent, int[] watts) {
+    CountedPlan counted = run.getCountedPlan(agent);
+    return listSeenPlans(run, agent).stream()
+        .filter(CountedPlan::isJoined)
+        .map(CountedPlan::getWatts)
+        .anyMatch(
+            seen ->
+                IntStream.range(
+                            run.getRequest().getFrozenSlotCount(),
+                            Math.min(
+                                counted.getWatts().length, Math.min(seen.length, watts.length)))
+                        .filter(
+                            slot ->
+                                watts[slot] == seen[slot]
+                                    && Math.abs(
+                                            watts[slot]
+                                                - (counted.isJoined()
+                                                    ? counted.getWatts()[slot]
+                                                    : 0))
+                                        >= 50)
+                        .count()
+                    >= 4);
   }
 
   /**
