@@ -124,6 +124,9 @@ public final class Curve {
             && column.column().findHeaderUnit().isEmpty()
             && readHeaderWords(nodeId).findNonPowerLimitWord().isPresent(),
         "may not be a power; add a unit such as (kW) to its header");
+    refuseUnlessSelected(
+        resampling.isLimit() && readHeaderWords(nodeId).namesDifference(),
+        "may be relative to the load, but a limit is absolute; convert it, use 'treeplan run --reduce'");
     return this;
   }
 

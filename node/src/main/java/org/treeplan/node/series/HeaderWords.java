@@ -34,6 +34,9 @@ record HeaderWords(List<String> words) {
               .formatted(FILLER, IMPORT));
 
   private static final Pattern CURRENT_WORD = Pattern.compile("(?iu).*(stro+m|current|amp).*");
+  private static final Pattern DIFFERENCE_WORD =
+      Pattern.compile(
+          "(?iu)\\p{L}*(reduction|reductie|reduktion|reduzierung|senkung|verlaging)|reduce|curtail(ment)?|headroom|delta|decrease|increase");
   private static final Pattern NET_WORD = Pattern.compile("(?i)net(to)?|saldo");
   private static final Pattern PHASE_WORD = Pattern.compile("(?i)l[123]|phase|fase");
 
@@ -83,6 +86,10 @@ record HeaderWords(List<String> words) {
   /** Returns whether the column says that it is import minus export. */
   boolean namesNetLoad() {
     return words.stream().anyMatch(NET_WORD.asMatchPredicate()) && findNonLoadWord().isEmpty();
+  }
+
+  boolean namesDifference() {
+    return words.stream().anyMatch(DIFFERENCE_WORD.asMatchPredicate());
   }
 
   boolean namesPhase() {

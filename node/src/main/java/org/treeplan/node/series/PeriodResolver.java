@@ -1,5 +1,6 @@
 package org.treeplan.node.series;
 
+import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
@@ -88,7 +89,19 @@ final class PeriodResolver {
         period.start().isPresent() && period.end().isPresent()
             ? resolveEnd(period.end().get(), local, offset)
             : start;
+    if (period.hasDateRange() && end.isAfter(start.atZone(zone).plusDays(1).toInstant())) {
+      requireWholeDays(timestamp.time(), period.end().orElseThrow().time());
+    }
     return Optional.of(new Timeline.Step(rowIndex, start, end));
+  }
+
+  /** Other times beside a range of dates are as often a daily window as the ends of one period. */
+  private static void requireWholeDays(Duration startTime, Duration endTime) {
+    boolean endsAtMidnight = endTime.isZero() || endTime.plusMinutes(1).toDays() > 0;
+    if (!startTime.isZero() || !endsAtMidnight) {
+      throw InputErrors.createError(
+          "the dates and times may mean one window on each day, or one period of several days; remove the date columns for the first, or put each date into its time's cell for the second");
+    }
   }
 
   /**

@@ -16,9 +16,17 @@ import org.treeplan.node.series.Notation.StepBoundary;
  * only tell a start from an end, and may name a time zone.
  */
 final class TimeColumns {
-  /** A row's timestamps, of which at least one is present, and the zone in their header. */
+  /**
+   * A row's timestamps, of which at least one is present, and the zone in their header.
+   *
+   * @param hasDateRange whether the start's and the end's date are in columns of their own
+   */
   record Period(
-      CsvRow row, Optional<ZoneId> zone, Optional<Timestamp> start, Optional<Timestamp> end) {
+      CsvRow row,
+      Optional<ZoneId> zone,
+      Optional<Timestamp> start,
+      Optional<Timestamp> end,
+      boolean hasDateRange) {
     Timestamp getFirstTimestamp() {
       return start.or(() -> end).orElseThrow();
     }
@@ -166,13 +174,14 @@ final class TimeColumns {
           row,
           timeZone,
           Optional.empty(),
-          endCell.map(cell -> parseTimestamp(cell, row, endDate.or(() -> startDate))));
+          endCell.map(cell -> parseTimestamp(cell, row, endDate.or(() -> startDate))),
+          false);
     }
     List<String> range = splitRange(row.getCell(startTime.get().index()));
     Timestamp start = parseTimestamp(range.get(0), row, startDate);
     Optional<String> endText = range.size() > 1 ? Optional.of(range.get(1)) : endCell;
     if (endText.isEmpty()) {
-      return new Period(row, timeZone, Optional.of(start), Optional.empty());
+      return new Period(row, timeZone, Optional.of(start), Optional.empty(), false);
     }
     Timestamp end = parseTimestamp(endText.get(), row, endDate);
     if (Timestamp.hasAmPm(range.get(0)) != Timestamp.hasAmPm(endText.get())) {
@@ -183,7 +192,8 @@ final class TimeColumns {
         row,
         timeZone,
         Optional.of(new Timestamp(start.date(), start.time(), start.offset().or(end::offset))),
-        Optional.of(end));
+        Optional.of(end),
+        endDate.isPresent() && !Timestamp.DATE.matcher(endText.get()).lookingAt());
   }
 
   /** Refuses a period that would be 12 hours shorter with another reading of {@code unmarked}. */

@@ -9,6 +9,7 @@ import static org.treeplan.node.plans.TestDays.createDay;
 import static org.treeplan.node.plans.TestDays.joinItems;
 import static org.treeplan.node.series.CurveTest.parseLimit;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -239,6 +240,50 @@ class AmbiguousCurveTest {
                 parseLimit("date,end,kW\n" + rows.replace("24:", "0:"), LOCAL, UPPER)
                     .alignToDay(createDay("2027-01-11")))
         .hasMessageContaining("write 24:00");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "2027-01-01,2027-03-31,16:00,19:00",
+        "2027-01-01,2027-03-31,22:00,06:00",
+        "2027-01-12,2027-01-13,16:00,19:00",
+        "2027-01-01,2027-03-31,00:00,06:00",
+        "2027-01-01,2027-03-31,18:00,24:00"
+      })
+  void refusesAWindowThatMayRecurBetweenTwoDates(String cells) {
+    assertThatThrownBy(() -> parseContract(cells)).hasMessageContaining("one window on each day");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "'2027-01-01,2027-03-31,00:00,24:00', 96",
+    "'2027-01-01,2027-03-31,00:00,23:59', 96",
+    "'2027-01-11,2027-01-12,22:00,06:00', 24",
+    "'2027-01-12,2027-01-12,16:00,19:00', 12"
+  })
+  void readsWholeDaysAndOneWindowBetweenTwoDates(String cells, int expectedSlotCount) {
+    assertThat(Arrays.stream(parseContract(cells)).filter(watts -> watts == 120_000))
+        .hasSize(expectedSlotCount);
+  }
+
+  private static double[] parseContract(String cells) {
+    return parseLimit("valid from,valid until,from,to,limit (kW)\n" + cells + ",120", LOCAL, UPPER)
+        .alignToDay(WINTER);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "reduction (kW)",
+        "requested reduction (MW)",
+        "curtailment (kW)",
+        "headroom (kW)",
+        "Reduzierung [kW]"
+      })
+  void refusesALimitThatIsRelativeToTheLoad(String header) {
+    Curve curve = parseLimit("from,to," + header + "\n17:00,20:00,150", LOCAL, UPPER);
+    assertThatThrownBy(() -> curve.requirePowerLimit("")).hasMessageContaining("--reduce");
   }
 
   @Test
