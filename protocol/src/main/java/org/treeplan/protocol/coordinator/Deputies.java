@@ -110,8 +110,7 @@ final class Deputies {
                         copies,
                         checksums,
                         addedLimitWatts,
-                        updatedAgents),
-                    onDeposit);
+                        updatedAgents), StepWait.Completeness.ANY, onDeposit);
               }
             });
   }
@@ -192,7 +191,8 @@ final class Deputies {
     return deputies;
   }
 
-  private void verifyDeposit(Deposit deposit, Consumer<Optional<Deposit>> onDeposit) {
+  /** One deputy suffices, so slow ones are awaited only if none has been prompt. */
+private void verifyDeposit(Deposit deposit, StepWait.Completeness completeness, Consumer<Optional<Deposit>> onDeposit) {
     List<Deposit.Copy> copies = deposit.copies();
     long[] maskChecksums = deposit.maskedRound().findChecksums().orElseThrow();
     Arrays.setAll(maskChecksums, zone -> maskChecksums[zone] - deposit.checksums()[zone]);
@@ -206,7 +206,7 @@ final class Deputies {
                         new RoleTask.VerifyDeposit(deposit.id(), copy.mask(), maskChecksums)))
             .toList(),
         RoleResult.DepositVerified.class,
-        new StepWait(StepWait.Completeness.ANY, 0, 0),
+        new StepWait(completeness, 0, 0),
         results -> {
           List<Deposit.Copy> verified =
               IntStream.range(0, copies.size())
@@ -215,7 +215,9 @@ final class Deputies {
                   .toList();
           if (run.attendance.isFaulty(root.agent())) {
             endEpoch.accept("its round does not match the tokens");
-          } else {
+} else if (verified.isEmpty() && completeness == StepWait.Completeness.ANY) {
+verifyDeposit(deposit, StepWait.Completeness.MOST, onDeposit);
+} else {
             onDeposit.accept(
                 verified.isEmpty() ? Optional.empty() : Optional.of(deposit.withCopies(verified)));
           }

@@ -1,5 +1,6 @@
 package org.treeplan.testkit.simulation;
 
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.treeplan.testkit.simulation.EventQueue.SECOND;
 
@@ -45,6 +46,16 @@ class DepositTest {
   @ValueSource(booleans = {false, true})
   void theRoundOutlastsItsRoot(boolean isUpdate) {
     executeRun(isUpdate, deposit -> crashAgent(getRoot(deposit)));
+
+    assertThat(date.getStatus().waitingCount()).isZero();
+  }
+
+  /** No collector has trained the timeout of the deputies' step. */
+  @Test
+  void slowDeputiesKeepTheRound() {
+    IntStream.range(0, HOME_COUNT).forEach(agent -> date.simulation.getAgentFaults().setPermanentDelay(agent, 800 * EventQueue.MILLISECOND));
+
+    executeRun(/* isUpdate= */ true, deposit -> killLeader());
 
     assertThat(date.getStatus().waitingCount()).isZero();
   }
