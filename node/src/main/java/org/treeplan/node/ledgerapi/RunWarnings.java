@@ -271,7 +271,7 @@ final class RunWarnings {
         "rise_not_counted",
         AgentStatus.WAITING,
         Math.min(waitingCount, run.health().revertedCount()),
-        "whose plans came after gate closure and would raise the cost, so the total leaves out their changes",
+        "whose plans came after gate closure, or were reserved for its update, and would raise the cost, so the total leaves out their changes",
         "To count them even at a higher cost, %s%s. For later days, set a later --gate-closure."
             .formatted(amendment, run.phase().isActive() ? " once this run is final" : ""));
     addHomes(

@@ -188,8 +188,7 @@ final class UpdatePlanner {
         Arrays.stream(
                 Reserve.selectAgents(
                     run.spec.getMinMovers(zone),
-                    agentsByZone.get(zone),
-                    run.waitingMembers::getChange))
+                    agentsByZone.get(zone), run.waitingMembers::getChange, run::getAgentNumber))
             .forEach(reserve::set);
       }
     }

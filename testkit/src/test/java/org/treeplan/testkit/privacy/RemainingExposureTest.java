@@ -44,13 +44,13 @@ class RemainingExposureTest {
     assertThat(exposure.computeFigures().get("recovered_percent").doubleValue()).isLessThan(5);
   }
 
-  /** One seed says little about so rare an event. The limit is the count of commit d1a85489. */
+  /** One seed says little about so rare an event. The limit is the rate of commit d1a85489. */
   @Test
-  void stepMatchingRecoversAtMostFourOf8000HomesFromTheRounds() {
+  void stepMatchingRecoversAtMostOneIn2000HomesFromTheRounds() {
     int recoveredCount =
-        LongStream.range(300, 316).parallel().mapToInt(this::countHomesRecoveredFromRounds).sum();
+        LongStream.range(300, 332).parallel().mapToInt(this::countHomesRecoveredFromRounds).sum();
 
-    assertThat(recoveredCount).isLessThanOrEqualTo(4);
+    assertThat(recoveredCount).isLessThanOrEqualTo(32 * plans.size() / 2000);
   }
 
   private int countHomesRecoveredFromRounds(long seed) {

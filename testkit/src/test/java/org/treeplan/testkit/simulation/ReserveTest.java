@@ -1,5 +1,7 @@
 package org.treeplan.testkit.simulation;
 
+import java.util.stream.Stream;
+import java.util.Comparator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.treeplan.testkit.simulation.EventQueue.SECOND;
@@ -68,28 +70,29 @@ class ReserveTest {
     assertThat(date.countWaitingAgents()).isEqualTo(expectedWaitingCount);
   }
 
-  /** Home 0 never submits, and the reserve's homes use 1 kW more than they have declared. */
-  @Test
-  @ExpectedToFail(
-      value = "round 0 is below every true selection, so the gate's update is reverted",
-      withExceptions = AssertionError.class)
-  void isCountedIfItsLoadExceedsItsProfiles() {
-    List<PlanSet> homes =
-        WorkloadRun.generateHomes(120).stream()
-            .map(plans -> SimulatedDate.createPlans(plans.getWatts(0)))
-            .toList();
-    var date = SimulatedDate.createEnrolled(homes, 1);
-    date.raisePlans(IntStream.rangeClosed(1, RESERVE_SIZE), 1000);
+  /** Home 0 never submits, and 40 adjacent homes use 1 kW more than they have declared. */
+@Test
+void isCountedIfItsLoadExceedsItsProfiles() {
+assertThat(listWaitingAfterRise(IntStream.rangeClosed(1, RESERVE_SIZE))).isEmpty();
+}
 
-    executeRunWithGate(date);
+/** As above, but exactly the homes of the sample use more, and no home can move. */
+@Test
+@ExpectedToFail(value = "round 0 is below every true selection, so the gate's update is reverted", withExceptions = AssertionError.class)
+void isCountedIfItIsNotRepresentative() {
+  assertThat(listWaitingAfterRise(sortByReserveRank(120).limit(RESERVE_SIZE).mapToInt(Integer::intValue))).isEmpty();
+}
 
-    assertThat(date.streamWaitingAgents())
-        .as("punctual agents that are waiting")
-        .filteredOn(agent -> agent > 0)
-        .isEmpty();
-  }
+/** Returns the punctual homes that wait in the result. */
+private static List<Integer> listWaitingAfterRise(IntStream raisedAgents) {
+  List<PlanSet> homes = WorkloadRun.generateHomes(120).stream().map(plans -> SimulatedDate.createPlans(plans.getWatts(0))).toList();
+  var date = SimulatedDate.createEnrolled(homes, 1);
+  date.raisePlans(raisedAgents, 1000);
+  executeRunWithGate(date);
+  return date.streamWaitingAgents().filter(agent -> agent > 0).boxed().toList();
+}
 
-  /** The run starts at once, so the first statements are about the delivery day only. */
+/** The run starts at once, so the first statements are about the delivery day only. */
   @Test
   void isDrawnAmongPlansOfOneLength() {
     List<PlanSet> homes = new ArrayList<>(WorkloadRun.generateHomes(150));
@@ -136,14 +139,22 @@ class ReserveTest {
    * With a new draw on each date, as many dates as homes would give every constant default plan.
    */
   @Test
-  void isTheFirstHomesOfTheRoster() {
+  void isAFixedSampleOfTheRoster() {
     var date = new SimulatedDate(WorkloadRun.generateHomes(150), 1);
 
     startRun(date, 30);
 
-    assertThat(IntStream.range(0, 150))
-        .filteredOn(agent -> !date.cluster.getLatestRun().getToken(agent).isJoined())
-        .isEqualTo(IntStream.rangeClosed(0, RESERVE_SIZE).boxed().toList());
+    assertThat(streamOmittedAgents(date, 150))
+        .containsExactlyInAnyOrderElementsOf(Stream.concat(Stream.of(0), sortByReserveRank(150).limit(RESERVE_SIZE)).toList());
+  }
+
+  private static IntStream streamOmittedAgents(SimulatedDate date, int homeCount) {
+    return IntStream.range(0, homeCount).filter(agent -> !date.cluster.getLatestRun().getToken(agent).isJoined());
+  }
+
+  /** Returns the homes from 1 on, by the fraction of their number over the golden ratio, plus 0.5. */
+  private static Stream<Integer> sortByReserveRank(int homeCount) {
+    return IntStream.range(1, homeCount).boxed().sorted(Comparator.comparingDouble(agent -> (agent * (Math.sqrt(5) - 1) / 2 + 0.5) % 1));
   }
 
   /** Their connections stay open, and no roll call has a reason to poll them. */
@@ -168,14 +179,14 @@ class ReserveTest {
     PrivacyAudit audit = PrivacyAudit.observeCluster(date.cluster);
     date.simulation.getAgentFaults().crashAgent(0, AgentFaultTable.PERMANENT_NANOS);
     executeRunWithGate(date);
-
-    date.simulation.setMutation(
+int reservedAgent = sortByReserveRank(100).findFirst().orElseThrow();
+date.simulation.setMutation(
         new Mutation() {
           @Override
           public Message rewriteMessage(Message message) {
             return isMutated
                     && message instanceof Message.MemberAnswer answer
-                    && answer.member().agent() == 1
+                    && answer.member().agent() == reservedAgent
                 ? (Message) RecordField.replaceField(answer, ".update.anonymousParts", 0)
                 : message;
           }
