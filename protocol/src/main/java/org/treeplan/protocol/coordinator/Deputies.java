@@ -110,7 +110,9 @@ final class Deputies {
                         copies,
                         checksums,
                         addedLimitWatts,
-                        updatedAgents), StepWait.Completeness.ANY, onDeposit);
+                        updatedAgents),
+                    StepWait.Completeness.ANY,
+                    onDeposit);
               }
             });
   }
@@ -192,7 +194,8 @@ final class Deputies {
   }
 
   /** One deputy suffices, so slow ones are awaited only if none has been prompt. */
-private void verifyDeposit(Deposit deposit, StepWait.Completeness completeness, Consumer<Optional<Deposit>> onDeposit) {
+  private void verifyDeposit(
+      Deposit deposit, StepWait.Completeness completeness, Consumer<Optional<Deposit>> onDeposit) {
     List<Deposit.Copy> copies = deposit.copies();
     long[] maskChecksums = deposit.maskedRound().findChecksums().orElseThrow();
     Arrays.setAll(maskChecksums, zone -> maskChecksums[zone] - deposit.checksums()[zone]);
@@ -215,9 +218,9 @@ private void verifyDeposit(Deposit deposit, StepWait.Completeness completeness, 
                   .toList();
           if (run.attendance.isFaulty(root.agent())) {
             endEpoch.accept("its round does not match the tokens");
-} else if (verified.isEmpty() && completeness == StepWait.Completeness.ANY) {
-verifyDeposit(deposit, StepWait.Completeness.MOST, onDeposit);
-} else {
+          } else if (verified.isEmpty() && completeness == StepWait.Completeness.ANY) {
+            verifyDeposit(deposit, StepWait.Completeness.MOST, onDeposit);
+          } else {
             onDeposit.accept(
                 verified.isEmpty() ? Optional.empty() : Optional.of(deposit.withCopies(verified)));
           }

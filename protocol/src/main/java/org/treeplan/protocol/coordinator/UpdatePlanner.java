@@ -188,7 +188,9 @@ final class UpdatePlanner {
         Arrays.stream(
                 Reserve.selectAgents(
                     run.spec.getMinMovers(zone),
-                    agentsByZone.get(zone), run.waitingMembers::getChange, run::getAgentNumber))
+                    agentsByZone.get(zone),
+                    run.waitingMembers::getChange,
+                    run::getAgentNumber))
             .forEach(reserve::set);
       }
     }

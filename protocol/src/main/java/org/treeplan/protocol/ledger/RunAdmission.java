@@ -54,6 +54,11 @@ record RunAdmission(
         replaced.filter(run -> run.getPhase() != RunPhase.JOINING).isEmpty(),
         "the run for %s has started",
         request.date());
+    // Its plans are no longer novel, so another run would leave those homes waiting.
+    CONFLICT.require(
+        replaced.flatMap(RunRecord::findDeposit).isEmpty(),
+        "the run for %s is committing its first round; repeat the request in a few seconds",
+        request.date());
     INVALID.require(
         request.cutoffMillis() > nowMillis,
         "cutoff %s is not after the ledger's time, %s",

@@ -25,6 +25,7 @@ import org.treeplan.protocol.attendance.AttendanceUpdate;
 import org.treeplan.protocol.attendance.RunAttendance;
 import org.treeplan.protocol.attendance.UpdateDemand;
 import org.treeplan.protocol.message.Command;
+import org.treeplan.protocol.message.Deposit;
 import org.treeplan.protocol.message.RoleTask;
 import org.treeplan.protocol.message.RoundProposal;
 import org.treeplan.protocol.registry.Registry;
@@ -850,7 +851,12 @@ final class RunRecord {
         spec.lookaheadZones(),
         limitWatts,
         seenHistory,
-        recorded.flatMap(Command.RecordTokens::deposit));
+        findDeposit());
+  }
+
+  /** Returns the deposit of a round whose tokens are recorded, until that round is committed. */
+  Optional<Deposit> findDeposit() {
+    return recorded.flatMap(Command.RecordTokens::deposit);
   }
 
   /** See {@link LedgerState#computeChecksums}. */

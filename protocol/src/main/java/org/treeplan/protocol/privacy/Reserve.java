@@ -1,10 +1,10 @@
 package org.treeplan.protocol.privacy;
 
-import java.util.function.IntUnaryOperator;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
 
 /**
@@ -23,15 +23,19 @@ public final class Reserve {
 
   /**
    * Returns a sample of the {@code candidates} that can be updated by themselves, because they are
-   * novel and change the same parts, and whose update fits, because it adds no local cost. Empty unless
-   * as many such homes remain for round 0.
+   * novel and change the same parts, and whose update fits, because it adds no local cost. Empty
+   * unless as many such homes remain for round 0.
    *
    * <p>The profiles are scaled to the other homes' load, so they fit only a representative sample.
    * This one is spread evenly over the order of enrollment, in which similar homes are adjacent. It
    * is fixed: a random one would give the operator a new combination of the same default plans on
    * every date (journal/1602).
    */
-  public static int[] selectAgents(int minMovers, int[] candidates, IntFunction<Change> changes, IntUnaryOperator getAgentNumber) {
+  public static int[] selectAgents(
+      int minMovers,
+      int[] candidates,
+      IntFunction<Change> changes,
+      IntUnaryOperator getAgentNumber) {
     int size = minMovers + (int) Math.ceil(SPARE_SHARE * minMovers);
     List<Integer> alike =
         Arrays.stream(candidates)
@@ -45,6 +49,11 @@ public final class Reserve {
             .orElse(List.of());
     return minMovers == 1 || alike.size() < 2 * size
         ? new int[0]
-        : alike.stream().sorted(Comparator.comparingInt(agent -> getAgentNumber.applyAsInt(agent) * GOLDEN_RATIO)).limit(size).mapToInt(Integer::intValue).toArray();
+        : alike.stream()
+            .sorted(
+                Comparator.comparingInt(agent -> getAgentNumber.applyAsInt(agent) * GOLDEN_RATIO))
+            .limit(size)
+            .mapToInt(Integer::intValue)
+            .toArray();
   }
 }

@@ -1,15 +1,17 @@
 package org.treeplan.testkit.simulation;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.treeplan.testkit.simulation.EventQueue.SECOND;
 
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.treeplan.core.cost.Objective;
+import org.treeplan.protocol.ledger.LedgerState;
 import org.treeplan.protocol.message.Call;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.Deposit;
@@ -18,6 +20,7 @@ import org.treeplan.protocol.message.Reply;
 import org.treeplan.protocol.message.RoleResult;
 import org.treeplan.protocol.message.RoleTask;
 import org.treeplan.protocol.message.Sealed;
+import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.TreeSettings;
 import org.treeplan.testkit.privacy.PrivacyAudit;
 import org.treeplan.testkit.simulation.device.Corruptor;
@@ -50,10 +53,33 @@ class DepositTest {
     assertThat(date.getStatus().waitingCount()).isZero();
   }
 
+  /** A change of the inputs or the grid opens a run again that has no round yet. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRunIsNotOpenedAgainWhileItCommitsItsFirstRound(boolean isUpdate) {
+    if (isUpdate) {
+      date.executeRun(PEAK);
+      date.raisePlans(IntStream.range(0, REVISING_COUNT), 200);
+    }
+    RunRequest request = date.createRequest(PEAK, 300, true);
+    date.cluster.openRun(request, 0);
+    LedgerState state = date.simulation.getLog().getCommittedState();
+    int totalCount = date.cluster.getRounds().getRecordedTotals().size();
+    date.waitUntil(() -> date.cluster.getRounds().getRecordedTotals().size() > totalCount);
+
+    assertThatThrownBy(() -> state.validateRun(request, date.simulation.getWallClockMillis()))
+        .hasMessageContaining("is committing its first round");
+  }
+
   /** No collector has trained the timeout of the deputies' step. */
   @Test
   void slowDeputiesKeepTheRound() {
-    IntStream.range(0, HOME_COUNT).forEach(agent -> date.simulation.getAgentFaults().setPermanentDelay(agent, 800 * EventQueue.MILLISECOND));
+    IntStream.range(0, HOME_COUNT)
+        .forEach(
+            agent ->
+                date.simulation
+                    .getAgentFaults()
+                    .setPermanentDelay(agent, 800 * EventQueue.MILLISECOND));
 
     executeRun(/* isUpdate= */ true, deposit -> killLeader());
 

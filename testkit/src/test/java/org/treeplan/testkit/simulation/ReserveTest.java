@@ -1,7 +1,5 @@
 package org.treeplan.testkit.simulation;
 
-import java.util.stream.Stream;
-import java.util.Comparator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.treeplan.testkit.simulation.EventQueue.SECOND;
@@ -9,9 +7,11 @@ import static org.treeplan.testkit.simulation.SimulatedDate.PEAK;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -71,28 +71,36 @@ class ReserveTest {
   }
 
   /** Home 0 never submits, and 40 adjacent homes use 1 kW more than they have declared. */
-@Test
-void isCountedIfItsLoadExceedsItsProfiles() {
-assertThat(listWaitingAfterRise(IntStream.rangeClosed(1, RESERVE_SIZE))).isEmpty();
-}
+  @Test
+  void isCountedIfItsLoadExceedsItsProfiles() {
+    assertThat(listWaitingAfterRise(IntStream.rangeClosed(1, RESERVE_SIZE))).isEmpty();
+  }
 
-/** As above, but exactly the homes of the sample use more, and no home can move. */
-@Test
-@ExpectedToFail(value = "round 0 is below every true selection, so the gate's update is reverted", withExceptions = AssertionError.class)
-void isCountedIfItIsNotRepresentative() {
-  assertThat(listWaitingAfterRise(sortByReserveRank(120).limit(RESERVE_SIZE).mapToInt(Integer::intValue))).isEmpty();
-}
+  /** As above, but exactly the homes of the sample use more, and no home can move. */
+  @Test
+  @ExpectedToFail(
+      value = "round 0 is below every true selection, so the gate's update is reverted",
+      withExceptions = AssertionError.class)
+  void isCountedIfItIsNotRepresentative() {
+    assertThat(
+            listWaitingAfterRise(
+                sortByReserveRank(120).limit(RESERVE_SIZE).mapToInt(Integer::intValue)))
+        .isEmpty();
+  }
 
-/** Returns the punctual homes that wait in the result. */
-private static List<Integer> listWaitingAfterRise(IntStream raisedAgents) {
-  List<PlanSet> homes = WorkloadRun.generateHomes(120).stream().map(plans -> SimulatedDate.createPlans(plans.getWatts(0))).toList();
-  var date = SimulatedDate.createEnrolled(homes, 1);
-  date.raisePlans(raisedAgents, 1000);
-  executeRunWithGate(date);
-  return date.streamWaitingAgents().filter(agent -> agent > 0).boxed().toList();
-}
+  /** Returns the punctual homes that wait in the result. */
+  private static List<Integer> listWaitingAfterRise(IntStream raisedAgents) {
+    List<PlanSet> homes =
+        WorkloadRun.generateHomes(120).stream()
+            .map(plans -> SimulatedDate.createPlans(plans.getWatts(0)))
+            .toList();
+    var date = SimulatedDate.createEnrolled(homes, 1);
+    date.raisePlans(raisedAgents, 1000);
+    executeRunWithGate(date);
+    return date.streamWaitingAgents().filter(agent -> agent > 0).boxed().toList();
+  }
 
-/** The run starts at once, so the first statements are about the delivery day only. */
+  /** The run starts at once, so the first statements are about the delivery day only. */
   @Test
   void isDrawnAmongPlansOfOneLength() {
     List<PlanSet> homes = new ArrayList<>(WorkloadRun.generateHomes(150));
@@ -145,16 +153,22 @@ private static List<Integer> listWaitingAfterRise(IntStream raisedAgents) {
     startRun(date, 30);
 
     assertThat(streamOmittedAgents(date, 150))
-        .containsExactlyInAnyOrderElementsOf(Stream.concat(Stream.of(0), sortByReserveRank(150).limit(RESERVE_SIZE)).toList());
+        .containsExactlyInAnyOrderElementsOf(
+            Stream.concat(Stream.of(0), sortByReserveRank(150).limit(RESERVE_SIZE)).toList());
   }
 
   private static IntStream streamOmittedAgents(SimulatedDate date, int homeCount) {
-    return IntStream.range(0, homeCount).filter(agent -> !date.cluster.getLatestRun().getToken(agent).isJoined());
+    return IntStream.range(0, homeCount)
+        .filter(agent -> !date.cluster.getLatestRun().getToken(agent).isJoined());
   }
 
-  /** Returns the homes from 1 on, by the fraction of their number over the golden ratio, plus 0.5. */
+  /**
+   * Returns the homes from 1 on, by the fraction of their number over the golden ratio, plus 0.5.
+   */
   private static Stream<Integer> sortByReserveRank(int homeCount) {
-    return IntStream.range(1, homeCount).boxed().sorted(Comparator.comparingDouble(agent -> (agent * (Math.sqrt(5) - 1) / 2 + 0.5) % 1));
+    return IntStream.range(1, homeCount)
+        .boxed()
+        .sorted(Comparator.comparingDouble(agent -> (agent * (Math.sqrt(5) - 1) / 2 + 0.5) % 1));
   }
 
   /** Their connections stay open, and no roll call has a reason to poll them. */
@@ -179,8 +193,8 @@ private static List<Integer> listWaitingAfterRise(IntStream raisedAgents) {
     PrivacyAudit audit = PrivacyAudit.observeCluster(date.cluster);
     date.simulation.getAgentFaults().crashAgent(0, AgentFaultTable.PERMANENT_NANOS);
     executeRunWithGate(date);
-int reservedAgent = sortByReserveRank(100).findFirst().orElseThrow();
-date.simulation.setMutation(
+    int reservedAgent = sortByReserveRank(100).findFirst().orElseThrow();
+    date.simulation.setMutation(
         new Mutation() {
           @Override
           public Message rewriteMessage(Message message) {
