@@ -39,6 +39,7 @@ final class EventRules {
   private static final Duration MAX_REPLUG_DELAY = Duration.ofMinutes(30);
 
   private static final int MAX_SESSION_DAYS = 7;
+  private static final Duration MAX_EXTRA_DELAY = Duration.ofDays(1);
 
   /** No regular session is longer. */
   private static final Duration RANGE_RETENTION = Duration.ofDays(2);
@@ -121,9 +122,14 @@ final class EventRules {
     }
     if (report == ChargerReport.MISSED_DEPARTURE || !hasJustLeft()) {
       immediate = findImmediate().filter(charge -> !charge.isPaused()).orElse(null);
-      session = hasState(session, DeviceEvent.Type.UNPLUGGED) ? null : session;
+      restartInterruptedSession(report == ChargerReport.ARRIVAL);
     }
     if (report == ChargerReport.ARRIVAL) {
+      if (findRunningCharge().isEmpty()
+          && findImmediate().filter(charge -> !charge.isPaused()).isPresent()) {
+        // The charge has ended while the car was away.
+        stopImmediate();
+      }
       if (findEventSession().or(() -> regular.findSession(now, 1)).isPresent()) {
         plugIn(DeviceEvent.of(DeviceEvent.Type.PLUGGED_IN));
       } else {
@@ -134,12 +140,41 @@ final class EventRules {
     }
   }
 
+  /** After a drive, the larger of the stated and the described energy is due by the earlier end. */
+  private void restartInterruptedSession(boolean hasReturned) {
+    Session left = session;
+    if (left == null || !hasState(left, DeviceEvent.Type.UNPLUGGED)) {
+      return;
+    }
+    session = null;
+    if (!left.end().isAfter(now) || (left.followsDescribedEnergy() && left.followsDescribedEnd())) {
+      return;
+    }
+    Session restarted =
+        regular
+            .findSession(now, 1)
+            .filter(window -> window.start().isBefore(left.end()))
+            .orElse(left)
+            .withEvent(DeviceEvent.Type.UNPLUGGED, now)
+            .withRestartedCount(now);
+    if (left.wattMinutes() > restarted.wattMinutes()) {
+      restarted = restarted.withEnergy(now, left.wattMinutes(), false);
+    }
+    restarted =
+        left.end().isBefore(restarted.end()) ? restarted.withDeparture(now, left.end()) : restarted;
+    // While the car is away, a window that has yet to open stays planned.
+    session = restarted;
+    if (hasReturned) {
+      setSession(restarted);
+    }
+  }
+
   /** Makes the energy of {@code range} due again. An immediate charge makes up its part at once. */
   void addUndelivered(TimeRange range) {
     TimeRange elapsed = range.intersect(new TimeRange(Instant.MIN, now));
     ImmediateCharge charge = immediate;
     long lostSeconds =
-        charge == null || (charge.scope() != Scope.EXTRA && findEventSession().isEmpty())
+        charge == null || !mayRestart(charge)
             ? 0
             : elapsed
                 .intersect(new TimeRange(charge.start(), charge.end()))
@@ -154,6 +189,22 @@ final class EventRules {
           Math.min(charge.wattMinutes(), remaining + getMaxWatts() * lostSeconds / 60),
           charge.scope());
     }
+  }
+
+  /**
+   * A charge is made up within its session. An extra one is within a day, or an appliance's window.
+   */
+  private boolean mayRestart(ImmediateCharge charge) {
+    if (charge.scope() != Scope.EXTRA) {
+      return findEventSession().isPresent();
+    }
+    return charge.isRunning(now)
+        || (charge.end().plus(MAX_EXTRA_DELAY).isAfter(now)
+            && (!isAppliance()
+                || regular
+                    .findSession(now, 0)
+                    .filter(window -> window.toRange().contains(now))
+                    .isPresent()));
   }
 
   /** Moves the latest session that has begun, or that an event has touched, to its new window. */
@@ -472,7 +523,10 @@ final class EventRules {
     TimeRange gap =
         IntStream.range(1, ranges.size())
             .mapToObj(
-                index -> new TimeRange(ranges.get(index - 1).end(), ranges.get(index).start()))
+                index ->
+                    new TimeRange(
+                        /* start= */ ranges.get(index - 1).end(),
+                        /* end= */ ranges.get(index).start()))
             .min(Comparator.comparingLong(TimeRange::countSeconds))
             .orElseThrow();
     return TimeRange.mergeRanges(Stream.concat(ranges.stream(), Stream.of(gap)));

@@ -293,12 +293,14 @@ public final class DeviceControl {
         device.findSetpointName().orElse(null),
         reader
             .findWatts(device, now)
-            // Plans have 0 before a heat pump's first minute, in which it must not be switched off.
+            // Plans have 0 before a heat pump's first minute, and if they do not name it. Neither
+            // must switch it off.
             .filter(
                 watts ->
                     watts > 0
                         || !(device.description() instanceof HeatPump)
-                        || !now.isBefore(device.progress().describedAt()))
+                        || (!now.isBefore(device.progress().describedAt())
+                            && reader.isNamed(device, now)))
             .orElse(null),
         reader.listPlannedDispatches(device, now),
         new DeviceNeeds(device, revisionStart, getZone(), reader)

@@ -163,6 +163,20 @@ final class DispatchReader implements DeviceNeeds.Instructions {
         .map(Double::intValue);
   }
 
+  /** Returns false if the member's plans for {@code time} state no setpoint for {@code device}. */
+  boolean isNamed(Device device, Instant time) {
+    return findPlanInForce(toDate(time))
+        .filter(plan -> !plan.getVersion().isGenerated())
+        .filter(
+            plan ->
+                plan.getVersion()
+                    .getSubmitted()
+                    .getStatedSetpoints(plan.planIndex())
+                    .getSeries(device.findSetpointName().orElse(""))
+                    .isEmpty())
+        .isEmpty();
+  }
+
   private Optional<DayPlan> findPlanInForce(LocalDate date) {
     return findPlan(date).or(() -> findPlan(date.minusDays(1)));
   }

@@ -74,7 +74,8 @@ final class CarReporter {
   void reportPresence(Instant now) throws IOException {
     Optional<Device> car = devices.findDevice(agent, name);
     if (car.isPresent() && !hasSeenCar) {
-      isReportedPlugged = car.get().isPlugged();
+      isReportedPlugged =
+          car.get().isPlugged() || (state.hasReportedArrival && !endsWithDeparture());
     }
     hasSeenCar = car.isPresent();
     Instant departureTime = state.departureTime;
@@ -231,6 +232,20 @@ final class CarReporter {
 
   private void applyReport(ChargerReport report) throws IOException {
     applyChange(() -> devices.applyChargerReport(agent, name, report));
+    state.hasReportedArrival = report == ChargerReport.ARRIVAL;
+  }
+
+  /**
+   * Returns false only if the log's latest report is an arrival. An old record can lack a
+   * departure.
+   */
+  private boolean endsWithDeparture() {
+    return devices.listEntries(agent, name).stream()
+        .map(DeviceLog.Entry::change)
+        .filter(DeviceChange.Report.class::isInstance)
+        .reduce((earlier, later) -> later)
+        .filter(change -> change.equals(new DeviceChange.Report(ChargerReport.ARRIVAL)))
+        .isEmpty();
   }
 
   private void applyChange(Change change) throws IOException {

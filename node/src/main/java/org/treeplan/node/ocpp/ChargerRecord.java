@@ -65,6 +65,9 @@ final class ChargerRecord {
    */
   @Nullable TimeRange replayRange;
 
+  /** Whether the latest report to the device's log was an arrival. */
+  boolean hasReportedArrival;
+
   /** Whether the charger suspends a dispatch for a limit that is not the profile's. */
   boolean isCurtailed;
 

@@ -153,8 +153,7 @@ final class ConnectorTracker {
             && (history.getLimitWatts(justBefore) > 0
                 || history.getTransitionTime(justBefore).isAfter(justBefore));
     // Any reason can have that stamp, and the silence before a boot may be a power loss.
-    Instant earliestEnd =
-        hasBooted ? TimeRange.findEarlier(time, history.getTransitionTime(silenceStart)) : time;
+    Instant earliestEnd = hasBooted ? TimeRange.findEarlier(time, findEarliestStop(now)) : time;
 
     history.recordTransaction(
         history.computeMeteredEnd(new TimeRange(earliestEnd, statedTime), meterWattHours), false);
@@ -350,12 +349,20 @@ final class ConnectorTracker {
         .filter(time -> time.isBefore(now.minus(MAX_CLOCK_ERROR)));
   }
 
+  private Instant findEarliestStop(Instant now) {
+    return isSilenceKnown() || state.openStart != null
+        ? history.getTransitionTime(silenceStart)
+        : now.minus(ChargerFile.RETENTION);
+  }
+
   /** A new disk does not know when the silence began. */
+  private boolean isSilenceKnown() {
+    return !state.transactions.isEmpty() && !state.transactions.firstKey().isAfter(silenceStart);
+  }
+
   private boolean isPlausible(Instant now, Instant timestamp) {
     Instant earliest =
-        state.transactions.isEmpty() || state.transactions.firstKey().isAfter(silenceStart)
-            ? now.minus(ChargerFile.RETENTION)
-            : silenceStart.minus(MAX_CLOCK_ERROR);
+        isSilenceKnown() ? silenceStart.minus(MAX_CLOCK_ERROR) : now.minus(ChargerFile.RETENTION);
     return new TimeRange(earliest, now.plus(MAX_CLOCK_ERROR)).contains(timestamp);
   }
 

@@ -46,7 +46,7 @@ class EventRulesTest {
         "20 | plugged_in 12 29            | 12 by 29 | 9 by 29 | 12 by 27 | 12! | 3! + 9 by 29 | 0 | 0 | 0 | 12 by 29 | 0",
         "20 | plugged_in 12 29; charge_now 6 | 6! + 6 by 29 | 6! + 3 by 29 | 6! + 6 by 27 | 12! | 3! + 9 by 29 | 0 | 0 | 0 | 6! + 6 by 29 | 0",
         "20 | plugged_in 12 29; unplugged | 12 by 29 | 9 by 29 | 12 by 27 | 12! | 3! + 9 by 29 | 0 | 0 | 0 | 12 by 29 | 0",
-        "20 | plugged_in 12 29; MISSED_DEPARTURE | 18 by 31 | 9 by 31 | 18 by 27 | 18! | 3! | 0 | 409 | 0 | 18 by 31 | 0",
+        "20 | plugged_in 12 29; MISSED_DEPARTURE | 18 by 29 | 9 by 29 | 18 by 27 | 18! | 3! + 15 by 29 | 0 | 0 | 0 | 18 by 29 | 0",
         "20 | plugged_in 12 29; finished  | 18 by 29 | 9 by 29 | 18 by 27 | 18! | 3! | 0 | 0 | 0 | 0 | 0",
         "20 | plugged_in 12 29; skip      | 0 | 9 by 29 | 18 by 27 | 18! | 3! | 0 | 0 | 0 | 0 | 0",
         "20 | finished; unplugged         | 18 by 31 | 9 by 31 | 18 by 27 | 18! | 3! | 0 | 409 | 0 | 18 by 31 | 0"

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.treeplan.node.devices.TimeRange;
 import org.treeplan.node.ocpp.ChargerModel;
 import org.treeplan.node.ocpp.TestCharger;
@@ -246,16 +247,20 @@ class ChargerEventsTest extends HomeRoutesFixture {
 
   @ParameterizedTest
   @CsvSource({
-    "EVDisconnected, 4, false, 40",
-    "EVDisconnected, 7200, false, 40",
-    "EVDisconnected, 7200, true, 40",
-    "EVDisconnected, 86400, false, 22.2",
-    "Local, 4, false, 40",
-    "Local, 4, true, 40",
-    "Local, 7200, false, 22.2"
+    "EVDisconnected, 4, false, 40, 40",
+    "EVDisconnected, 7200, false, 40, 40",
+    "EVDisconnected, 7200, true, 9, 9",
+    "EVDisconnected, 86400, false, 40, 22.2",
+    "Local, 4, true, 9, 9",
+    "Local, 7200, false, 9, 22.2",
+    "Local, 7200, false, 40, 40"
   })
   void aSlowlyReplayedQueueKeepsTheStatedEnergy(
-      Reason reason, int arrivalDelaySeconds, boolean restartsDriver, double expectedKwh)
+      Reason reason,
+      int arrivalDelaySeconds,
+      boolean restartsDriver,
+      int statedKwh,
+      double expectedKwh)
       throws IOException {
     TestCharger charger = connectCharger();
     sendStatus(charger, ChargePointStatus.SuspendedEVSE);
@@ -264,7 +269,7 @@ class ChargerEventsTest extends HomeRoutesFixture {
     setHour(13);
     Instant departure = now;
     setHour(22.1);
-    postEvent("{\"type\": \"plugged_in\", \"energy_kwh\": 40}");
+    postEvent("{\"type\": \"plugged_in\", \"energy_kwh\": %s}".formatted(statedKwh));
     setHour(22.5);
     charger.openConnection();
     charger.stopTransaction(transactionId, departure, reason);
@@ -464,6 +469,78 @@ class ChargerEventsTest extends HomeRoutesFixture {
     sendStatus(charger, ChargePointStatus.SuspendedEVSE);
 
     assertThat(fetchRemainingKwh()).isEqualTo(expectedKwh);
+  }
+
+  /** The larger energy and the earlier departure apply. */
+  @ParameterizedTest
+  @CsvSource({"40, 29, 40, 29", "2, 29, 22.2, 29", "40, 80, 40, 31"})
+  void anErrandKeepsWhatWasStatedUnlessTheDescriptionAsksForMore(
+      int statedKwh, int statedHour, double expectedKwh, int expectedHour) throws IOException {
+    TestCharger charger = connectCharger();
+    setHour(18);
+    sendStatus(charger, ChargePointStatus.SuspendedEVSE);
+    postEvent(
+        "{\"type\": \"plugged_in\", \"energy_kwh\": %s, \"departure\": \"%s\"}"
+            .formatted(statedKwh, ChargerFixture.toTime(statedHour)));
+    setHour(19);
+    sendStatus(charger, ChargePointStatus.Available);
+    setHour(19.75);
+
+    sendStatus(charger, ChargePointStatus.Preparing);
+
+    assertThat(fetchRemainingKwh()).isEqualTo(expectedKwh);
+    assertThat(sendRequest("GET", "devices/car", "").at("/session/end").asText())
+        .isEqualTo(ChargerFixture.toTime(expectedHour).toString());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {17, 23})
+  void aPowerCutThatLosesTheDiskIsMadeUp(int stampHour) throws IOException {
+    TestCharger charger = connectCharger();
+    setHour(16);
+    sendStatus(charger, ChargePointStatus.SuspendedEVSE);
+    int transactionId = charger.startTransaction(1, now);
+    storeBackups();
+    setHour(23);
+    loseDisk();
+    Files.delete(directory.resolve("CP-1.json"));
+    readBackups();
+    api.checkTime();
+
+    charger = connectCharger();
+    charger.sendBoot();
+    charger.stopTransaction(transactionId, ChargerFixture.toTime(stampHour), Reason.PowerLoss);
+    sendStatus(charger, ChargePointStatus.Preparing);
+
+    assertThat(fetchRemainingKwh()).isCloseTo(SESSION_KWH, within(0.2));
+  }
+
+  @Test
+  void anArrivalDropsAnExtraChargeThatHasEnded() throws IOException {
+    TestCharger charger = connectCharger();
+    sendStatus(charger, ChargePointStatus.Available);
+    setHour(9);
+    postEvent("{\"type\": \"charge_now\", \"energy_kwh\": 9}");
+    pollDriver(charger);
+    setHour(17);
+    pollDriver(charger);
+
+    sendStatus(charger, ChargePointStatus.Preparing);
+
+    assertThat(api.getDeviceControl().getDevice(AGENT, "car").plannedDispatches().get(0).start())
+        .isEqualTo(ChargerFixture.toTime(18));
+  }
+
+  @Test
+  void aRestartKeepsTheMembersDeparture() throws IOException {
+    setHour(18);
+    sendStatus(connectCharger(), ChargePointStatus.SuspendedEVSE);
+    postEvent("{\"type\": \"unplugged\"}");
+    setHour(18.2);
+
+    sendStatus(connectCharger(), ChargePointStatus.SuspendedEVSE);
+
+    assertThat(fetchRemainingKwh()).isZero();
   }
 
   private void postEvent(String event) throws IOException {

@@ -297,4 +297,22 @@ class DeviceRevisionsTest extends DevicesFixture {
   private static long[] createFallingTotal() {
     return IntStream.range(0, 144).mapToLong(slot -> slot < 96 ? 0 : 1_000_000).toArray();
   }
+
+  @Test
+  void aHeatPumpThatSubmittedPlansDoNotNameHasNoSetpoint() throws IOException {
+    setHour(9);
+    putDevice("car", CAR);
+    putDevice(
+        "pump",
+        "{'type':'heat_pump','power_watts':1000,'max_power_watts':3000,'max_pause':'PT1H'}");
+    setHour(12);
+    assertThat(api.getDeviceControl().getDevice(AGENT, "pump").powerWatts()).isEqualTo(1000);
+
+    submitPlans(
+        200, TODAY, "?elapsed=ignore&overlap=replace", planCharge(TODAY, 12, "P_deferrable0", 20));
+    setHour(13);
+
+    assertThat(api.getDeviceControl().getDevice(AGENT, "pump").powerWatts()).isNull();
+    assertThat(api.getDeviceControl().getDevice(AGENT, "car").powerWatts()).isZero();
+  }
 }

@@ -166,6 +166,23 @@ class MissedRunsTest extends HomeRoutesFixture {
     assertThat(Dispatch.sumWattMinutes(runs, now, now.plusSeconds(7200))).isEqualTo(7400 * 60);
   }
 
+  @ParameterizedTest
+  @CsvSource({"19, 120", "27, 0"})
+  void anExtraRunIsMadeUpOnlyWithinTheWindow(int returnHour, int expectedMinutes)
+      throws IOException {
+    setHour(16);
+    startPublisher();
+    sendRequest("POST", "devices/boiler/events", "{\"type\": \"charge_now\"}");
+    setHour(returnHour);
+    api.checkTime();
+
+    startPublisher();
+
+    List<Dispatch> runs = api.getDeviceControl().getDevice(AGENT, "boiler").plannedDispatches();
+    assertThat(Dispatch.sumWattMinutes(runs, now, now.plusSeconds(3 * 3600)))
+        .isEqualTo(2000L * expectedMinutes);
+  }
+
   private TestPublications startPublisher() throws IOException {
     var publications = new TestPublications(AGENT, api.getDeviceControl(), directory);
     publications.publishStates(now, true);

@@ -95,15 +95,18 @@ class HouseholdWordingIT {
   }
 
   /** Runs before the tests that amend tomorrow. */
-@Test
-@Order(0)
+  @Test
+  @Order(0)
   void aNightChargeThatThePreviousDayHasMovedIsNotUsual() {
     openPage(cluster.tomorrow);
 
-    assertThat(getText("#plan-steps")).contains("previous day's plan has moved a load", "moves nothing else").doesNotContain("as usual");
+    assertThat(getText("#plan-steps"))
+        .contains("previous day's plan has moved a load", "moves nothing else")
+        .doesNotContain("as usual");
   }
 
-@Test void anOptedOutDayStillHasThePreviousNightsCharge() throws Exception {
+  @Test
+  void anOptedOutDayStillHasThePreviousNightsCharge() throws Exception {
     LocalDate date = cluster.today.plusDays(30);
     int[] watts = new int[36 * 4];
     Arrays.fill(watts, 26 * 4, 29 * 4, 3_700);
