@@ -16,6 +16,6 @@ An amendment also makes no slot's shortfall worse, instead of only the met and t
 
 **Test.** `EarlierCapTest`: the total's and a node's caps, rolling and ordinary. Its 4 seeds fail without the fix, and 20 pass with it. It replaces two tests of `RollingAmendmentTest`, whose requests lacked the caps' records.
 
-**What remains.** If the amendment that counts the revisions cannot restore the cap, for example because homes are offline, later ones keep it from rising, but restore it only where the summed shortfall allows.
+**What remains.** If the amendment that counts the revisions cannot restore the cap, for example because homes are offline, later ones keep it from rising, but restore it only where the summed shortfall allows. `EarlierCapTest.isRestoredOnceHomesCanMoveAgain` is expected to fail.
 
 **Cost.** One more seen total in such an amendment. A later update that raises a missed slot now waits for the next amendment. Neither was timed.

@@ -97,6 +97,9 @@ final class FleetField {
       injectDueFaults(status);
       Thread.sleep(POLL_INTERVAL_MILLIS);
     }
+    if (!stoppedIds.isEmpty()) {
+      cluster.setStoppedHomes(Set.of());
+    }
     double lastSubmissionSeconds = toSeconds(lastSubmission.join());
     TimeUnit.MILLISECONDS.sleep(Duration.between(Instant.now(), status.cutoff()).toMillis());
     Map<String, int[]> instructions = cluster.fetchInstructions(submitter.date());
@@ -154,7 +157,7 @@ final class FleetField {
     }
   }
 
-  private void stopFailingHomes(double seconds) throws IOException, InterruptedException {
+  private void stopFailingHomes(double seconds) {
     Set<String> failingIds =
         IntStream.range(0, agentIds.size())
             .filter(
@@ -163,9 +166,9 @@ final class FleetField {
                         .anyMatch(failure -> failure.contains(seconds)))
             .mapToObj(agentIds::get)
             .collect(Collectors.toSet());
-    if (!failingIds.equals(stoppedIds)) {
+    if (!failingIds.equals(stoppedIds) && !cluster.hasPendingRequests()) {
       stoppedIds = failingIds;
-      cluster.setStoppedHomes(failingIds);
+      cluster.requestStoppedHomes(failingIds);
     }
   }
 
@@ -173,7 +176,9 @@ final class FleetField {
     for (DeviceFault fault : List.copyOf(pendingDeviceFaults)) {
       Optional<String> target =
           findTarget(fault, status)
-              .filter(id -> !deviceFaults.containsKey(id) && !faults.affectsAgent(id));
+              .filter(id -> !deviceFaults.containsKey(id) && !faults.affectsAgent(id))
+              // A restart would end the fault.
+              .filter(id -> conditions.homes().get(agentIds.indexOf(id)).failures().isEmpty());
       if (target.isPresent()) {
         pendingDeviceFaults.remove(fault);
         deviceFaults.put(target.get(), fault);

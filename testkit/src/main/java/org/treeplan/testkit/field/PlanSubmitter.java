@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.DoubleFunction;
 import java.util.stream.IntStream;
+import org.treeplan.cli.client.ApiException;
 import org.treeplan.cli.local.ConcurrentCalls;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.testkit.fleet.FleetCluster;
@@ -23,6 +24,8 @@ record PlanSubmitter(
     FleetCluster cluster, List<String> agentIds, List<PlanSet> plans, LocalDate date) {
   private static final int MIN_THREAD_COUNT = 128;
   private static final int HOMES_PER_THREAD = 125;
+  private static final Duration RESTART_TIMEOUT = Duration.ofMinutes(1);
+  private static final long RETRY_INTERVAL_MILLIS = 250;
 
   /** {@code index} counts the earlier submissions of the home. */
   private record Submission(double seconds, int agent, int index, boolean isDraft) {}
@@ -56,12 +59,29 @@ record PlanSubmitter(
               // A draft must not overtake its revision.
               synchronized (plans.get(submission.agent())) {
                 if (submission.index() >= nextIndexes[submission.agent()]) {
-                  submitPlans(submission);
+                  submitWhenRunning(submission, conditions.homes().get(submission.agent()));
                   nextIndexes[submission.agent()] = submission.index() + 1;
                 }
               }
               return Instant.now();
             }));
+  }
+
+  /** A home that fails repeatedly may be stopped, and then submits after its restart. */
+  private void submitWhenRunning(Submission submission, FieldConditions.Home home)
+      throws IOException, InterruptedException {
+    Instant deadline = Instant.now().plus(RESTART_TIMEOUT);
+    while (true) {
+      try {
+        submitPlans(submission);
+        return;
+      } catch (IOException | ApiException e) {
+        if (home.failures().isEmpty() || Instant.now().isAfter(deadline)) {
+          throw e;
+        }
+        Thread.sleep(RETRY_INTERVAL_MILLIS);
+      }
+    }
   }
 
   private void submitPlans(Submission submission) throws IOException, InterruptedException {

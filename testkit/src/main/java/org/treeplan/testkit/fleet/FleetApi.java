@@ -172,7 +172,7 @@ final class FleetApi extends ControlApi {
         context -> {
           LinkFaultInjector.Request request =
               Requests.readJson(context, LinkFaultInjector.Request.class);
-          fleet.listRunningHomes().forEach(home -> home.getLinkFaults().replaceFaults(request));
+          fleet.listHomes().forEach(home -> home.setLinkFaults(request));
         });
     routes.put(
         "/v1/faults/outage",
@@ -302,10 +302,9 @@ final class FleetApi extends ControlApi {
 
   private void replaceAgentFaults(AgentFaultInjector.Request request) {
     Set<String> offlineIds = Set.copyOf(Objects.requireNonNullElse(request.offline(), List.of()));
-    for (HostRuntime home : fleet.listRunningHomes()) {
-      String id = home.getConfig().name();
-      home.getAgentFaults()
-          .replaceFaults(
+    for (FleetHome home : fleet.listHomes()) {
+      String id = home.getAgentId();
+      home.setAgentFaults(
               new AgentFaultInjector.Request(
                   offlineIds.contains(id) ? List.of(id) : null,
                   selectEntry(request.pausedMs(), id),

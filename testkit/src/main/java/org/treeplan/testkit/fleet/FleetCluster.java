@@ -195,6 +195,17 @@ public abstract class FleetCluster extends ClusterClient {
    * connections.
    */
   public final void setStoppedHomes(Set<String> agentIds) throws IOException, InterruptedException {
+    requestStoppedHomes(agentIds);
+    waitForFleets();
+  }
+
+  /** Returns whether a fleet is still stopping, starting or enrolling homes. */
+  public final boolean hasPendingRequests() {
+    return fetchStatus().pendingRequestCount() > 0;
+  }
+
+  /** Like {@link #setStoppedHomes}, but does not wait. */
+  public final void requestStoppedHomes(Set<String> agentIds) {
     callHosts(
         (fleet, client) ->
             client.sendRequest(
@@ -204,7 +215,6 @@ public abstract class FleetCluster extends ClusterClient {
                     Objects.requireNonNull(fleet.agentIds()).stream()
                         .filter(agentIds::contains)
                         .collect(Collectors.toSet()))));
-    waitForFleets();
   }
 
   /**

@@ -22,6 +22,8 @@ import org.treeplan.node.process.HostRuntime;
 import org.treeplan.node.transport.EventLoopScheduler;
 import org.treeplan.protocol.host.KnownRound;
 import org.treeplan.protocol.member.AgentIdentity;
+import org.treeplan.node.fault.AgentFaultInjector;
+import org.treeplan.node.fault.LinkFaultInjector;
 import org.treeplan.protocol.message.Call;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.Message;
@@ -42,6 +44,8 @@ final class FleetHome {
 
   private volatile @Nullable HostRuntime host;
   private @Nullable PlanStore store;
+  private volatile AgentFaultInjector.@Nullable Request agentFaults;
+  private volatile LinkFaultInjector.@Nullable Request linkFaults;
 
   private long originMillis = System.currentTimeMillis();
   private long originByteCount;
@@ -84,7 +88,21 @@ final class FleetHome {
               thread.shareThread(),
               (agents, opened) -> store = opened);
       setOutputFault(UnaryOperator.identity());
+      Optional.ofNullable(agentFaults).ifPresent(this::setAgentFaults);
+      Optional.ofNullable(linkFaults).ifPresent(this::setLinkFaults);
     }
+  }
+
+  /** Applies {@code request} now if the home is running, and after each start. */
+  void setAgentFaults(AgentFaultInjector.Request request) {
+    agentFaults = request;
+    findHost().ifPresent(running -> running.getAgentFaults().replaceFaults(request));
+  }
+
+  /** Like {@link #setAgentFaults}. */
+  void setLinkFaults(LinkFaultInjector.Request request) {
+    linkFaults = request;
+    findHost().ifPresent(running -> running.getLinkFaults().replaceFaults(request));
   }
 
   synchronized void stop() {
