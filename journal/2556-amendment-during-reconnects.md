@@ -9,3 +9,6 @@
 **Test.** `RollingAmendmentTest.awaitsTheHomesThatAreStillReturningAfterAnOutage` left 15 homes uncounted before.
 
 **Cost.** Such an amendment starts 3 s after the last return, and after half of a two-minute window at most.
+
+**Delivery runs** do not wait. A first version changed their timing too, and RANDOM_GRID 36 then failed: after a restore, 2 of 17 waiting homes had used up their change budget, which left 15 for a split that needs 16.
+That history is still possible. `DeliveryChecker.checkCoverage` does not allow for the budget, which may also be why RANDOM_DATE 7000012 once lacked 17 homes.

@@ -56,6 +56,7 @@ final class Gate {
             ? hasReturns
                 && task.memberCounts().waitingCount() > 0
                 && !request.terms().isConditional()
+                && request.getKind().hasSearch()
             : !request.finalizeWhenConverged();
     boolean isPostponed =
         expectsHomes

@@ -305,11 +305,11 @@ final class FleetApi extends ControlApi {
     for (FleetHome home : fleet.listHomes()) {
       String id = home.getAgentId();
       home.setAgentFaults(
-              new AgentFaultInjector.Request(
-                  offlineIds.contains(id) ? List.of(id) : null,
-                  selectEntry(request.pausedMs(), id),
-                  selectEntry(request.delayedMs(), id),
-                  request.randomDelay()));
+          new AgentFaultInjector.Request(
+              offlineIds.contains(id) ? List.of(id) : null,
+              selectEntry(request.pausedMs(), id),
+              selectEntry(request.delayedMs(), id),
+              request.randomDelay()));
     }
   }
 
