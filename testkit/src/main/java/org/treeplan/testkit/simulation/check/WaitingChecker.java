@@ -3,6 +3,7 @@ package org.treeplan.testkit.simulation.check;
 import static org.treeplan.testkit.simulation.EventQueue.SECOND;
 import static org.treeplan.testkit.simulation.Violation.require;
 
+import java.nio.IntBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -207,13 +208,37 @@ final class WaitingChecker implements Observer {
   }
 
   private void checkStatus(RunTruth run, int agent, AgentStatus status) {
-    boolean isWaiting = run.isWaiting(agent) || deviatesInFrozenSlots(run, agent);
+    boolean isWaiting =
+        run.isWaiting(agent)
+            || (mayHaveMovedInFrozenSlots(run, agent)
+                ? status == AgentStatus.WAITING
+                : deviatesInFrozenSlots(run, agent));
     require(
         status == (isWaiting ? AgentStatus.WAITING : AgentStatus.SELECTED),
         Invariant.REPORTED,
         () ->
             "run %s lists agent %s as %s, and its latest plans %s its counted plan"
                 .formatted(run.getId(), agent, status, isWaiting ? "lack" : "have"));
+  }
+
+  /**
+   * Returns whether the run has changed the plan of a home whose candidates differ in the frozen
+   * slots. A real host offers none such, but a simulated disk does if it has no record of what it
+   * has served.
+   */
+  private static boolean mayHaveMovedInFrozenSlots(RunTruth run, int agent) {
+    int frozenSlotCount = run.getRequest().getFrozenSlotCount();
+    return run.findBase()
+            .filter(
+                base ->
+                    agent < base.getAgentCount()
+                        && base.getCountedPlan(agent).equals(run.getCountedPlan(agent)))
+            .isEmpty()
+        && run.listCandidates(agent).stream()
+                .map(candidate -> IntBuffer.wrap(candidate.getWatts(), 0, frozenSlotCount))
+                .distinct()
+                .count()
+            > 1;
   }
 
   /**
