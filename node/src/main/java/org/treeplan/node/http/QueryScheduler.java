@@ -29,6 +29,9 @@ public final class QueryScheduler {
   /** The same for building a response. The time in which a task runs pays for it too. */
   private static final int RESPONSE_COST_FACTOR = 2;
 
+  /** Pays for a request's TLS, HTTP and read barrier, about 0.2 ms on other threads. */
+  private static final long REQUEST_COST_NANOS = 1_000_000;
+
   /** A client is delayed once it owes more than this. */
   private static final long MAX_DEBT_NANOS = Duration.ofSeconds(2).toNanos();
 
@@ -37,7 +40,8 @@ public final class QueryScheduler {
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   /** {@code step} returns whether it was the last. */
-  private record Task(BooleanSupplier step, Executor executor, int costFactor) {}
+  private record Task(
+      BooleanSupplier step, Executor executor, int costFactor, long fixedCostNanos) {}
 
   private static final class Client {
     final Deque<Task> tasks = new ArrayDeque<>();
@@ -70,7 +74,8 @@ public final class QueryScheduler {
         "this client has %d pending requests; retry later",
         client.tasks.size());
     var result = new CompletableFuture<T>();
-    client.tasks.addLast(new Task(() -> runStep(lock, step, result), executor, COST_FACTOR));
+    client.tasks.addLast(
+        new Task(() -> runStep(lock, step, result), executor, COST_FACTOR, REQUEST_COST_NANOS));
     startNextTask(client);
     return result;
   }
@@ -85,7 +90,7 @@ public final class QueryScheduler {
           };
       synchronized (this) {
         Client client = getClient(clientKey);
-        client.tasks.addFirst(new Task(step, executor, RESPONSE_COST_FACTOR));
+        client.tasks.addFirst(new Task(step, executor, RESPONSE_COST_FACTOR, 0));
         startNextTask(client);
       }
     };
@@ -146,7 +151,8 @@ public final class QueryScheduler {
     client.paidAtNanos =
         startedAtNanos
             + Math.max(0, client.paidAtNanos - startedAtNanos)
-            + durationNanos * task.costFactor() * Math.max(1, delayedCount);
+            + (durationNanos * task.costFactor() + (isFinished ? task.fixedCostNanos() : 0))
+                * Math.max(1, delayedCount);
     if (!isFinished) {
       client.tasks.addFirst(task);
     }

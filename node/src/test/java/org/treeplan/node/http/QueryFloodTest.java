@@ -46,6 +46,18 @@ class QueryFloodTest {
   }
 
   @Test
+  void cheapQueriesAreLimitedToo() {
+    long startNanos = System.nanoTime();
+    for (int index = 0; index < 2400; index++) {
+      scheduler.submitQuery("flood", lock, executor, () -> true).join();
+    }
+
+    assertThat(System.nanoTime() - startNanos)
+        .as("2,399 requests cost 2.4 s")
+        .isGreaterThan(390_000_000L);
+  }
+
+  @Test
   void aFailedQueryDoesNotBlockTheNext() {
     var failed =
         scheduler.submitQuery(
