@@ -44,6 +44,9 @@ import org.treeplan.protocol.runtime.RefusedException.Reason;
 
 /** The routes by which the operator invites, lists, revokes and removes agents. */
 final class EnrollmentRoutes {
+  /** Stored invitations, and the privacy floor that their tokens propose. */
+  private record Proposal(List<Invitation> invitations, OptionalInt floor) {}
+
   private static final int MAX_VALID_DAYS = 365;
 
   private final RegistryAccess access;
@@ -154,7 +157,7 @@ final class EnrollmentRoutes {
       Function<Registry, List<Invitee>> selectInvitees,
       boolean replacesDevice) {
     long expiresAtMillis = parseExpiry(context).toEpochMilli();
-    OptionalInt proposedFloor = parseProposedFloor(context);
+    OptionalInt requestedFloor = parseProposedFloor(context);
     WriteRequest write = access.createWrite(context);
     byte[] seed = authority.deriveSecret(write.deriveSecret("invitation"));
     Map<String, String> hashesById = new LinkedHashMap<>();
@@ -174,10 +177,20 @@ final class EnrollmentRoutes {
                 new RegistryCommand.Invite(
                     selectInvitees.apply(registry).stream().map(createInvitation).toList()))
         .thenCompose(
-            done -> access.readRegistry(registry -> listInvitations(registry, hashesById.values())))
+            done -> access.readRegistry(registry -> new Proposal(listInvitations(registry, hashesById.values()),
+ replacesDevice && requestedFloor.isEmpty() ? findOwnFloor(registry, agentIds.get(0)) : requestedFloor)))
         .thenApplyAsync(
-            invitations -> createTokens(invitations, seed, proposedFloor),
+            proposal -> createTokens(proposal.invitations(), seed, proposal.floor()),
             Requests.getExecutor(context));
+  }
+
+  /** Empty for the default floor, and for a shared host's, which no household has chosen. */
+  private static OptionalInt findOwnFloor(Registry registry, String agentId) {
+    return registry.findAgent(agentId).stream()
+        .filter(agent -> registry.streamAgentNumbers(agent.host()).count() == 1)
+        .mapToInt(agent -> registry.getMinMoversFloor(agent.number()))
+        .filter(floor -> floor >= TreeSettings.MIN_ENROLLED_FLOOR && floor != TreeSettings.DEFAULT_MIN_MOVERS)
+        .findAny();
   }
 
   private static List<Invitation> listInvitations(

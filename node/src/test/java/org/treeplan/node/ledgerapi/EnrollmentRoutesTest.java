@@ -1,6 +1,7 @@
 package org.treeplan.node.ledgerapi;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 import static org.treeplan.node.http.TestServer.assertProblem;
 import static org.treeplan.node.http.TestServer.readSuccess;
 
@@ -16,6 +17,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.treeplan.node.enrollment.EnrollmentBodies;
 import org.treeplan.node.enrollment.EnrollmentToken;
 import org.treeplan.node.enrollment.RenewalSignature;
@@ -126,6 +129,60 @@ class EnrollmentRoutesTest {
   }
 
   @Test
+  void aChangeOfBilledEnergyKeepsTheAgentNumberAndTheTotalsOfDatesWithARun() throws IOException {
+    JsonNode first = readSuccess(enrollDevice(inviteHome(), firstKeys, AGENT_KEY));
+    completeRun("2027-01-12", "2027-01-11T10:00:00+01:00");
+    JsonNode expected = replica.getJson("/v1/runs/2027-01-12-1/rounds/0").get("total_watts");
+    long earlierWattHours = completeUnjoinedRun("2027-01-13", "2027-01-11T10:30:00+01:00");
+    readSuccess(replica.sendRequest("DELETE", "/v1/agents/home", ""));
+    replica.restartFromSnapshot();
+
+    String secret = inviteHome(INVITATION.replace("9000", "33000"));
+    JsonNode second = readSuccess(enrollDevice(secret, secondKeys, AGENT_KEY));
+    replica.restartFromSnapshot();
+
+    assertThat(second.get("agent_number")).isEqualTo(first.get("agent_number"));
+    assertThat(second.get("host_number")).isEqualTo(first.get("host_number"));
+    assertThat(replica.getJson("/v1/runs/2027-01-12-1/baseline").get("total_watts")).isEqualTo(expected);
+    assertThat(completeUnjoinedRun("2027-01-13", "2027-01-11T11:00:00+01:00")).isEqualTo(earlierWattHours);
+    assertThat(completeUnjoinedRun("2027-01-20", "2027-01-11T12:00:00+01:00"))
+        .as("24 kWh more, plus the profile's margin of 5%")
+        .isCloseTo(earlierWattHours + 25_200, within(24L));
+  }
+
+  /** Completes a run that nobody joins, and returns the energy of its total. */
+  private long completeUnjoinedRun(String date, String cutoff) {
+    String body = "{'date': '%s', 'cutoff': '%s'}".formatted(date, cutoff);
+    String id = readSuccess(replica.sendRequest("POST", "/v1/runs", body)).get("id").asText();
+    replica.advanceClock(cutoff);
+    JsonNode watts = replica.getJson("/v1/runs/" + id + "/rounds/latest").get("total_watts");
+    return watts.valueStream().mapToLong(JsonNode::asLong).sum() / 4;
+  }
+
+  @Test
+  void aRemovedHomeWithAnotherSecretGetsANewAgentNumber() {
+    JsonNode first = readSuccess(enrollDevice(inviteHome(), firstKeys, AGENT_KEY));
+    readSuccess(replica.sendRequest("DELETE", "/v1/agents/home", ""));
+
+    byte[] otherKey = AgentIdentity.derivePublicKey(new byte[] {1});
+    JsonNode second = readSuccess(enrollDevice(inviteHome(), secondKeys, otherKey));
+
+    assertThat(second.get("agent_number")).isNotEqualTo(first.get("agent_number"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 64})
+  void aReplacementTokenProposesTheFloorOfTheOldDevice(int floor) {
+    Map<String, Object> request =
+        Map.of("tls_public_key", firstKeys.getPublic().getEncoded(), "agent_public_key", AGENT_KEY, "min_movers", floor);
+    readSuccess(replica.server.sendRequest("POST", "/v1/enrollments", inviteHome(), Json.format(request)));
+
+    JsonNode issued = readSuccess(replica.sendRequest("POST", "/v1/agents/home/replacement", ""));
+
+    assertThat(EnrollmentToken.parse(issued.get("token").asText()).proposedFloor()).hasValue(floor);
+  }
+
+  @Test
   void aHomeThatAnAmendmentAddsIsNoCarriedLoadInTheNextBaseline() {
     completeRun("2027-01-12", "2027-01-11T10:00:00+01:00");
     readSuccess(enrollDevice(inviteHome(), firstKeys, AGENT_KEY));
@@ -214,8 +271,12 @@ class EnrollmentRoutesTest {
   }
 
   private String inviteHome() {
+    return inviteHome(INVITATION);
+  }
+
+  private String inviteHome(String invitation) {
     return EnrollmentToken.parse(
-            readSuccess(replica.sendRequest("POST", "/v1/invitations", INVITATION))
+            readSuccess(replica.sendRequest("POST", "/v1/invitations", invitation))
                 .findValue("token")
                 .asText())
         .secret();

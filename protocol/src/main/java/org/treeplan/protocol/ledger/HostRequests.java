@@ -413,7 +413,7 @@ final class HostRequests {
         round.isFinal(),
         numbers,
         state.readRegistry(
-            registry -> Arrays.stream(numbers).mapToLong(registry::getDailyWattHours).toArray()),
+            registry -> Arrays.stream(numbers).mapToLong(number -> registry.getDailyWattHours(number, spec.request().date())).toArray()),
         tokens,
         spec.openedAtMillis(),
         Aggregate.getWatts(round.total()),

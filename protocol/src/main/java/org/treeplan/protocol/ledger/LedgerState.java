@@ -539,7 +539,7 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
       // An invitation deletes the expired ones.
       boolean deletesByTime = administer.command() instanceof RegistryCommand.Invite;
       registry.apply(
-          administer.command(), deletesByTime ? getConfirmedMillis(nowMillis) : nowMillis);
+          administer.command(), deletesByTime ? getConfirmedMillis(nowMillis) : nowMillis, runs.listDates());
       revocationHash = registry.getRevocationHash();
     } else if (command instanceof Command.RedeemInvitations batch) {
       return redeemInvitations(batch.redemptions(), nowMillis);
@@ -602,9 +602,10 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
 
   private Reply redeemInvitations(List<RegistryCommand.Redeem> redemptions, long nowMillis) {
     List<Reply.Outcome> outcomes = new ArrayList<>();
+    List<String> runDates = runs.listDates();
     for (RegistryCommand.Redeem redemption : redemptions) {
       try {
-        registry.apply(redemption, nowMillis);
+        registry.apply(redemption, nowMillis, runDates);
         outcomes.add(new Reply.Outcome(Optional.empty()));
       } catch (RefusedException e) {
         outcomes.add(

@@ -126,6 +126,11 @@ final class RunCatalog {
     return runsByKey.values();
   }
 
+  /** Returns the ISO dates that have a run. */
+  List<String> listDates() {
+    return runsByDate.keySet().stream().filter(date -> !getAllOfDate(date).isEmpty()).toList();
+  }
+
   Stream<RunRecord> streamByKind(RunKind kind) {
     return getAll().stream().filter(run -> run.getKind() == kind);
   }

@@ -542,7 +542,7 @@ final class RunRecord {
     List<long[]> totals = joins.listZoneTotals();
     RoundValidator.requireConsistent(spec, totals, joins, change.after(), joins.addedLimitWatts());
     profiles
-        .fitShape(spec.createRosterIndex(), change.after(), joins.total())
+        .fitShape(spec, change.after(), joins.total())
         .ifPresent(shape -> spec = spec.withRequest(spec.request().withProfileShape(shape)));
     limitWatts = joins.addedLimitWatts();
     List<long[]> unjoined = profiles.sumUnjoined(spec, change.after());

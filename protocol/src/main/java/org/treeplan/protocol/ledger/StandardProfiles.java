@@ -71,7 +71,7 @@ final class StandardProfiles {
             counts
                 .computeIfAbsent(
                     new Profile(
-                        registry.getDailyWattHours(number),
+                        registry.getDailyWattHours(number, request.date()),
                         registry.getFallbackWatts(number),
                         getFirstCountedSlot(number)),
                     unused -> new int[1])[0]++);
@@ -120,11 +120,11 @@ final class StandardProfiles {
   }
 
   /** Returns the shape of the joined agents' total per declared watt-hour, if it is usable. */
-  Optional<int[]> fitShape(RosterIndex roster, TokenTable tokens, long[] joinedTotal) {
+  Optional<int[]> fitShape(RunSpec spec, TokenTable tokens, long[] joinedTotal) {
     long[] energies =
         IntStream.range(0, tokens.getSize())
-            .map(roster::getAgentNumber)
-            .mapToLong(registry::getDailyWattHours)
+            .map(spec.createRosterIndex()::getAgentNumber)
+            .mapToLong(number -> registry.getDailyWattHours(number, spec.request().date()))
             .toArray();
     return StandardProfile.fitShape(
         Aggregate.getWatts(joinedTotal),

@@ -1,9 +1,9 @@
 package org.treeplan.protocol.registry;
 
 /**
- * What the ledger knows of an agent. No component changes until the agent is removed and erased.
+ * What the ledger knows of an agent. No component changes while the agent is enrolled.
  *
- * @param dailyWattHours scales the agent's standard profile
+ * @param dailyWattHours scales the agent's standard profile; see {@link Reenrollments}
  * @param fallbackWatts the {@link FallbackCurve} that replaces that profile
  */
 public record AgentRecord(

@@ -3,6 +3,7 @@ package org.treeplan.protocol.registry;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -19,8 +20,8 @@ import org.treeplan.protocol.topology.Roster;
 
 /**
  * The replicated enrollment state: hosts, agents, gateways, replicas, invitations and API
- * credentials. Deterministic; not thread-safe. Host and agent numbers count from 0 and are never
- * reused.
+ * credentials. Deterministic; not thread-safe. Host and agent numbers count from 0 and never pass
+ * to another home.
  */
 public final class Registry {
   /** A host and its agents, which are numbered consecutively from {@code firstAgent}. */
@@ -42,7 +43,9 @@ public final class Registry {
       List<String> revokedCredentials,
       List<GatewayRecord> gateways,
       List<String> reinvitedIds,
-      Optional<ReplicaSet> replicas) {
+      Optional<ReplicaSet> replicas,
+ BitSet reenrollableAgents,
+ List<Reenrollments.EnergyChange> energyChanges) {
     /** Replaces the lists that grow with the homes. */
     public Snapshot withTables(
         List<HostEntry> otherHosts, List<Invitation> pending, List<Invitation> closed) {
@@ -56,7 +59,7 @@ public final class Registry {
           revokedCredentials,
           gateways,
           reinvitedIds,
-          replicas);
+          replicas, reenrollableAgents, energyChanges);
     }
   }
 
@@ -71,6 +74,7 @@ public final class Registry {
   private final InvitationStore invitations;
   private final CredentialStore credentials;
   private final GatewayStore gateways;
+  private final Reenrollments reenrollments;
 
   /** The erased agents' ids that a pending invitation has kept in the invitations and the grid. */
   private final Set<String> reinvitedIds;
@@ -97,7 +101,7 @@ public final class Registry {
             List.of(),
             List.of(),
             List.of(),
-            Optional.empty()));
+            Optional.empty(), new BitSet(), List.of()));
   }
 
   public Registry(Snapshot snapshot) {
@@ -109,6 +113,7 @@ public final class Registry {
     reinvitedIds = new TreeSet<>(snapshot.reinvitedIds());
     replicas = snapshot.replicas().orElse(ReplicaSet.UNCHANGED);
     snapshot.hosts().forEach(this::insertHost);
+    reenrollments = new Reenrollments(snapshot.reenrollableAgents(), this::getAgentId, snapshot.energyChanges());
   }
 
   public Snapshot createSnapshot() {
@@ -122,11 +127,20 @@ public final class Registry {
         credentials.listRevokedHashes(),
         gateways.listAll(),
         List.copyOf(reinvitedIds),
-        Optional.of(replicas).filter(set -> !set.replicas().isEmpty()));
+        Optional.of(replicas).filter(set -> !set.replicas().isEmpty()), reenrollments.getRemovedAgents(), reenrollments.listChanges());
   }
 
-  /** Applies {@code command}, or throws {@link RefusedException} and changes nothing. */
+  /** Applies {@code command} to the registry of a ledger without runs. */
   public void apply(RegistryCommand command, long nowMillis) {
+    apply(command, nowMillis, List.of());
+  }
+
+  /**
+   * Applies {@code command}, or throws {@link RefusedException} and changes nothing.
+   *
+   * @param runDates the ISO dates that have a run
+   */
+  public void apply(RegistryCommand command, long nowMillis, Collection<String> runDates) {
     if (command instanceof RegistryCommand.AddHost add) {
       addHost(add);
     } else if (command instanceof RegistryCommand.Invite invite) {
@@ -134,11 +148,14 @@ public final class Registry {
     } else if (command instanceof RegistryCommand.CancelInvitations cancel) {
       cancel.invitations().forEach(invitations::closeInvitation);
     } else if (command instanceof RegistryCommand.Redeem redeem) {
-      redeemInvitation(redeem, nowMillis);
+      redeemInvitation(redeem, nowMillis, runDates);
     } else if (command instanceof RegistryCommand.RemoveAgent remove) {
       removeAgent(getAgent(remove.agent()));
     } else if (command instanceof RegistryCommand.RemoveHome remove) {
-      findAgent(remove.agentId()).ifPresent(this::removeAgent);
+      findAgent(remove.agentId()).ifPresent(agent -> {
+removeAgent(agent);
+reenrollments.addRemovedAgent(agent.id(), agent.number());
+});
     } else if (command instanceof RegistryCommand.RevokeHome revoke) {
       invitations.closeInvitations(revoke.agentId());
       findAgent(revoke.agentId())
@@ -184,6 +201,7 @@ public final class Registry {
     List<AgentRecord> agents =
         streamErasableAgents().filter(agent -> !listedAgents.get(agent.number())).toList();
     agents.stream().collect(Collectors.groupingBy(AgentRecord::host)).forEach(this::eraseAgents);
+    agents.forEach(reenrollments::eraseAgent);
     return agents.stream().map(AgentRecord::id).collect(Collectors.toSet());
   }
 
@@ -268,8 +286,9 @@ public final class Registry {
     return hosts.getAgentId(getHostNumber(number), number);
   }
 
-  public long getDailyWattHours(int number) {
-    return wattHoursByAgent[number];
+  /** Returns the energy at which the runs of the ISO {@code date} count the agent's profile. */
+  public long getDailyWattHours(int number, String date) {
+    return reenrollments.getDailyWattHours(number, date, wattHoursByAgent[number]);
   }
 
   /** Returns the lowest {@code min_movers} that an agent is known to accept. */
@@ -402,6 +421,7 @@ public final class Registry {
       validateAgent(agents.ids().get(index), agents.dailyWattHours()[index], false, distinctIds);
     }
     agents.ids().forEach(invitations::closeInvitations);
+    agents.ids().forEach(reenrollments::recordEnrollment);
     HostRecord host =
         new HostRecord(
             hosts.getSize(),
@@ -458,7 +478,7 @@ public final class Registry {
     added.forEach(invitations::addInvitation);
   }
 
-  private void redeemInvitation(RegistryCommand.Redeem command, long nowMillis) {
+  private void redeemInvitation(RegistryCommand.Redeem command, long nowMillis, Collection<String> runDates) {
     String key = command.keyFingerprint();
     if (isKnownKey(key)) {
       return;
@@ -473,7 +493,13 @@ public final class Registry {
             .withFallback(command.fallbackWatts())
             .withFloor(command.minMoversFloor());
     Optional<AgentRecord> previous = findAgent(agentId);
-    if (previous.isPresent() && Arrays.equals(previous.get().publicKey(), command.publicKey())) {
+    Optional<AgentRecord> removed = findReenrollableAgent(agentId, command);
+    if (removed.isPresent()) {
+      if (removed.get().dailyWattHours() != invitation.dailyWattHours()) {
+        reenrollments.retainEnergy(removed.get(), nowMillis, runDates);
+      }
+      reenrollAgent(removed.get(), agents.withFallback(removed.get().fallbackWatts()), command);
+    } else if (previous.isPresent() && Arrays.equals(previous.get().publicKey(), command.publicKey())) {
       HostEntry entry = hosts.getEntry(previous.get().host());
       Reason.CONFLICT.require(
           entry.agents().ids().size() == 1,
@@ -491,6 +517,27 @@ public final class Registry {
       previous.ifPresent(this::removeAgent);
       addHost(new RegistryCommand.AddHost(agentId, command.address(), key, agents));
     }
+  }
+
+  /** Returns the removed agent that has a host of its own, and the secret and curve of {@code command}. */
+  private Optional<AgentRecord> findReenrollableAgent(String agentId, RegistryCommand.Redeem command) {
+    return reenrollments
+        .findRemovedNumber(agentId)
+        .map(this::getAgent)
+        .filter(agent -> Arrays.equals(agent.publicKey(), command.publicKey()))
+        .filter(agent -> hosts.streamAgentNumbers(agent.host()).count() == 1)
+        .filter(agent -> command.fallbackWatts().length == 0 || Arrays.equals(command.fallbackWatts(), agent.fallbackWatts()));
+  }
+
+  private void reenrollAgent(AgentRecord agent, AgentTable table, RegistryCommand.Redeem command) {
+    HostEntry entry = hosts.getEntry(agent.host());
+    hosts.replaceEntry(new HostEntry(entry.host(), agent.number(), table.withFloor(entry.agents().minMoversFloor())));
+    indexAgents(hosts.getEntry(agent.host()));
+    replaceKey(entry.host(), command.address(), command.keyFingerprint());
+    removedAgents.clear(agent.number());
+    agentsById.addNumber(agent.id(), agent.number());
+    reenrollments.recordEnrollment(agent.id());
+    invitations.closeInvitations(agent.id());
   }
 
   private void rotateKey(String oldFingerprint, String newFingerprint) {
