@@ -62,11 +62,18 @@ final class RollingAmendments {
     }
     LocalDate today = LocalDate.ofInstant(now, cluster.timeZone());
     examinedCutoffs.keySet().removeIf(today::isAfter);
-    for (LocalDate date : List.of(today, today.plusDays(1))) {
-      if (!cutoff.get().equals(examinedCutoffs.get(date)) && !hasUnfinishedRun(local, date)) {
-        RunScheduler.openRun(ledger, state -> findRequest(state, date, cutoff.get(), now));
-        examinedCutoffs.put(date, cutoff.get());
-      }
+    try {
+      openRunIfNeeded(today, cutoff.get(), now);
+    } finally {
+      // A refusal for today must not stop tomorrow's amendment.
+      openRunIfNeeded(today.plusDays(1), cutoff.get(), now);
+    }
+  }
+
+  private void openRunIfNeeded(LocalDate date, Instant cutoff, Instant now) {
+    if (!cutoff.equals(examinedCutoffs.get(date)) && !hasUnfinishedRun(ledger.getLocalState(), date)) {
+      RunScheduler.openRun(ledger, state -> findRequest(state, date, cutoff, now));
+      examinedCutoffs.put(date, cutoff);
     }
   }
 

@@ -33,6 +33,7 @@ import org.treeplan.protocol.ledger.LedgerFormat;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.registry.AgentTable;
 import org.treeplan.protocol.registry.RegistryCommand;
+import org.treeplan.protocol.runtime.RefusedException;
 
 /** Reductions, conditions and rolling amendments of a result. No home answers in an amendment. */
 class AmendmentRoutesTest {
@@ -291,6 +292,22 @@ class AmendmentRoutesTest {
     replica.append(LedgerFormat.encodeCommand(new Command.MarkRestored(1))).join();
 
     assertThat(amendUntil("17:04", "'rolling': true").get("amends").asText()).isEqualTo(FIRST);
+  }
+
+  @Test
+  void aRefusedAmendmentOfTodayDoesNotBlockThatOfTomorrow() {
+    readSuccess(replica.sendRequest("POST", "/v1/runs", "{'date': '2027-01-13', 'cutoff': '2027-01-12T17:01+01:00'}"));
+    replica.joinFirstAgent();
+    setClock("17:01");
+    setSchedule();
+    replica.reportRevisions(FIRST, 32);
+    replica.reportRevisions("2027-01-13-1", 32);
+    replica.beforeNextAppend.set(() -> { throw new RefusedException(RefusedException.Reason.CONFLICT, "refused"); });
+
+    setClock("17:08");
+
+    assertThat(replica.listRunIds("?date=" + DATE)).containsExactly(FIRST);
+    assertThat(replica.listRunIds("?date=2027-01-13")).hasSize(2);
   }
 
   @Test
