@@ -38,6 +38,9 @@ record DeliveryScheduler(Ledger ledger, ZoneId timeZone, InstantSource clock) {
 
   private static final Duration WINDOW = Duration.ofMinutes(5);
 
+  /** A run that becomes final later than this after its cutoff was interrupted by an outage. */
+  private static final Duration MAX_FINALIZATION_DELAY = Duration.ofMinutes(1);
+
   static Command.OpenDelivery createCommand(long nonce, LocalDate date, Instant now) {
     return new Command.OpenDelivery(nonce, date.toString(), now.plus(WINDOW).toEpochMilli());
   }
@@ -81,6 +84,12 @@ record DeliveryScheduler(Ledger ledger, ZoneId timeZone, InstantSource clock) {
         .findFirst();
   }
 
+  private static boolean isCompleted(RunStatus run) {
+    return run.phase() == RunPhase.FINAL
+        && run.finalizedAtMillis()
+            <= run.request().cutoffMillis() + MAX_FINALIZATION_DELAY.toMillis();
+  }
+
   private Optional<Command.OpenDelivery> findDueCommand(
       LedgerState state, RunStatus result, Instant now) {
     LocalDate date = LocalDate.parse(result.request().date());
@@ -94,7 +103,7 @@ record DeliveryScheduler(Ledger ledger, ZoneId timeZone, InstantSource clock) {
                 runs.stream()
                     .noneMatch(
                         run ->
-                            run.phase() == RunPhase.FINAL
+                            isCompleted(run)
                                 && run.request().cutoffMillis()
                                     >= time.plus(WINDOW).toEpochMilli()))
         .map(

@@ -177,8 +177,14 @@ final class EnrollmentRoutes {
                 new RegistryCommand.Invite(
                     selectInvitees.apply(registry).stream().map(createInvitation).toList()))
         .thenCompose(
-            done -> access.readRegistry(registry -> new Proposal(listInvitations(registry, hashesById.values()),
- replacesDevice && requestedFloor.isEmpty() ? findOwnFloor(registry, agentIds.get(0)) : requestedFloor)))
+            done ->
+                access.readRegistry(
+                    registry ->
+                        new Proposal(
+                            listInvitations(registry, hashesById.values()),
+                            replacesDevice && requestedFloor.isEmpty()
+                                ? findOwnFloor(registry, agentIds.get(0))
+                                : requestedFloor)))
         .thenApplyAsync(
             proposal -> createTokens(proposal.invitations(), seed, proposal.floor()),
             Requests.getExecutor(context));
@@ -189,7 +195,10 @@ final class EnrollmentRoutes {
     return registry.findAgent(agentId).stream()
         .filter(agent -> registry.streamAgentNumbers(agent.host()).count() == 1)
         .mapToInt(agent -> registry.getMinMoversFloor(agent.number()))
-        .filter(floor -> floor >= TreeSettings.MIN_ENROLLED_FLOOR && floor != TreeSettings.DEFAULT_MIN_MOVERS)
+        .filter(
+            floor ->
+                floor >= TreeSettings.MIN_ENROLLED_FLOOR
+                    && floor != TreeSettings.DEFAULT_MIN_MOVERS)
         .findAny();
   }
 

@@ -71,7 +71,8 @@ final class RollingAmendments {
   }
 
   private void openRunIfNeeded(LocalDate date, Instant cutoff, Instant now) {
-    if (!cutoff.equals(examinedCutoffs.get(date)) && !hasUnfinishedRun(ledger.getLocalState(), date)) {
+    if (!cutoff.equals(examinedCutoffs.get(date))
+        && !hasUnfinishedRun(ledger.getLocalState(), date)) {
       RunScheduler.openRun(ledger, state -> findRequest(state, date, cutoff, now));
       examinedCutoffs.put(date, cutoff);
     }

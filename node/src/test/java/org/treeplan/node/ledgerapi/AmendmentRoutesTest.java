@@ -296,13 +296,18 @@ class AmendmentRoutesTest {
 
   @Test
   void aRefusedAmendmentOfTodayDoesNotBlockThatOfTomorrow() {
-    readSuccess(replica.sendRequest("POST", "/v1/runs", "{'date': '2027-01-13', 'cutoff': '2027-01-12T17:01+01:00'}"));
+    readSuccess(
+        replica.sendRequest(
+            "POST", "/v1/runs", "{'date': '2027-01-13', 'cutoff': '2027-01-12T17:01+01:00'}"));
     replica.joinFirstAgent();
     setClock("17:01");
     setSchedule();
     replica.reportRevisions(FIRST, 32);
     replica.reportRevisions("2027-01-13-1", 32);
-    replica.beforeNextAppend.set(() -> { throw new RefusedException(RefusedException.Reason.CONFLICT, "refused"); });
+    replica.beforeNextAppend.set(
+        () -> {
+          throw new RefusedException(RefusedException.Reason.CONFLICT, "refused");
+        });
 
     setClock("17:08");
 

@@ -142,6 +142,22 @@ class DeliveryRoutesTest {
     assertThat(listStates()).containsExactly("abandoned", "collecting");
   }
 
+  @Test
+  void theScheduleRepeatsARunDuringWhichTheLedgerWasDown() {
+    advanceClock("13T06:00");
+    readSuccess(replica.sendRequest("PUT", "/v1/schedule", SCHEDULE));
+    advanceClock("13T06:11");
+
+    advanceClock("13T07:00");
+    advanceClock("13T07:01");
+    assertThat(listStates()).containsExactly("final", "collecting");
+
+    advanceClock("13T07:05");
+    advanceClock("13T07:06");
+    advanceClock("13T07:07");
+    assertThat(listStates()).containsOnly("final");
+  }
+
   private void openRun(String date, String cutoff) {
     readSuccess(
         replica.sendRequest(

@@ -143,8 +143,10 @@ class EnrollmentRoutesTest {
 
     assertThat(second.get("agent_number")).isEqualTo(first.get("agent_number"));
     assertThat(second.get("host_number")).isEqualTo(first.get("host_number"));
-    assertThat(replica.getJson("/v1/runs/2027-01-12-1/baseline").get("total_watts")).isEqualTo(expected);
-    assertThat(completeUnjoinedRun("2027-01-13", "2027-01-11T11:00:00+01:00")).isEqualTo(earlierWattHours);
+    assertThat(replica.getJson("/v1/runs/2027-01-12-1/baseline").get("total_watts"))
+        .isEqualTo(expected);
+    assertThat(completeUnjoinedRun("2027-01-13", "2027-01-11T11:00:00+01:00"))
+        .isEqualTo(earlierWattHours);
     assertThat(completeUnjoinedRun("2027-01-20", "2027-01-11T12:00:00+01:00"))
         .as("24 kWh more, plus the profile's margin of 5%")
         .isCloseTo(earlierWattHours + 25_200, within(24L));
@@ -174,8 +176,15 @@ class EnrollmentRoutesTest {
   @ValueSource(ints = {5, 64})
   void aReplacementTokenProposesTheFloorOfTheOldDevice(int floor) {
     Map<String, Object> request =
-        Map.of("tls_public_key", firstKeys.getPublic().getEncoded(), "agent_public_key", AGENT_KEY, "min_movers", floor);
-    readSuccess(replica.server.sendRequest("POST", "/v1/enrollments", inviteHome(), Json.format(request)));
+        Map.of(
+            "tls_public_key",
+            firstKeys.getPublic().getEncoded(),
+            "agent_public_key",
+            AGENT_KEY,
+            "min_movers",
+            floor);
+    readSuccess(
+        replica.server.sendRequest("POST", "/v1/enrollments", inviteHome(), Json.format(request)));
 
     JsonNode issued = readSuccess(replica.sendRequest("POST", "/v1/agents/home/replacement", ""));
 

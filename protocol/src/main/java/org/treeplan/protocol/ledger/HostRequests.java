@@ -413,7 +413,10 @@ final class HostRequests {
         round.isFinal(),
         numbers,
         state.readRegistry(
-            registry -> Arrays.stream(numbers).mapToLong(number -> registry.getDailyWattHours(number, spec.request().date())).toArray()),
+            registry ->
+                Arrays.stream(numbers)
+                    .mapToLong(number -> registry.getDailyWattHours(number, spec.request().date()))
+                    .toArray()),
         tokens,
         spec.openedAtMillis(),
         Aggregate.getWatts(round.total()),

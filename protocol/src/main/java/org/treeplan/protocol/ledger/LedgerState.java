@@ -539,7 +539,9 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
       // An invitation deletes the expired ones.
       boolean deletesByTime = administer.command() instanceof RegistryCommand.Invite;
       registry.apply(
-          administer.command(), deletesByTime ? getConfirmedMillis(nowMillis) : nowMillis, runs.listDates());
+          administer.command(),
+          deletesByTime ? getConfirmedMillis(nowMillis) : nowMillis,
+          runs.listDates());
       revocationHash = registry.getRevocationHash();
     } else if (command instanceof Command.RedeemInvitations batch) {
       return redeemInvitations(batch.redemptions(), nowMillis);

@@ -44,8 +44,8 @@ public final class Registry {
       List<GatewayRecord> gateways,
       List<String> reinvitedIds,
       Optional<ReplicaSet> replicas,
- BitSet reenrollableAgents,
- List<Reenrollments.EnergyChange> energyChanges) {
+      BitSet reenrollableAgents,
+      List<Reenrollments.EnergyChange> energyChanges) {
     /** Replaces the lists that grow with the homes. */
     public Snapshot withTables(
         List<HostEntry> otherHosts, List<Invitation> pending, List<Invitation> closed) {
@@ -59,7 +59,9 @@ public final class Registry {
           revokedCredentials,
           gateways,
           reinvitedIds,
-          replicas, reenrollableAgents, energyChanges);
+          replicas,
+          reenrollableAgents,
+          energyChanges);
     }
   }
 
@@ -101,7 +103,9 @@ public final class Registry {
             List.of(),
             List.of(),
             List.of(),
-            Optional.empty(), new BitSet(), List.of()));
+            Optional.empty(),
+            new BitSet(),
+            List.of()));
   }
 
   public Registry(Snapshot snapshot) {
@@ -113,7 +117,9 @@ public final class Registry {
     reinvitedIds = new TreeSet<>(snapshot.reinvitedIds());
     replicas = snapshot.replicas().orElse(ReplicaSet.UNCHANGED);
     snapshot.hosts().forEach(this::insertHost);
-    reenrollments = new Reenrollments(snapshot.reenrollableAgents(), this::getAgentId, snapshot.energyChanges());
+    reenrollments =
+        new Reenrollments(
+            snapshot.reenrollableAgents(), this::getAgentId, snapshot.energyChanges());
   }
 
   public Snapshot createSnapshot() {
@@ -127,7 +133,9 @@ public final class Registry {
         credentials.listRevokedHashes(),
         gateways.listAll(),
         List.copyOf(reinvitedIds),
-        Optional.of(replicas).filter(set -> !set.replicas().isEmpty()), reenrollments.getRemovedAgents(), reenrollments.listChanges());
+        Optional.of(replicas).filter(set -> !set.replicas().isEmpty()),
+        reenrollments.getRemovedAgents(),
+        reenrollments.listChanges());
   }
 
   /** Applies {@code command} to the registry of a ledger without runs. */
@@ -152,10 +160,12 @@ public final class Registry {
     } else if (command instanceof RegistryCommand.RemoveAgent remove) {
       removeAgent(getAgent(remove.agent()));
     } else if (command instanceof RegistryCommand.RemoveHome remove) {
-      findAgent(remove.agentId()).ifPresent(agent -> {
-removeAgent(agent);
-reenrollments.addRemovedAgent(agent.id(), agent.number());
-});
+      findAgent(remove.agentId())
+          .ifPresent(
+              agent -> {
+                removeAgent(agent);
+                reenrollments.addRemovedAgent(agent.id(), agent.number());
+              });
     } else if (command instanceof RegistryCommand.RevokeHome revoke) {
       invitations.closeInvitations(revoke.agentId());
       findAgent(revoke.agentId())
@@ -478,7 +488,8 @@ reenrollments.addRemovedAgent(agent.id(), agent.number());
     added.forEach(invitations::addInvitation);
   }
 
-  private void redeemInvitation(RegistryCommand.Redeem command, long nowMillis, Collection<String> runDates) {
+  private void redeemInvitation(
+      RegistryCommand.Redeem command, long nowMillis, Collection<String> runDates) {
     String key = command.keyFingerprint();
     if (isKnownKey(key)) {
       return;
@@ -499,7 +510,8 @@ reenrollments.addRemovedAgent(agent.id(), agent.number());
         reenrollments.retainEnergy(removed.get(), nowMillis, runDates);
       }
       reenrollAgent(removed.get(), agents.withFallback(removed.get().fallbackWatts()), command);
-    } else if (previous.isPresent() && Arrays.equals(previous.get().publicKey(), command.publicKey())) {
+    } else if (previous.isPresent()
+        && Arrays.equals(previous.get().publicKey(), command.publicKey())) {
       HostEntry entry = hosts.getEntry(previous.get().host());
       Reason.CONFLICT.require(
           entry.agents().ids().size() == 1,
@@ -519,19 +531,28 @@ reenrollments.addRemovedAgent(agent.id(), agent.number());
     }
   }
 
-  /** Returns the removed agent that has a host of its own, and the secret and curve of {@code command}. */
-  private Optional<AgentRecord> findReenrollableAgent(String agentId, RegistryCommand.Redeem command) {
+  /**
+   * Returns the removed agent that has a host of its own, and the secret and curve of {@code
+   * command}.
+   */
+  private Optional<AgentRecord> findReenrollableAgent(
+      String agentId, RegistryCommand.Redeem command) {
     return reenrollments
         .findRemovedNumber(agentId)
         .map(this::getAgent)
         .filter(agent -> Arrays.equals(agent.publicKey(), command.publicKey()))
         .filter(agent -> hosts.streamAgentNumbers(agent.host()).count() == 1)
-        .filter(agent -> command.fallbackWatts().length == 0 || Arrays.equals(command.fallbackWatts(), agent.fallbackWatts()));
+        .filter(
+            agent ->
+                command.fallbackWatts().length == 0
+                    || Arrays.equals(command.fallbackWatts(), agent.fallbackWatts()));
   }
 
   private void reenrollAgent(AgentRecord agent, AgentTable table, RegistryCommand.Redeem command) {
     HostEntry entry = hosts.getEntry(agent.host());
-    hosts.replaceEntry(new HostEntry(entry.host(), agent.number(), table.withFloor(entry.agents().minMoversFloor())));
+    hosts.replaceEntry(
+        new HostEntry(
+            entry.host(), agent.number(), table.withFloor(entry.agents().minMoversFloor())));
     indexAgents(hosts.getEntry(agent.host()));
     replaceKey(entry.host(), command.address(), command.keyFingerprint());
     removedAgents.clear(agent.number());
