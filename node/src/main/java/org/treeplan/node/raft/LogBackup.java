@@ -203,7 +203,8 @@ public final class LogBackup {
                   0,
                   List.of(new SecureRandom().nextLong()),
                   replicas.stream().sorted().toList(),
-                  replicas.isEmpty() ? source.getPrecedence() : source.computeNextPrecedence()));
+                  replicas.isEmpty() ? source.getPrecedence() : source.computeNextPrecedence(),
+                  /* isUnconfirmed= */ false));
 
       staging.writeTerm(last.term(), LocalReplica.getPeerId(config.replicaIndex()));
       // A replica that is started with another data directory must not format a new ledger.

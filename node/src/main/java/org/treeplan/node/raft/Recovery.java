@@ -308,9 +308,8 @@ final class Recovery {
                 .flatMap(report -> report.log().history().restoreNonces().stream())
                 .toList(),
             List.of(),
-            target.reports().size() > 1
-                ? pending.computeNextPrecedence()
-                : pending.getPrecedence());
+            target.reports().size() > 1 ? pending.computeNextPrecedence() : pending.getPrecedence(),
+            target.reports().size() == 1 && pending.restoredReplicas().isEmpty());
     LogDirectory staging = storage.getStaging();
     staging.createEmpty();
     for (String name : storage.getLog().listDataFiles()) {

@@ -77,13 +77,19 @@ public final class ReplicaProtocol {
    * @param restoreNonces of the pending histories from which this one started
    * @param restoredReplicas in a pending history, the replicas that replace those of the backup
    * @param precedence see {@link #getPrecedence}
+   * @param isUnconfirmed whether a sole voter started this restore without {@code --replicas};
+   *     false if an earlier release started it
    */
   public record History(
-      long restoreId, List<Long> restoreNonces, List<Integer> restoredReplicas, long precedence) {
+      long restoreId,
+      List<Long> restoreNonces,
+      List<Integer> restoredReplicas,
+      long precedence,
+      boolean isUnconfirmed) {
     static final History ORIGINAL = new History(0, List.of());
 
     History(long restoreId, List<Long> restoreNonces) {
-      this(restoreId, restoreNonces, List.of(), 0);
+      this(restoreId, restoreNonces, List.of(), 0, false);
     }
 
     /**

@@ -35,12 +35,13 @@ final class SoleVoterRule {
 
   /**
    * An earlier release recorded neither when it started a restore, nor whether with {@code
-   * --replicas}. Only a backup that has not started, and has no such list, is known to be
+   * --replicas}. Only a backup without such a list that this release starts is known to be
    * unconfirmed.
    */
   private static boolean isUnorderedRestore(History history, History other) {
     return history.getPrecedence() == 0
         && !history.equals(other)
+        && !history.isUnconfirmed()
         && !(history.isPending() && history.restoredReplicas().isEmpty());
   }
 

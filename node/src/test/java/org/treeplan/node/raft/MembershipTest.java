@@ -179,6 +179,24 @@ class MembershipTest {
   }
 
   @ClusterTest
+  void startedBackupOfTheFormerOnlyReplicaYieldsAfterARestoreOfAnEarlierRelease() throws Exception {
+    startSingleReplica();
+    cluster.stopReplicas();
+    new HistoryFile(cluster.listFiles(0, "history").get(0))
+        .writeHistory(new ReplicaProtocol.History(7, List.of(10L)));
+    cluster.startReplica(0);
+    cluster.assertConfirmedCommands();
+    Path archive = directory.resolve("backup.zip");
+    cluster.createBackup(archive, false);
+    growAndStop();
+    restoreBackup(archive, 0, Set.of());
+    cluster.startReplica(0);
+    cluster.awaitVoters(0);
+
+    assertFirstReplicaYields();
+  }
+
+  @ClusterTest
   void removedReplicaDoesNotSupersedeTheLastVoter() throws Exception {
     startSingleReplica();
     startReplicas(cluster.addReplica());

@@ -19,7 +19,7 @@ class SoleVoterRuleTest {
   @Test
   void anotherRestoreOfAnEarlierReleaseIsNotSuperseded() {
     assertThat(isSuperseded(new History(8, List.of(11L)))).isFalse();
-    assertThat(isSuperseded(new History(0, List.of(11L), List.of(0), 0))).isFalse();
+    assertThat(isSuperseded(new History(0, List.of(11L), List.of(0), 0, false))).isFalse();
   }
 
   @Test
