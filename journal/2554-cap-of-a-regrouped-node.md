@@ -7,4 +7,4 @@
 **Fix.** Admission refuses a run or a grid in which a zone of the result leaves or joins a capped node, as it does one that would not enforce the node. After `run --rolling`, the result has the node's new total, and the reduction is accepted.
 Computing the first cap under the new grid would spare that step, but the assessment and the earlier caps would need the same mapping. It was not built.
 
-**Tests.** Three cases in `ChangedGridTest`. The tester's script now ends with a refusal.
+**Tests.** Three cases in `ChangedGridTest`. The tester's script now ends with a refusal, and after `run --rolling` with its control's verdict: infeasible by 45 kW.

@@ -23,3 +23,6 @@ The new seeds 101-108 end at 0.19-1.27%, with 3 above 1%. They were not run with
 **Test.** `FieldTest.anUpdateThatNearlyFitsIsCountedWhileHomesKeepReturning`, which is tagged `slow`.
 
 **Cost.** The extra cycle polls where the bounds did not: the three changed runs have 263 polls per home on average, instead of 188.
+
+**Real processes.** `fleet field --repeated-failures` ended with "agent 877 is not running in this fleet". It now submits after a home's restart, puts device faults only on steady homes, keeps a restarted home's delays, and does not wait for connections.
+One run of 1,000 homes, seed 102, on four shared cores ended at 1.20%, with a committed gap of 0.46% and 34 homes not counted exactly.
