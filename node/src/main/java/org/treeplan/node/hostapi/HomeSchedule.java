@@ -195,10 +195,16 @@ record HomeSchedule(
         firstSecond > 0
             ? listFirstExclusions(eligibility, chooser, firstSecond)
             : eligibility.listExclusions(followedIndex, nowSecond + 1);
+    // Before its day, a home chooses again only for a new input, and not for a new release's rule.
+    boolean isSettled =
+        nowSecond >= 0
+            || round.flatMap(KnownRound::archive).isPresent()
+            || (round.isPresent()
+                && followedIndex >= 0
+                && version.computeChecksum(followedIndex, slotSeconds)
+                    == served.candidateChecksum());
     boolean isUnchanged =
-        (nowSecond >= 0 || round.flatMap(KnownRound::archive).isPresent())
-            && !isNewRound
-            && served.requestMillis() == version.getTerms().requestMillis();
+        isSettled && !isNewRound && served.requestMillis() == version.getTerms().requestMillis();
     Instruction instruction =
         chooser.chooseInstruction(
             eligibility.listEligible(exclusions), followedIndex, served.curve(), isUnchanged);

@@ -58,6 +58,7 @@ abstract class HomeRoutesFixture {
   final TestRounds nextLedger = getLedger(TOMORROW.date());
   private byte[] deviceBackup = {};
   @TempDir Path directory;
+  AgentConfig hostedAgent = AGENT;
   Instant now;
   volatile Duration localClockError = Duration.ZERO;
   PlanStore store;
@@ -88,7 +89,8 @@ abstract class HomeRoutesFixture {
     Endpoint unused = Endpoint.createLoopback(1);
     var cluster =
         new ClusterConfig(List.of(new ClusterConfig.Replica(unused, unused, unused)), ZONE, 900);
-    var config = new HostConfig(1, 0, "home", cluster, null, unused, "host-token", List.of(AGENT));
+    var config =
+        new HostConfig(1, 0, "home", cluster, null, unused, "host-token", List.of(hostedAgent));
     store = new PlanStore(directory.resolve("plans"));
     rounds =
         new RoundFiles(
@@ -191,7 +193,7 @@ abstract class HomeRoutesFixture {
       if (Files.exists(source.resolve(name))) {
         try (Stream<Path> files = Files.walk(source.resolve(name))) {
           for (Path file : files.toList()) {
-            Files.copy(file, target.resolve(source.relativize(file)));
+            Files.copy(file, target.resolve(source.relativize(file).toString()));
           }
         }
       }
