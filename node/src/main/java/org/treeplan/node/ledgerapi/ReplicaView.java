@@ -12,7 +12,7 @@ import org.treeplan.protocol.registry.ReplicaRecord;
  *
  * @param state its Raft role, or {@code recovering}, {@code failed} or {@code unreachable}
  * @param voter false until a new or a silent replica has caught up
- * @param detail why it is not serving; empty if it is
+ * @param detail why it is not serving or syncing; otherwise empty
  */
 public record ReplicaView(
     int number,

@@ -6,8 +6,8 @@ import java.util.Locale;
 import org.treeplan.node.raft.ReplicaHealth;
 
 /**
- * Names each replica that does not serve or vote, what that means for the ledger, and the next
- * step.
+ * Names each replica that does not serve, sync or vote, what that means for the ledger, and the
+ * next step.
  */
 final class ReplicaWarnings {
   private ReplicaWarnings() {}
@@ -22,7 +22,8 @@ final class ReplicaWarnings {
             && replicas.stream()
                 .anyMatch(replica -> replica.role() == ReplicaHealth.Role.RECOVERING);
     return replicas.stream()
-        .filter(replica -> !replica.isServing() || !replica.isVoter())
+        .filter(
+            replica -> !replica.isServing() || !replica.isVoter() || !replica.detail().isEmpty())
         .sorted(Comparator.comparing(ReplicaHealth::role).reversed())
         .map(replica -> createWarning(replica, hasQuorum, isRecoveryBlocked))
         .toList();
@@ -31,6 +32,13 @@ final class ReplicaWarnings {
   private static Warning createWarning(
       ReplicaHealth replica, boolean hasQuorum, boolean isRecoveryBlocked) {
     String subject = "Replica " + replica.index();
+    if (replica.isServing() && !replica.detail().isEmpty()) {
+      return new Warning(
+          "replica_not_serving",
+          subject + " confirms no writes, so the ledger tolerates fewer failures.",
+          "It reports: " + replica.detail() + ".",
+          null);
+    }
     if (replica.isServing()) {
       return new Warning(
           "replica_not_serving",

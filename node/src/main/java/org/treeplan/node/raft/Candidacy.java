@@ -32,6 +32,7 @@ final class Candidacy {
   /** Must be called every {@link FlushWatchdog#CHECK_INTERVAL_MILLIS}. */
   void updateCandidacy() {
     boolean isDiskSlow = flushWatchdog.checkDiskIsSlow();
+    replica.setDiskStalled(flushWatchdog.checkDiskIsStalled());
     Voters voters = control.getVoters();
     // After installing a snapshot, Ratis can fall back to a configuration from before it.
     boolean isVoter = voters.isCurrent(localIndex) && voters.index() >= replica.getVoters().index();

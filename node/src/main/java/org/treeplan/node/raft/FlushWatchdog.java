@@ -25,7 +25,12 @@ final class FlushWatchdog {
   /** The total delay falls by this much per check without lag: the limit is forgotten in 40 s. */
   private static final long DECAY_MILLIS = 5;
 
+  /** Longer than a request's timeout, so a disk that is merely busy is not reported. */
+  private static final long STALL_TIMEOUT_MILLIS = 5000;
+
   private final RaftServer.Division division;
+  private long lastFlushIndex = RaftLog.INVALID_LOG_INDEX;
+  private long stallMillis;
   private long awaitedIndex = RaftLog.INVALID_LOG_INDEX;
   private long lagMillis;
   private long delayMillis;
@@ -51,6 +56,16 @@ final class FlushWatchdog {
           lagMillis >= TOLERATED_LAG_MILLIS + followerSyncMillis ? CHECK_INTERVAL_MILLIS : 0;
     }
     return delayMillis >= MAX_DELAY_MILLIS;
+  }
+
+  /** Returns true while this replica, in any role, has had unsynced entries and has synced none. */
+  boolean checkDiskIsStalled() {
+    RaftLog log = division.getRaftLog();
+    long flushIndex = log.getFlushIndex();
+    boolean isWaiting = flushIndex == lastFlushIndex && flushIndex < log.getNextIndex() - 1;
+    stallMillis = isWaiting ? stallMillis + CHECK_INTERVAL_MILLIS : 0;
+    lastFlushIndex = flushIndex;
+    return stallMillis >= STALL_TIMEOUT_MILLIS;
   }
 
   /** Times how long a majority without this leader takes to sync an entry. */

@@ -83,6 +83,7 @@ final class LocalReplica implements Closeable {
   private volatile LogSummary storedLog;
   private volatile Optional<LogSummary> supersedingLog = Optional.empty();
   private volatile String recoveryDetail = "starting";
+  private volatile boolean isDiskStalled;
   private volatile RaftServer.@Nullable Division division;
 
   LocalReplica(
@@ -397,6 +398,10 @@ final class LocalReplica implements Closeable {
         : Role.FOLLOWER;
   }
 
+  void setDiskStalled(boolean isStalled) {
+    isDiskStalled = isStalled;
+  }
+
   ReplicaHealth getHealth() {
     Role role = getRole();
     boolean isVoter = getVoters().isCurrent(config.replicaIndex());
@@ -417,7 +422,10 @@ final class LocalReplica implements Closeable {
                       + " MiB now) and the disk of "
                       + config.dataDirectory()
                       + ", then restart the replica";
-          default -> "";
+          default ->
+              isDiskStalled
+                  ? "its log is not being synced; check the disk of " + config.dataDirectory()
+                  : "";
         };
     RaftServer.Division running = division;
     long term = running == null ? storedLog.term() : running.getInfo().getCurrentTerm();

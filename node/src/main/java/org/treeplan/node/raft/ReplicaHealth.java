@@ -3,7 +3,8 @@ package org.treeplan.node.raft;
 /**
  * One replica's state, for monitoring only.
  *
- * @param detail why the replica is not serving and what the operator should do; otherwise empty
+ * @param detail why the replica is not serving or syncing, and what the operator should do;
+ *     otherwise empty
  */
 public record ReplicaHealth(
     int index,

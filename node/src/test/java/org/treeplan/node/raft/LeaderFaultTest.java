@@ -55,6 +55,20 @@ class LeaderFaultTest {
   }
 
   @ClusterTest
+  void followerReportsItsStalledDisk() throws Exception {
+    int leader = cluster.awaitLeader();
+    int follower = (leader + 1) % 3;
+    cluster.stallDisks(follower);
+    cluster.commitCommands(leader);
+
+    waitUntil(
+        () -> cluster.getLog(leader).pollHealth().join().get(follower).detail().contains("disk"));
+
+    cluster.stallDisks();
+    waitUntil(() -> cluster.getLog(follower).getHealth().detail().isEmpty());
+  }
+
+  @ClusterTest
   void leaderWithASlowDiskHandsOverWhileReadsSucceed() throws Exception {
     int leader = cluster.awaitLeader();
     int follower = (leader + 1) % 3;
