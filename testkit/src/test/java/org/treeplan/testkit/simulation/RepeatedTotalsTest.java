@@ -15,6 +15,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.member.MeterReadings;
@@ -139,6 +140,28 @@ class RepeatedTotalsTest {
     }
 
     verifyTotals();
+  }
+
+  /** The new evenings make the return novel, so no split is drawn. */
+  @Test
+  @ExpectedToFail(value = "holders count parts, not slots", withExceptions = Violation.class)
+  void aReturnOfAllButOneHomeBesideARevisionDoesNotIsolateIt() {
+    date.executeRun(createPrices(EARLY_SLOT));
+    amendPlans(agent -> createPlans(agent, 1), 0);
+    date.submitPlans(
+        IntStream.range(1, HOME_COUNT),
+        agent ->
+            createPlans(agent, 0)
+                .withWatts(
+                    index ->
+                        addLoad(
+                            createPlans(agent, 0).getWatts(index),
+                            FIRST_REVISED_SLOT,
+                            4,
+                            3000 + agent)));
+    date.executeRun(createRollingRequest(date, 0));
+
+    audit.verifyOpenableSums(AUDITED_SLOTS);
   }
 
   /** A restore makes no plan novel, but new forecasts are independent of the known ones. */
