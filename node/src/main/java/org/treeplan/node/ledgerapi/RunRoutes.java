@@ -27,7 +27,10 @@ import org.treeplan.protocol.runtime.RefusedException.Reason;
 
 /** The routes under {@code /v1/runs}. */
 final class RunRoutes {
-  /** A response is built in memory, and a node takes about 400 bytes of it. */
+  /**
+   * A response is built in memory, and a node takes about 400 bytes of it. The runs of one date are
+   * always listed.
+   */
   private static final int MAX_LISTED_NODE_COUNT = 200_000;
 
   private final Ledger ledger;
@@ -114,9 +117,10 @@ final class RunRoutes {
                                   RunViews.createRunView(
                                       run, state, NodeAccess.forCaller(context, state)));
                   Reason.INVALID.require(
-                      nodeCount.addAndGet(view.map(run -> run.nodes().size()).orElse(0))
-                          <= MAX_LISTED_NODE_COUNT,
-                      "the runs have more than %d grid nodes in all; select fewer with date, limit or rolling",
+                      date.isPresent()
+                          || nodeCount.addAndGet(view.map(run -> run.nodes().size()).orElse(0))
+                              <= MAX_LISTED_NODE_COUNT,
+                      "the runs have more than %d grid nodes in all; select fewer with date or limit",
                       MAX_LISTED_NODE_COUNT);
                   return view;
                 })

@@ -37,7 +37,7 @@ import org.treeplan.protocol.schema.Codec;
 final class RunCatalog {
   /**
    * @param key that of the run which began {@code history}
-   * @param blockId if set, that block has the history, and {@code history} has only its count
+   * @param blockId if set, that block has the history, and {@code history} is empty
    */
   record StoredHistory(long key, SeenHistory history, long blockId) {}
 
@@ -111,7 +111,7 @@ final class RunCatalog {
     isRestored = true;
     historiesByKey.replaceAll(
         (key, stored) ->
-            new StoredHistory(key, stored.history.toIncomplete(), BlockStore.NO_BLOCK));
+            new StoredHistory(key, getHistory(key).toIncomplete(), BlockStore.NO_BLOCK));
     getAll().forEach(run -> run.confirmFinal(0));
     for (RunRecord run : listUnfinished()) {
       if (run.getRequest().terms().isDryRun()) {
@@ -484,7 +484,9 @@ final class RunCatalog {
       }
       if (stored != null && historyBytes > 0) {
         long blockId = getBlocks().writeBlock(HISTORY.encode(stored.history), BlockStore.NO_BLOCK);
-        addHistory(new StoredHistory(stored.key, stored.history.toIncomplete(), blockId));
+        addHistory(
+            new StoredHistory(
+                stored.key, SeenHistory.createEmpty(Poll.INCOMPLETE_HISTORY), blockId));
       }
     }
   }

@@ -29,7 +29,8 @@ class LedgerYearTest {
   private static final int AMENDMENT_COUNT = 3;
 
   /** What a run has when it closes, as hash codes. */
-  private record Content(long key, int curves, List<Integer> rounds, int tokens, int history) {}
+  private record Content(
+      long key, int curves, List<Integer> rounds, int tokens, long historyId, int history) {}
 
   private final Map<String, Content> contentsById = new HashMap<>();
   private long readCount;
@@ -77,6 +78,7 @@ class LedgerYearTest {
         state.getRun(id).runGrid().grid().hashCode(),
         state.getRounds(id).stream().map(LedgerYearTest::hashRound).toList(),
         Arrays.hashCode(state.getCommittedTokens(key).tokens().ciphertexts()),
+        state.getSeenHistory(key).id(),
         state.getSeenHistory(key).blocks().size());
   }
 
@@ -102,6 +104,7 @@ class LedgerYearTest {
         assertThat(actual.curves()).isEqualTo(expected.curves());
         assertThat(actual.rounds()).isEqualTo(rounds);
         assertThat(actual.tokens() == expected.tokens()).as(run.id()).isEqualTo(age <= 35);
+        assertThat(actual.historyId() == expected.historyId()).as(run.id()).isEqualTo(age <= 7);
         assertThat(actual.history() >= expected.history()).as(run.id()).isEqualTo(age <= 7);
       }
     }
@@ -134,7 +137,7 @@ class LedgerYearTest {
   }
 
   private LedgerState createState() {
-    return new LedgerState(new Registry(), 0, this::createCountingBuffer, agentCount -> 256 << 10);
+    return new LedgerState(new Registry(), 0, this::createCountingBuffer, agentCount -> 64 << 10);
   }
 
   private AppendBuffer createCountingBuffer() {
