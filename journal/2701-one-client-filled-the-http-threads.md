@@ -12,3 +12,7 @@ A list of runs with over 200,000 grid nodes in all gets 400 and names the filter
 **Tests.** `QueryFloodTest`.
 
 **Cost.** The items of a list are read at slightly different times, each after the request began. While one credential exports a long list, its other requests wait.
+
+**Measured** with 10,000 stand-ins, one replica and the client on three cores. A warm run of 12 iterations took 4.5-6.3 s alone. Under 1,000 connections it took 6.1 s (the list of homes), 3.5 s (`/v1/versions`) and 4.6 s (`/v1/runs`), and another client's slowest query 0.08 s.
+A route without work under the lock got about 2,700 answers a second from a slow client, so each request now also costs its credential 1 ms (2 ms in that measurement).
+A tester found that the limit on nodes refused `export --date`, so a list of one date is exempt.

@@ -33,7 +33,7 @@ paths:
     get:
       operationId: listRuns
       summary: List runs, newest first
-      description: The result for a date is its first run in this list that is final.
+      description: The result for a date is its first run in this list that is final. Without `date`, a list with over 200,000 grid nodes in all gets 400.
       parameters:
         - {name: date, in: query, schema: {type: string, format: date}}
         - {name: limit, in: query, schema: {type: integer, minimum: 0}}
