@@ -5,7 +5,7 @@
 | k | homes, runs per date | seeds | below the limit |
 | --- | --- | --- | --- |
 | 5 | 24, 32 | 2000-2199 | None left one home |
-| 32 | 96, 128 | 2000-2019 | None left fewer than 8 in a part. **One left one home in a slot** (2014). One stopped before its audit, at the status of a home that had been offline (2011), untraced |
+| 32 | 96, 128 | 2000-2028 | None left fewer than 8 in a part. **One left one home in a slot** (2014). One stopped before its audit, at the status of a home that had been offline (2011), untraced |
 
 In 2014, after many fresh runs, an amendment with novel plans counted every home but one, which stayed at its profile, probably for its budget. Any home that is missing from a sum of others that all repeat a slot shows there: `aReturnOfAllButOneHomeBesideARevisionDoesNotIsolateIt` is expected to fail. So the target of 8 homes is not met for single slots.
 A date with k = 32 takes about half a minute, so 1,000 were not run. The audit is a random search, not a proof.
