@@ -62,6 +62,9 @@ final class ConnectorTracker {
   /** The latest reading of a clock that the ledger has not confirmed. */
   private @Nullable Instant unconfirmedTime;
 
+  /** Covers the steps of that clock, which count once the ledger has confirmed the time. */
+  private @Nullable TimeRange skippedRange;
+
   ConnectorTracker(ChargerRecord state) {
     this.state = state;
     history = new DeliveryHistory(state);
@@ -75,8 +78,12 @@ final class ConnectorTracker {
   void recordClock(Instant now, boolean isConfirmed) {
     Instant previous = unconfirmedTime;
     if (previous != null && now.isAfter(previous.plus(MAX_CLOCK_ERROR)) && hasSeenInterruption) {
+      skippedRange = new TimeRange(skippedRange == null ? previous : skippedRange.start(), now);
+    }
+    if (isConfirmed && skippedRange != null) {
       state.openStart = null;
-      history.recordGap(new TimeRange(previous, now));
+      history.recordGap(skippedRange);
+      skippedRange = null;
     }
     unconfirmedTime = isConfirmed ? null : now;
   }
@@ -340,11 +347,11 @@ final class ConnectorTracker {
 
   /**
    * A stop can wait behind a long queue, or for a later connection. Its distance from the start's
-   * timestamp tells that, whatever the offset of the charger's clock.
+   * timestamp tells that, whatever the offset of the charger's clock, unless a boot has reset that.
    */
   private Optional<Instant> findDelayedTime(Instant now, Instant timestamp) {
     return Optional.ofNullable(state.openStart)
-        .filter(start -> timestamp.isAfter(start.timestamp()))
+        .filter(start -> !hasBooted && timestamp.isAfter(start.timestamp()))
         .map(start -> start.time().plus(Duration.between(start.timestamp(), timestamp)))
         .filter(time -> time.isBefore(now.minus(MAX_CLOCK_ERROR)));
   }
