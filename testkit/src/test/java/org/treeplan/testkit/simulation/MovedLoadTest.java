@@ -118,8 +118,10 @@ class MovedLoadTest {
     date.executeRun(createPrices(NIGHT));
 
     assertHidden(0);
-    assertThat(date.countWaitingAgents())
-        .isEqualTo(revisingCount < 2 * MIN_MOVERS ? revisingCount : MIN_MOVERS);
+    // No split mixes the changed home with those that take slots back, so it waits beside them.
+    assertThat(date.streamWaitingAgents())
+        .contains(0)
+        .hasSize(revisingCount < 2 * MIN_MOVERS ? revisingCount : MIN_MOVERS + 1);
     assertThat(IntStream.range(0, AGENT_COUNT))
         .allMatch(agent -> date.getInstructedWatts(agent)[NIGHT] > 0);
   }
