@@ -4,6 +4,8 @@ import java.nio.charset.StandardCharsets;
 import java.time.LocalDate;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -12,11 +14,14 @@ import org.treeplan.protocol.ledger.Ledger;
 import org.treeplan.protocol.ledger.LedgerState;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.runtime.RefusedException;
+import org.treeplan.protocol.timing.Timeouts;
 
 /** The schedule and the inputs of each date in the ledger. Keys hold the version of the JSON. */
 final class StoredSettings {
   private static final String SCHEDULE_KEY = "schedule.v1";
   private static final String INPUTS_PREFIX = "inputs.v1.";
+  private static final Executor DELAYED_EXECUTOR =
+      CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS);
 
   private StoredSettings() {}
 
@@ -42,7 +47,10 @@ final class StoredSettings {
     return new Command.PutSetting(INPUTS_PREFIX + date, inputs == null ? "" : Json.format(inputs));
   }
 
-  /** Derives a command from the latest state and commits it; repeats if the state has changed. */
+  /**
+   * Derives a command from the latest state and commits it; repeats if the state has changed. A run
+   * that the command would open again may first commit a deposited round.
+   */
   static CompletableFuture<Void> commitUpdate(
       Ledger ledger,
       Function<LedgerState, Command.Reconfigure> createCommand,
@@ -67,8 +75,21 @@ final class StoredSettings {
   private static CompletableFuture<Boolean> isStale(
       Ledger ledger, Command.Reconfigure command, Throwable failure) {
     return RefusedException.Reason.CONFLICT.isCauseOf(failure)
-        ? ledger.read(state -> !state.isCurrent(command))
+        ? awaitChange(ledger, command, System.nanoTime() + Timeouts.MAX_LATENCY_NANOS)
         : CompletableFuture.completedFuture(false);
+  }
+
+  /** Returns whether {@code command} is stale, once no deposit blocks it or at the deadline. */
+  private static CompletableFuture<Boolean> awaitChange(
+      Ledger ledger, Command.Reconfigure command, long deadlineNanos) {
+    return ledger
+        .read(state -> state.isBlockedByDeposit(command))
+        .thenCompose(
+            isBlocked ->
+                isBlocked && System.nanoTime() - deadlineNanos < 0
+                    ? CompletableFuture.runAsync(() -> {}, DELAYED_EXECUTOR)
+                        .thenCompose(unused -> awaitChange(ledger, command, deadlineNanos))
+                    : ledger.read(state -> !state.isCurrent(command)));
   }
 
   private static <T> Optional<T> findValue(LedgerState state, String key, Class<T> type) {

@@ -9,6 +9,9 @@ import java.net.http.HttpResponse;
 import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -174,6 +177,19 @@ class DailyInputsTest {
     assertProblem(patchPrices(2), 409, RUN_ID + " has started");
     assertThat(replica.getJson(PATH)).isEmpty();
     assertThat(replica.getObjective(RUN_ID).name()).isEqualTo("peak");
+  }
+
+  @Test
+  void appliesAScheduleThatRacesWithADepositAfterItsCommit() {
+    readSuccess(putSchedule(""));
+    replica.advanceClock(OPEN_AT);
+    Runnable commit = replica.depositFirstJoin();
+    Executor delayed = CompletableFuture.delayedExecutor(300, TimeUnit.MILLISECONDS);
+    replica.beforeNextAppend.set(() -> delayed.execute(commit));
+
+    readSuccess(putSchedule(formatCurve("upper_limit_watts", 7)));
+
+    assertThat(replica.getRun(RUN_ID).joinedCount()).isEqualTo(1);
   }
 
   @Test

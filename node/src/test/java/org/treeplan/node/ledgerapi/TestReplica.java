@@ -43,6 +43,7 @@ import org.treeplan.protocol.ledger.LedgerState;
 import org.treeplan.protocol.ledger.ReplicaEnvironment;
 import org.treeplan.protocol.ledger.RunHead;
 import org.treeplan.protocol.message.Command;
+import org.treeplan.protocol.message.Deposit;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.RoundProposal;
 import org.treeplan.protocol.registry.AgentTable;
@@ -200,6 +201,11 @@ final class TestReplica implements ReplicatedLog, AutoCloseable {
 
   /** Commits round 0 of the oldest unfinished run, in which agent 0 joins with 400 W. */
   void joinFirstAgent() {
+    depositFirstJoin().run();
+  }
+
+  /** Records the tokens of {@link #joinFirstAgent} with a deposit, and returns their commit. */
+  Runnable depositFirstJoin() {
     RunSpec spec = createNode().checkRuns().get(0);
     TokenTable tokens = TokenTable.create(spec.roster().getAgentCount());
     tokens.set(0, new Token(1, 7, 0).withBlindedChecksum(0));
@@ -220,10 +226,13 @@ final class TestReplica implements ReplicatedLog, AutoCloseable {
                 ? new long[0]
                 : zoneTotals.stream().mapToLong(zone -> -LinearChecksum.compute(zone)).toArray());
     List<TokenUpdate> updates = tokens.computeUpdates(TokenTable.create(tokens.getSize()));
+    var masked = ledger.getLocalState().getHead(spec.key()).baseline().round();
+    var deposit = new Deposit(1, masked, List.of(), new long[0], 0, new BitSet());
     ledger
-        .execute(new Command.RecordTokens(spec.key(), 0, 1, 0, updates, false, Optional.empty()))
+        .execute(
+            new Command.RecordTokens(spec.key(), 0, 1, 0, updates, false, Optional.of(deposit)))
         .join();
-    ledger.execute(new Command.CommitJoins(spec.key(), 0, 1, joins)).join();
+    return () -> ledger.execute(new Command.CommitJoins(spec.key(), 0, 1, joins)).join();
   }
 
   /**

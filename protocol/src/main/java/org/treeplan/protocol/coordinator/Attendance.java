@@ -372,7 +372,8 @@ final class Attendance {
             returned.cardinality(),
             changedCount,
             lateReplyCount,
-            subtract(active, promptAgents).cardinality());
+            subtract(active, promptAgents).cardinality(),
+            run.routes.hasRecentOutage());
     return lastCounts;
   }
 

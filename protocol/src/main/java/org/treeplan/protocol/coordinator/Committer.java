@@ -112,10 +112,7 @@ final class Committer {
    */
   void commitDeposit(Deposit deposit) {
     Runnable abandon =
-        () -> {
-          run.lostDepositId = deposit.id();
-          finishStep();
-        };
+        () -> execute(new Command.DiscardDeposit(run.spec.key(), deposit.id()), this::finishStep);
     addStep(
         () ->
             deputies.requestRound(

@@ -64,9 +64,6 @@ final class CoordinatedRun {
   /** The agents that have opened an update. Another role could show one the same change again. */
   final BitSet updateOpeners = new BitSet();
 
-  /** The id of the latest deposit that could not be committed, and is not awaited again. */
-  long lostDepositId;
-
   /** Has the horizon of the current epoch. */
   RunSpec spec;
 

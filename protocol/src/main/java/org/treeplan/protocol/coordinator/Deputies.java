@@ -133,10 +133,12 @@ final class Deputies {
             onRound.accept(round);
           }
         };
+    long untilCloseNanos = TimeUnit.MILLISECONDS.toNanos(run.getMillisUntilClose());
+    // Near the close, no other round could replace this one, and the ledger limits the wait.
     timers.schedule(
-        Math.min(
-            Timeouts.MAX_LATENCY_NANOS,
-            TimeUnit.MILLISECONDS.toNanos(Math.max(1, run.getMillisUntilClose())) / 4),
+        untilCloseNanos < Timeouts.MAX_LATENCY_NANOS
+            ? Timeouts.MAX_LATENCY_NANOS
+            : Math.min(Timeouts.MAX_LATENCY_NANOS, untilCloseNanos / 4),
         () -> finish.accept(Optional.empty()));
     List<Deposit.Copy> pending = new ArrayList<>(deposit.copies());
     for (Deposit.Copy copy : deposit.copies()) {

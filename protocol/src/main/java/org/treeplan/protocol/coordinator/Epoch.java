@@ -102,7 +102,6 @@ final class Epoch {
   void start(RunHead head) {
     committer.setBase(head);
     head.deposit()
-        .filter(deposit -> deposit.id() != run.lostDepositId)
         .ifPresentOrElse(
             deposit -> {
               committer.commitDeposit(deposit);

@@ -89,6 +89,9 @@ public final class ReplicaNode {
   private void superviseRuns() {
     environment.scheduler().schedule(TICK_NANOS, this::superviseRuns);
     routes.removeSilentGateways(TICK_NANOS);
+    if (!environment.ledger().isLeader()) {
+      routes.recordOutage();
+    }
     List<RunSpec> ledRuns = ledgerNode.checkRuns();
     for (long key : List.copyOf(coordinators.keySet())) {
       if (ledRuns.stream().noneMatch(spec -> spec.key() == key)) {

@@ -73,10 +73,18 @@ final class RoundZeroPreparation {
   }
 
   private void awaitPreviousDate(Runnable onFrozen) {
+    long key = run.spec.key();
     long windowMillis = run.spec.getCloseAtMillis() - run.spec.getStartAtMillis();
-    if (run.getState().isPreviousDateFrozen(run.spec.key())
-        || run.getMillisUntilClose() <= windowMillis / 2) {
+    if (run.getState().isPreviousDateFrozen(key)) {
       onFrozen.run();
+    } else if (run.getMillisUntilClose() <= windowMillis / 2) {
+      // No round of the previous date may follow the poll.
+      committer.readInOrder(
+          state -> state.findPreviousDateDiscard(key),
+          found ->
+              found.ifPresentOrElse(
+                  discard -> committer.executeInOrder(discard, () -> awaitPreviousDate(onFrozen)),
+                  onFrozen));
     } else {
       scheduler.schedule(CHECK_INTERVAL_NANOS, () -> awaitPreviousDate(onFrozen));
     }

@@ -36,11 +36,25 @@ final class Routes {
   /** The time for which this replica has listened. Its own stalls are no silence of a gateway. */
   private long listenedNanos;
 
+  /** When hosts last had a reason to reconnect. */
+  private long outageNanos;
+
   private int[] gatewaysByHost = {};
   private long[] lastActiveNanos = {};
 
   Routes(Scheduler scheduler) {
     this.scheduler = scheduler;
+    outageNanos = scheduler.getNanoTime();
+  }
+
+  /** Records that hosts may have lost their gateway, or that it may have had no leader. */
+  void recordOutage() {
+    outageNanos = scheduler.getNanoTime();
+  }
+
+  /** Returns whether a host without a gateway may still be reconnecting after an outage. */
+  boolean hasRecentOutage() {
+    return scheduler.getNanoTime() - outageNanos < Timeouts.MAX_LATENCY_NANOS;
   }
 
   /**
@@ -73,7 +87,8 @@ final class Routes {
 
   void removeGateway(int gateway) {
     Report report = reportsByGateway.remove(gateway);
-    if (report != null) {
+    if (report != null && report.hostCount > 0) {
+      recordOutage();
       report.hosts.stream().forEach(host -> rerouteHost(host, gateway));
     }
   }

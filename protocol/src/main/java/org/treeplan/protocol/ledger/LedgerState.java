@@ -441,6 +441,13 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
     return run.hasFrozenPreviousDate() && getDateOrder().listUnfrozenRuns(run).isEmpty();
   }
 
+  /** Returns the command that gives up a deposit for which {@link #isPreviousDateFrozen} waits. */
+  public synchronized Optional<Command.DiscardDeposit> findPreviousDateDiscard(long key) {
+    return getDateOrder().listUnfrozenRuns(runs.getByKey(key)).stream()
+        .flatMap(run -> run.findDiscardCommand().stream())
+        .findFirst();
+  }
+
   /** Returns the summed standard profiles of the agents at the roster {@code indexes} of a run. */
   public synchronized long[] sumStandardProfiles(long key, IntStream indexes) {
     RunRecord run = runs.getByKey(key);
@@ -484,6 +491,14 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
   public synchronized boolean isCurrent(Command.Reconfigure change) {
     return change.revision() == getRevision()
         && (change.runRevision() == 0 || change.runRevision() == getRunRevision());
+  }
+
+  /** Returns whether {@code change} would open a run again whose deposit is pending. */
+  public synchronized boolean isBlockedByDeposit(Command.Reconfigure change) {
+    return change.requests().stream()
+        .anyMatch(
+            request ->
+                runs.findByNonce(request.nonce()).flatMap(RunRecord::findDeposit).isPresent());
   }
 
   /** Returns whether a {@link Command.Write} with {@code id} has been applied. */
@@ -550,7 +565,10 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
     } else if (command instanceof Command.Reconfigure change) {
       applyReconfigure(change, nowMillis);
     } else if (command instanceof Command.FinalizeIfDue due) {
-      finalizeIfDue(runs.getByKey(due.run()), nowMillis);
+      new RunLifecycle(createAdmission(nowMillis)).finalizeIfDue(runs.getByKey(due.run()));
+    } else if (command instanceof Command.DiscardDeposit discard) {
+      new RunLifecycle(createAdmission(nowMillis))
+          .discardDeposit(runs.getByKey(discard.run()), discard.id());
     } else if (command instanceof Command.ConfirmFinal confirmation) {
       runs.getByKey(confirmation.run()).confirmFinal(nowMillis);
     } else if (command instanceof Command.ClaimEpoch claim) {
@@ -680,17 +698,12 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
         setting.key(), (key, previous) -> setting.value().isEmpty() ? null : setting.value());
   }
 
-  private void finalizeIfDue(RunRecord run, long nowMillis) {
-    if (run.isDue(nowMillis)) {
-      new RunLifecycle(createAdmission(nowMillis)).finalizeRun(run);
-    }
-  }
-
   private void applyFenced(Command.Fenced command, long nowMillis) {
     RunRecord run = runs.getByKey(command.run());
-    finalizeIfDue(run, nowMillis);
-    run.requireEpoch(command.epoch());
     RunLifecycle lifecycle = new RunLifecycle(createAdmission(nowMillis));
+    lifecycle.finalizeIfDue(run);
+    run.requireEpoch(command.epoch());
+    boolean hadDeposit = run.findDeposit().isPresent();
     if (command instanceof Command.RecordTokens tokens) {
       recordTokens(run, tokens);
     } else if (command instanceof Command.CommitRound commit) {
@@ -710,6 +723,9 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
     } else if (command instanceof Command.FinalizeRun) {
       run.require(endsBeforeCutoff(run), "it ends only at its cutoff");
       lifecycle.finalizeRun(run);
+    }
+    if (hadDeposit) {
+      lifecycle.endIfOvertaken(run);
     }
   }
 

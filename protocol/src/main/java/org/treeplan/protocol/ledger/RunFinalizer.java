@@ -4,19 +4,25 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.runtime.LruCache;
+import org.treeplan.protocol.timing.Timeouts;
 import org.treeplan.protocol.topology.RosterIndex;
 
 /**
  * Ends the runs at the ledger's leader. A run is closed first, and becomes final when it is due. A
  * run that ends at convergence, or that the next date waits for, becomes final as soon as the
- * connected hosts have backed it up.
+ * connected hosts have backed it up. A pending deposit defers each step, for a limited time.
  */
 final class RunFinalizer {
+  /** The time for hosts to reconnect after an outage, and then for a deputy to answer. */
+  private static final long DEPOSIT_TIMEOUT_MILLIS =
+      TimeUnit.NANOSECONDS.toMillis(2 * Timeouts.MAX_LATENCY_NANOS);
+
   private final Ledger ledger;
   private final LedgerState state;
   private final IntPredicate isHostConnected;
@@ -24,6 +30,10 @@ final class RunFinalizer {
 
   /** When this replica first saw each run closed. */
   private final LruCache<Long, Long> closedAtMillis =
+      new LruCache<>(RunCatalog.MAX_COORDINATED_RUNS);
+
+  /** When this replica sends each of these commands, unless the deposit is committed before. */
+  private final LruCache<Command.DiscardDeposit, Long> discardAtMillis =
       new LruCache<>(RunCatalog.MAX_COORDINATED_RUNS);
 
   /** The search for a missing backup continues at this roster index. */
@@ -47,6 +57,15 @@ final class RunFinalizer {
 
   private Optional<Command> findDueCommand(RunRecord run, BackupCatalog backups, long nowMillis) {
     RunSpec spec = run.getSpec();
+    if (run.findDeposit().isPresent()) {
+      Command.DiscardDeposit discard = run.findDiscardCommand().orElseThrow();
+      boolean isExpired =
+          nowMillis >= spec.getCloseAtMillis()
+              && nowMillis
+                  >= discardAtMillis.computeIfAbsent(
+                      discard, unused -> computeDepositDeadline(spec, nowMillis));
+      return isExpired ? Optional.of(discard) : Optional.empty();
+    }
     if (run.isDue(nowMillis)) {
       return Optional.of(new Command.FinalizeIfDue(spec.key()));
     }
@@ -62,6 +81,15 @@ final class RunFinalizer {
                 || !awaitsBackups(run, backups))
         ? Optional.of(new Command.FinalizeRun(spec.key(), run.getEpoch()))
         : Optional.empty();
+  }
+
+  /** A run that can still be final before its cutoff keeps half of the margin for that. */
+  private static long computeDepositDeadline(RunSpec spec, long nowMillis) {
+    long cutoffMillis = spec.request().cutoffMillis();
+    long deadlineMillis = nowMillis + DEPOSIT_TIMEOUT_MILLIS;
+    return nowMillis < cutoffMillis
+        ? Math.min(deadlineMillis, (spec.getFinalizeAtMillis() + cutoffMillis) / 2)
+        : deadlineMillis;
   }
 
   private boolean awaitsBackups(RunRecord run, BackupCatalog backups) {

@@ -43,28 +43,49 @@ final class RunLifecycle {
   }
 
   /**
-   * Freezes the lookahead of the date before that of {@code next}. A round is never withdrawn, so a
-   * run that could change it ends at its latest one. Without a round, it opens again.
+   * Freezes the lookahead of the date before that of {@code next}. While {@code next} is
+   * unfinished, it awaits a run with a pending deposit, which {@link #endIfOvertaken} ends.
    */
   void freezePreviousDate(RunRecord next) {
     next.markPreviousDateFrozen();
-    for (RunRecord run : admission.getDateOrder().listUnfrozenRuns(next)) {
-      RunSpec spec = run.getSpec();
-      if (run.getPhase() == RunPhase.OPTIMIZING) {
-        run.closeRun(nowMillis);
-      } else if (replacesEnrolledResult(run)) {
-        run.cancelRun();
-      } else if (nowMillis < spec.getCloseAtMillis() && hasCurrentBase(run)) {
-        openRun(
-            JoinPeriod.prepareReopening(spec.request(), Instant.ofEpochMilli(nowMillis)),
-            spec.roster());
-      } else if (run.isWithheld()) {
-        run.cancelRun();
-      } else {
-        // A run without a round and without time for one.
-        run.startWithoutRoot(nowMillis);
-        run.closeRun(nowMillis);
-      }
+    admission.getDateOrder().listUnfrozenRuns(next).stream()
+        .filter(run -> run.findDeposit().isEmpty() || !next.getPhase().isActive())
+        .forEach(this::endOvertakenRun);
+  }
+
+  void discardDeposit(RunRecord run, long id) {
+    if (run.discardDeposit(id)) {
+      finalizeIfDue(run);
+      endIfOvertaken(run);
+    }
+  }
+
+  /** Completes {@link #freezePreviousDate} once the deposit of {@code run} is no longer pending. */
+  void endIfOvertaken(RunRecord run) {
+    if (run.getKind() == RunKind.PLANNING
+        && run.findDeposit().isEmpty()
+        && admission.getDateOrder().isOvertaken(run)) {
+      endOvertakenRun(run);
+    }
+  }
+
+  /** A round is never withdrawn, so the run ends at its latest one. Without one, it opens again. */
+  private void endOvertakenRun(RunRecord run) {
+    RunSpec spec = run.getSpec();
+    if (run.getPhase() == RunPhase.OPTIMIZING) {
+      run.closeRun(nowMillis);
+    } else if (replacesEnrolledResult(run)) {
+      run.cancelRun();
+    } else if (nowMillis < spec.getCloseAtMillis() && hasCurrentBase(run)) {
+      openRun(
+          JoinPeriod.prepareReopening(spec.request(), Instant.ofEpochMilli(nowMillis)),
+          spec.roster());
+    } else if (run.isWithheld()) {
+      run.cancelRun();
+    } else {
+      // A run without a round and without time for one.
+      run.startWithoutRoot(nowMillis);
+      run.closeRun(nowMillis);
     }
   }
 
@@ -84,10 +105,17 @@ final class RunLifecycle {
   }
 
   void closeRun(RunRecord run) {
+    run.require(run.findDeposit().isEmpty(), "a deposited round is pending");
     if (run.isWithheld()) {
       run.cancelRun();
     } else {
       run.closeRun(nowMillis);
+    }
+  }
+
+  void finalizeIfDue(RunRecord run) {
+    if (run.isDue(nowMillis) && run.findDeposit().isEmpty()) {
+      finalizeRun(run);
     }
   }
 

@@ -859,6 +859,19 @@ final class RunRecord {
     return recorded.flatMap(Command.RecordTokens::deposit);
   }
 
+  Optional<Command.DiscardDeposit> findDiscardCommand() {
+    return findDeposit().map(deposit -> new Command.DiscardDeposit(spec.key(), deposit.id()));
+  }
+
+  /** Returns whether the deposit of round {@code id} was pending. */
+  boolean discardDeposit(long id) {
+    boolean isPending = findDeposit().filter(deposit -> deposit.id() == id).isPresent();
+    if (isPending) {
+      recorded = Optional.empty();
+    }
+    return isPending;
+  }
+
   /** See {@link LedgerState#computeChecksums}. */
   long[] computeChecksums(TokenTable next) {
     long[] zeros = new long[Aggregate.getWidth(getRequest().getSlotCount())];

@@ -92,6 +92,13 @@ public sealed interface Command extends Request {
   record FinalizeIfDue(long run) implements Command {}
 
   /**
+   * Gives up the {@link Deposit} of round {@code id}, if it is still pending. Until then or its
+   * commit, the run is not closed, finalized or opened again, as the plans of its update are no
+   * longer novel.
+   */
+  record DiscardDeposit(long run, long id) implements Command {}
+
+  /**
    * Gives a final run the leader's time stamp as its {@code finalized_at}. It is sent after the
    * final entry has been applied, whose own time stamp precedes its commit.
    */

@@ -16,6 +16,8 @@ package org.treeplan.protocol.message;
  *     reported other plans or a restart in this iteration
  * @param lateReplyCount summed replies that answer an earlier poll
  * @param slowCount active members that have not answered their last poll promptly
+ * @param followsOutage whether a gateway or the leader has just failed, so that absent members may
+ *     be reconnecting
  */
 public record MemberCounts(
     int presentCount,
@@ -27,8 +29,9 @@ public record MemberCounts(
     int returnedCount,
     int changedCount,
     int lateReplyCount,
-    int slowCount) {
-  public static final MemberCounts EMPTY = new MemberCounts(0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
+    int slowCount,
+    boolean followsOutage) {
+  public static final MemberCounts EMPTY = new MemberCounts(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, false);
 
   /** Fewer slow homes seldom have a role, and a bound can do without their replies. */
   private static final double MIN_SLOW_SHARE = 0.03;
@@ -49,6 +52,7 @@ public record MemberCounts(
         returnedCount,
         count,
         lateReplyCount,
-        slowCount);
+        slowCount,
+        followsOutage);
   }
 }

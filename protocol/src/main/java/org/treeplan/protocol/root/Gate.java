@@ -50,7 +50,9 @@ final class Gate {
     boolean hasReturns = lastReturnMillis - task.millisUntilFinal() < RETURN_PAUSE_MILLIS;
     // The last few to return would be too few for an update of their own.
     boolean areHomesReturning =
-        wasPostponed && presentCount < spec.roster().getAgentCount() && hasReturns;
+        (wasPostponed || (isAmendment && task.memberCounts().followsOutage()))
+            && presentCount < spec.roster().getAgentCount()
+            && hasReturns;
     boolean expectsHomes =
         isAmendment
             ? hasReturns

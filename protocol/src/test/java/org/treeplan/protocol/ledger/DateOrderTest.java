@@ -80,6 +80,24 @@ class DateOrderTest {
     assertThat(request.startAtMillis()).isGreaterThan(ledger.nowMillis);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void awaitsTheCommitOrTheDiscardOfADeposit(boolean isCommitted) {
+    ledger.completeFirstRun(ledger.createLongRequest(DATE), 9, 9, 9, 9, 9);
+    RunRecord run = ledger.openRun(ledger.createLongRequest(DATE));
+    RunSpec spec = run.getSpec();
+    Command.CommitRound deposited = ledger.prepareDeposit(run, 1, 1, 1, 1, 1);
+
+    long next = startNextDate();
+
+    assertThat(ledger.state.isPreviousDateFrozen(next)).isFalse();
+    ledger.assertRefused(new Command.CloseRun(spec.key(), 0), "deposited round is pending");
+    ledger.execute(
+        isCommitted ? deposited : ledger.state.findPreviousDateDiscard(next).orElseThrow());
+    assertThat(ledger.getRun(spec.id()).isClosed()).isEqualTo(isCommitted);
+    assertThat(getFreeze(spec.id()).equals(FROZEN_LOOKAHEAD)).isEqualTo(!isCommitted);
+  }
+
   @Test
   void closesARunWithoutTimeToOpenAgain() {
     RunSpec spec = ledger.openRun(ledger.createLongRequest(DATE)).getSpec();

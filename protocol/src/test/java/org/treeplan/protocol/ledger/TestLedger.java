@@ -23,6 +23,7 @@ import org.treeplan.core.plan.Aggregate;
 import org.treeplan.protocol.grid.GridDefinition;
 import org.treeplan.protocol.member.AgentIdentity;
 import org.treeplan.protocol.message.Command;
+import org.treeplan.protocol.message.Deposit;
 import org.treeplan.protocol.message.Reply;
 import org.treeplan.protocol.message.RoundProposal;
 import org.treeplan.protocol.registry.AgentTable;
@@ -52,6 +53,7 @@ public final class TestLedger {
   long windowMillis = 60_000;
   boolean endsAtConvergence = true;
   private long nonce;
+  private boolean isDepositing;
 
   public TestLedger() {
     this(0);
@@ -180,8 +182,19 @@ public final class TestLedger {
             head.roundId(),
             tokens.computeUpdates(head.tokens()),
             false,
-            Optional.empty()));
+            Optional.of(
+                    new Deposit(
+                        id, head.baseline().round(), List.of(), new long[0], 0, new BitSet()))
+                .filter(unused -> isDepositing)));
     return id;
+  }
+
+  /** Like {@link #prepareMove}, for an update whose tokens are recorded with a deposit. */
+  Command.CommitRound prepareDeposit(RunRecord run, long... deltaWatts) {
+    isDepositing = true;
+    Command.CommitRound round = prepareRound(run, true, Optional.empty(), deltaWatts);
+    isDepositing = false;
+    return round;
   }
 
   /** Records a change of the joined home 0 by {@code deltaWatts}, and returns its round. */

@@ -30,13 +30,13 @@ class RootTest {
   private static final long MILLIS_UNTIL_FINAL = 500_000;
   private static final MemberCounts ABSENT = MemberCounts.EMPTY;
   private static final MemberCounts READY =
-      new MemberCounts(AGENT_COUNT, 0, 0, 0, AGENT_COUNT, AGENT_COUNT, 0, 0, 0, 0);
+      new MemberCounts(AGENT_COUNT, 0, 0, 0, AGENT_COUNT, AGENT_COUNT, 0, 0, 0, 0, false);
   private static final MemberCounts JOINED =
-      new MemberCounts(AGENT_COUNT, AGENT_COUNT, AGENT_COUNT, 0, 0, 0, 0, 0, 0, 0);
+      new MemberCounts(AGENT_COUNT, AGENT_COUNT, AGENT_COUNT, 0, 0, 0, 0, 0, 0, 0, false);
   private static final MemberCounts PARTLY_JOINED =
-      new MemberCounts(AGENT_COUNT, 80, 80, 0, 0, 0, 0, 0, 0, 0);
+      new MemberCounts(AGENT_COUNT, 80, 80, 0, 0, 0, 0, 0, 0, 0, false);
   private static final MemberCounts REVISED =
-      new MemberCounts(AGENT_COUNT, AGENT_COUNT, 60, 0, 40, 40, 0, 0, 0, 0);
+      new MemberCounts(AGENT_COUNT, AGENT_COUNT, 60, 0, 40, 40, 0, 0, 0, 0, false);
 
   private final Root root =
       new Root(TestSpecs.createSpec(false), createBaseline(false), ClaimRounding.EXACT);
@@ -44,7 +44,7 @@ class RootTest {
   @Test
   void waitsAndWarmsUpBeforeItOpensTheJoins() {
     assertThat(decideKind(createLoadTask(false, ABSENT))).isEqualTo(IterationKind.ROLL_CALL);
-    var nearlyReady = new MemberCounts(AGENT_COUNT, 0, 0, 0, AGENT_COUNT - 1, 0, 0, 0, 0, 0);
+    var nearlyReady = new MemberCounts(AGENT_COUNT, 0, 0, 0, AGENT_COUNT - 1, 0, 0, 0, 0, 0, false);
     for (int dryRun = 0; dryRun < 3; dryRun++) {
       assertThat(decideKind(createTask(nearlyReady, 1_000))).isEqualTo(IterationKind.DRY_RUN);
     }
@@ -109,7 +109,8 @@ class RootTest {
       long millisUntilGate, int presentCount, long millisUntilFinal, boolean isDue) {
     RunSpec spec = TestSpecs.createSpec(false);
     var gate = new Gate(spec.withRequest(spec.request().withGateClosure(200_000)));
-    var counts = new MemberCounts(presentCount, AGENT_COUNT, presentCount, 0, 0, 0, 0, 0, 0, 0);
+    var counts =
+        new MemberCounts(presentCount, AGENT_COUNT, presentCount, 0, 0, 0, 0, 0, 0, 0, false);
     var task =
         new RoleTask.Decide(
             Optional.empty(), counts, Optional.empty(), 0, millisUntilGate, millisUntilFinal);
@@ -119,7 +120,7 @@ class RootTest {
 
   @Test
   void aPostponedGateCollectsTheRepliesOfItsUpdate() {
-    var outage = new MemberCounts(50, 80, 40, 0, 10, 0, 0, 0, 0, 0);
+    var outage = new MemberCounts(50, 80, 40, 0, 10, 0, 0, 0, 0, 0, false);
 
     Order rollCall =
         root.decide(createLoadTask(true, outage), Optional.empty()).order().orElseThrow();
@@ -131,7 +132,7 @@ class RootTest {
   @ParameterizedTest
   @CsvSource({"500000, false", "5000, true"})
   void withSlowHomesAMoveNearTheCloseVoidsLateReplies(long millisUntilFinal, boolean isExpected) {
-    var slow = new MemberCounts(AGENT_COUNT, AGENT_COUNT, AGENT_COUNT, 0, 0, 0, 0, 0, 0, 20);
+    var slow = new MemberCounts(AGENT_COUNT, AGENT_COUNT, AGENT_COUNT, 0, 0, 0, 0, 0, 0, 20, false);
     var task =
         new RoleTask.Decide(
             Optional.of(createBaseline(true)), slow, Optional.empty(), 0, 0, millisUntilFinal);
@@ -143,8 +144,9 @@ class RootTest {
   /** The moves take 1.3 s, so the search stops 12.5 s before the close. */
   @Test
   void withSlowHomesAnUnfitUpdateIsRevertedBeforeTheLastBound() {
-    var waiting = new MemberCounts(AGENT_COUNT, AGENT_COUNT, 60, 0, 40, 40, 0, 0, 0, 20);
-    var updated = new MemberCounts(AGENT_COUNT, AGENT_COUNT, AGENT_COUNT, 0, 0, 0, 0, 0, 0, 20);
+    var waiting = new MemberCounts(AGENT_COUNT, AGENT_COUNT, 60, 0, 40, 40, 0, 0, 0, 20, false);
+    var updated =
+        new MemberCounts(AGENT_COUNT, AGENT_COUNT, AGENT_COUNT, 0, 0, 0, 0, 0, 0, 20, false);
     root.decide(createLoadTask(true, PARTLY_JOINED), Optional.empty());
     assertThat(decideKind(createTask(waiting, 0))).isEqualTo(IterationKind.UPDATE);
     long[] rise = Arrays.copyOf(createTotal(), ReplyLayout.getDeltaWidth(TestSpecs.SLOT_COUNT));

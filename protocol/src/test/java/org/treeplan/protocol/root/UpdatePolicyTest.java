@@ -94,7 +94,8 @@ class UpdatePolicyTest {
 
   private static RoleTask.Decide createTask(int updateCount, int secondsUntilClose) {
     var counts =
-        new MemberCounts(100, 100, 100 - updateCount, 0, updateCount, updateCount, 0, 0, 0, 0);
+        new MemberCounts(
+            100, 100, 100 - updateCount, 0, updateCount, updateCount, 0, 0, 0, 0, false);
     return new RoleTask.Decide(
         Optional.empty(), counts, Optional.empty(), 0, 0, 1000L * secondsUntilClose);
   }

@@ -25,7 +25,7 @@ public final class Violation extends RuntimeException {
     /**
      * The run is final by its cutoff, and each available home has had a turn. No zone keeps {@code
      * min_movers} novel plans unopened, and the last update stays out only if it raises the cost or
-     * the worst shortfall.
+     * the worst shortfall. No run ends before its deposit is committed or given up.
      */
     LIVE,
     /**

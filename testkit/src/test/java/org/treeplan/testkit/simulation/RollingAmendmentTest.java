@@ -67,6 +67,25 @@ class RollingAmendmentTest {
     date.cluster.checkFinalState();
   }
 
+  /** Less than a tenth of the homes are absent when the first root decides. */
+  @Test
+  void awaitsTheLastHomesToReconnectAfterALedgerRestart() {
+    SimulatedDate date = SimulatedDate.createEnrolled(WorkloadRun.generateHomes(120));
+    date.executeRun(PEAK);
+    date.raisePlans(IntStream.range(0, 120).filter(agent -> agent % 2 == 0), 100);
+    date.simulation.getReplicas().forEach(replica -> replica.killFor(4 * EventQueue.SECOND));
+    for (int agent = 110; agent < 120; agent++) {
+      date.simulation.getHost(agent).killFor((agent - 92) * EventQueue.SECOND / 2);
+    }
+    date.simulation.getEvents().runFor(8 * EventQueue.SECOND);
+
+    date.executeRun(createRequest(date, PEAK, 0, Condition.ALWAYS));
+    date.simulation.getEvents().runFor(30 * EventQueue.SECOND);
+
+    assertThat(date.countWaitingAgents()).isZero();
+    date.cluster.checkFinalState();
+  }
+
   /** A fifth of the homes revise per hour. */
   @Test
   void aWholeDayKeepsTheDisclosureRuleAndLeavesFewHomesWaiting() {

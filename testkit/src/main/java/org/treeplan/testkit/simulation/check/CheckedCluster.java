@@ -8,8 +8,10 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 import java.util.function.IntSupplier;
@@ -37,6 +39,7 @@ import org.treeplan.testkit.simulation.Violation;
 
 /** A {@link Simulation} with every checker attached, and the actions of its operator. */
 public final class CheckedCluster {
+  private static final long MAX_INTERRUPTION_NANOS = 700 * SECOND;
   private static final int MAX_ATTEMPT_COUNT = 10;
 
   private final Simulation simulation;
@@ -51,6 +54,7 @@ public final class CheckedCluster {
   private Optional<GridDefinition> grid = Optional.empty();
   private Optional<RunRequest> firstRequest = Optional.empty();
   private final List<Command.StoreFloor> floors = new ArrayList<>();
+  private final Set<Long> interruptedNonces = new HashSet<>();
   private int requestCount;
   private int restoreCount;
   private String lastRefusal = "none";
@@ -233,6 +237,14 @@ public final class CheckedCluster {
     openRun(request, 0);
   }
 
+  /**
+   * Records that the ledger is down until about the cutoff of {@code request}. Its run must be
+   * final within {@link #MAX_INTERRUPTION_NANOS}, but need not have given any home a turn.
+   */
+  public void recordInterruption(RunRequest request) {
+    interruptedNonces.add(request.nonce());
+  }
+
   /** Runs until the leader has applied {@code command}, and repeats it after a failure. */
   public void executeCommand(Command command) {
     EventQueue events = simulation.getEvents();
@@ -260,6 +272,11 @@ public final class CheckedCluster {
         .runUntil(
             () -> openedCount.getAsInt() >= requestCount && !rounds.hasUnfinishedRuns(),
             lastCutoffNanos);
+    if (runs.stream().anyMatch(run -> !run.isFinal() && isInterrupted(run))) {
+      simulation
+          .getEvents()
+          .runUntil(() -> !rounds.hasUnfinishedRuns(), lastCutoffNanos + MAX_INTERRUPTION_NANOS);
+    }
     Violation.require(
         openedCount.getAsInt() == requestCount,
         Violation.Invariant.LIVE,
@@ -272,18 +289,21 @@ public final class CheckedCluster {
     for (RunTruth run : rounds.getAbandonedRuns().stream().skip(abandonedCount).toList()) {
       if (run.getRequest().terms().isConditional()) {
         conditions.checkCancelled(run);
-      } else {
+      } else if (!isInterrupted(run)) {
         liveness.checkAbandoned(run);
       }
     }
     for (RunTruth run : runs.subList(finalCount, runs.size())) {
-      liveness.checkFinal(run);
+      if (!run.isFinal() || !isInterrupted(run)) {
+        liveness.checkFinal(run);
+      }
       // A run that ends at convergence does not wait for agents that a fault has disconnected.
       boolean awaitsAgents =
           !run.getRequest().finalizeWhenConverged()
               || (!hasInjectedFaults
                   && simulation.getHosts().stream().allMatch(Machine::isRunning));
-      IntPredicate isAvailable = agent -> awaitsAgents && liveness.isAvailable(run, agent);
+      IntPredicate isAvailable =
+          agent -> awaitsAgents && !isInterrupted(run) && liveness.isAvailable(run, agent);
       LimitChecker.checkFinal(run, getStopReason(run), isAvailable);
       ClaimChecker.checkFinal(simulation, run, isAvailable);
       waiting.checkFinal(run, isAvailable);
@@ -305,6 +325,10 @@ public final class CheckedCluster {
     }
     ledger.checkReplicas();
     containment.checkNamed();
+  }
+
+  private boolean isInterrupted(RunTruth run) {
+    return interruptedNonces.contains(run.getRequest().nonce());
   }
 
   private void sendRequest(RunRequest request) {

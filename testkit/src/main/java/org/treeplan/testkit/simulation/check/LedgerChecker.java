@@ -32,6 +32,10 @@ public final class LedgerChecker implements Observer {
 
   private final Set<RoundId> committedRounds = new HashSet<>();
   private final Set<RoundId> depositedRounds = new HashSet<>();
+
+  /** By run, the id of the deposited round that is neither committed nor discarded. */
+  private final Map<Long, Long> pendingIdsByRun = new HashMap<>();
+
   private final Map<Long, Integer> epochsByRun = new HashMap<>();
 
   public LedgerChecker(Simulation simulation, RoundChecker rounds) {
@@ -67,6 +71,7 @@ public final class LedgerChecker implements Observer {
     if (reply instanceof Reply.Refused) {
       return;
     }
+    checkDeposits(command);
     if (command instanceof Command.ClaimEpoch claim) {
       epochsByRun.merge(claim.run(), claim.previousEpoch() + 1, Math::max);
     } else if (command instanceof Command.RecordTokens record && record.deposit().isPresent()) {
@@ -79,6 +84,35 @@ public final class LedgerChecker implements Observer {
           depositedRounds.contains(round) ? commit.epoch() : Scope.getEpoch(commit.id()));
       committedRounds.add(round);
     }
+  }
+
+  @Override
+  public void onRestore() {
+    pendingIdsByRun.clear();
+  }
+
+  /** No planning run ends, or is opened again, with a deposit that nobody has given up. */
+  private void checkDeposits(Command command) {
+    if (command instanceof Command.RecordTokens record
+        && record.deposit().isPresent()
+        && !depositedRounds.contains(new RoundId(record.run(), record.id()))
+        && rounds.getRun(record.run()).getRequest().getKind().selectsPlans()) {
+      pendingIdsByRun.put(record.run(), record.id());
+    } else if (command instanceof Command.CommitRound commit) {
+      pendingIdsByRun.remove(commit.run(), commit.id());
+    } else if (command instanceof Command.CommitJoins commit) {
+      pendingIdsByRun.remove(commit.run(), commit.id());
+    } else if (command instanceof Command.DiscardDeposit discard) {
+      pendingIdsByRun.remove(discard.run(), discard.id());
+    }
+    pendingIdsByRun.forEach(
+        (run, id) ->
+            require(
+                !(command instanceof Command.CloseRun close && close.run() == run)
+                    && simulation.getLog().getCommittedState().listUnfinishedSpecs().stream()
+                        .anyMatch(spec -> spec.key() == run),
+                Invariant.LIVE,
+                () -> new RoundId(run, id) + " is deposited, but its run has ended"));
   }
 
   private void requireCurrentEpoch(long run, int proposerEpoch) {

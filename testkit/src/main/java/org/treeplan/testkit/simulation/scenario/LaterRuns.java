@@ -67,7 +67,7 @@ final class LaterRuns {
     if (!hasRemovedHome && random.nextInt(4) == 0) {
       restoreLedger();
     }
-    return openRun();
+    return openRun(/* awaitsRestore= */ false);
   }
 
   private void changeRoster() {
@@ -94,7 +94,7 @@ final class LaterRuns {
     EventQueue events = simulation.getEvents();
     long healNanos = events.getNanos();
     if (random.nextBoolean()) {
-      healNanos = openRun();
+      healNanos = openRun(/* awaitsRestore= */ true);
       events.runFor(RandomScenario.START_NANOS + random.nextLong(RandomScenario.START_NANOS));
     }
     simulation.notifyObservers(
@@ -123,7 +123,8 @@ final class LaterRuns {
     return request.withTerms(isRolling ? RunTerms.createRolling() : RunTerms.create(condition, ""));
   }
 
-  private long openRun() {
+  /** A restore needs running replicas, so its run gets no outage until the cutoff. */
+  private long openRun(boolean awaitsRestore) {
     int daySlotCount = simulation.getShape().slotCount();
     frozenSlotCount =
         Math.min(
@@ -165,6 +166,9 @@ final class LaterRuns {
       revisions.scheduleChange(request, RandomScenario.FAULT_NANOS);
     }
     faults.addRoundFaults();
+    if (!awaitsRestore) {
+      new DepositFaults(cluster, request).addRandomFault(new SplittableRandom(~request.nonce()));
+    }
     if (random.nextInt(4) > 0) {
       faults.addNoise();
       faults.addTemporaryFaults();
