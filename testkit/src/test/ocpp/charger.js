@@ -54,6 +54,7 @@ client.on('strictValidationFailure', (failure) => printEvent('invalid', { messag
 client.handle(({ method, params }) => {
   printEvent(method, params);
   if (method === 'TriggerMessage') setImmediate(() => sendStatus().then(() => printEvent('reported'), printFailure));
+  if (method === 'GetConfiguration') return { configurationKey: [{ key: 'ChargeProfileMaxStackLevel', readonly: true, value: '3' }] };
   if (method === 'RemoteStartTransaction' && rejectsNextStart) {
     rejectsNextStart = false;
     printEvent('rejected');

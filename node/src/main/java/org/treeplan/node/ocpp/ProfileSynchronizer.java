@@ -1,6 +1,9 @@
 package org.treeplan.node.ocpp;
 
 import eu.chargetime.ocpp.model.core.ChargingProfilePurposeType;
+import eu.chargetime.ocpp.model.core.GetConfigurationConfirmation;
+import eu.chargetime.ocpp.model.core.GetConfigurationRequest;
+import eu.chargetime.ocpp.model.core.KeyValueType;
 import eu.chargetime.ocpp.model.smartcharging.ChargingProfileStatus;
 import eu.chargetime.ocpp.model.smartcharging.ClearChargingProfileRequest;
 import eu.chargetime.ocpp.model.smartcharging.SetChargingProfileConfirmation;
@@ -10,6 +13,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.node.config.OcppConfig;
 import org.treeplan.node.devices.Dispatch;
@@ -17,6 +21,11 @@ import org.treeplan.node.ocpp.ChargerDriver.Connection;
 
 /** Sends a charger's profile until it is the only one that decides a transaction's limit. */
 final class ProfileSynchronizer {
+  private static final String STACK_LEVEL_KEY = "ChargeProfileMaxStackLevel";
+
+  /** Each level costs a request per connection, which delays a lost profile's replacement. */
+  private static final int MAX_STACK_LEVEL = 32;
+
   private final OcppConfig.Charger charger;
   private final DeliveryHistory history;
   private final Runnable storeHistory;
@@ -86,12 +95,48 @@ final class ProfileSynchronizer {
       clearPurpose(target, charger.connector(), ChargingProfilePurposeType.TxProfile);
       clearPurpose(target, 0, ChargingProfilePurposeType.TxDefaultProfile);
       isConfirmed = false;
-      clearPurpose(target, charger.connector(), ChargingProfilePurposeType.TxDefaultProfile);
+      clearDefaultProfiles(target);
       mayHaveForeignProfiles = false;
       clearFailure = null;
     } catch (IOException e) {
       clearFailure = "may follow an earlier central system's profile: " + e.getMessage();
       clearBackoff.recordAttempt(now);
+    }
+  }
+
+  /**
+   * Spares stack level 0 if possible, so that the plan applies until the next one replaces it, even
+   * if the link drops first.
+   */
+  private void clearDefaultProfiles(Connection target) throws IOException {
+    Optional<Integer> maxLevel = readMaxStackLevel(target).filter(each -> each <= MAX_STACK_LEVEL);
+    if (maxLevel.isEmpty()) {
+      clearPurpose(target, charger.connector(), ChargingProfilePurposeType.TxDefaultProfile);
+      return;
+    }
+    for (int level = 1; level <= maxLevel.get(); level++) {
+      ClearChargingProfileRequest request =
+          createClearRequest(charger.connector(), ChargingProfilePurposeType.TxDefaultProfile);
+      request.setStackLevel(level);
+      target.sendRequest(request);
+    }
+  }
+
+  private static Optional<Integer> readMaxStackLevel(Connection target) {
+    var request = new GetConfigurationRequest();
+    request.setKey(new String[] {STACK_LEVEL_KEY});
+    try {
+      KeyValueType[] entries =
+          ((GetConfigurationConfirmation) target.sendRequest(request)).getConfigurationKey();
+      return Stream.ofNullable(entries)
+          .flatMap(Stream::of)
+          .filter(entry -> STACK_LEVEL_KEY.equalsIgnoreCase(entry.getKey()))
+          .findFirst()
+          .map(KeyValueType::getValue)
+          .map(Integer::valueOf)
+          .filter(level -> level >= 0);
+    } catch (IOException | NumberFormatException e) {
+      return Optional.empty();
     }
   }
 
@@ -105,6 +150,8 @@ final class ProfileSynchronizer {
     }
     if (error.isPresent()) {
       clearProfile(target, now);
+      // A foreign profile at stack level 0 has not been replaced.
+      clearPurpose(target, charger.connector(), ChargingProfilePurposeType.TxDefaultProfile);
       throw new IOException(error.get());
     }
     history.recordLimits(now, plan.toLimits());
@@ -136,9 +183,14 @@ final class ProfileSynchronizer {
 
   private static void clearPurpose(
       Connection target, int connector, ChargingProfilePurposeType purpose) throws IOException {
+    target.sendRequest(createClearRequest(connector, purpose));
+  }
+
+  private static ClearChargingProfileRequest createClearRequest(
+      int connector, ChargingProfilePurposeType purpose) {
     var request = new ClearChargingProfileRequest();
     request.setConnectorId(connector);
     request.setChargingProfilePurpose(purpose);
-    target.sendRequest(request);
+    return request;
   }
 }

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.node.devices.Car;
 import org.treeplan.node.devices.Dispatch;
 
@@ -158,6 +159,41 @@ class ChargerFaultsTest extends ChargerFixture {
     plugCarAt(18.1);
 
     assertThat(charger.getLimitWatts()).isEqualTo(6900);
+  }
+
+  @Test
+  void aLinkThatDropsBeforeTheNextProfileLeavesTheLimit() throws IOException {
+    assertLimitAfterInterruptedConnection();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "without a usable stack level, the host clears its own profile with the others",
+      withExceptions = AssertionError.class)
+  void aChargerWithManyStackLevelsKeepsItsLimit() throws IOException {
+    charger.maxStackLevel = "99";
+    assertLimitAfterInterruptedConnection();
+  }
+
+  private void assertLimitAfterInterruptedConnection() throws IOException {
+    plugCarAt(17);
+    charger.closeConnection();
+    charger.dropsBeforeProfile = true;
+    runMinute();
+    hasNetwork = false;
+    runUntil(17.5);
+
+    assertThat(charger.getLimitWatts()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"99", "-1", "none"})
+  void foreignProfilesAreClearedWithoutAUsableStackLevel(String maxStackLevel) throws IOException {
+    charger.maxStackLevel = maxStackLevel;
+    charger.addForeignProfile(1, ChargingProfilePurposeType.TxDefaultProfile, 0);
+    plugCarAt(18.1);
+
+    assertThat(charger.getLimitWatts()).isPositive();
   }
 
   @Test

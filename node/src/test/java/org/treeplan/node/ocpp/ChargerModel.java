@@ -9,6 +9,9 @@ import eu.chargetime.ocpp.model.core.ChargingProfilePurposeType;
 import eu.chargetime.ocpp.model.core.ChargingRateUnitType;
 import eu.chargetime.ocpp.model.core.ChargingSchedule;
 import eu.chargetime.ocpp.model.core.ChargingSchedulePeriod;
+import eu.chargetime.ocpp.model.core.GetConfigurationConfirmation;
+import eu.chargetime.ocpp.model.core.GetConfigurationRequest;
+import eu.chargetime.ocpp.model.core.KeyValueType;
 import eu.chargetime.ocpp.model.core.Reason;
 import eu.chargetime.ocpp.model.core.RemoteStartStopStatus;
 import eu.chargetime.ocpp.model.core.RemoteStartTransactionConfirmation;
@@ -60,6 +63,10 @@ public final class ChargerModel implements TestCharger.Responder {
   public boolean rejectsProfiles;
   public boolean failsProfiles;
   public boolean losesProfileResponses;
+  public String maxStackLevel = "8";
+
+  /** Whether no request arrives from the next profile on. */
+  public boolean dropsBeforeProfile;
 
   /** What the battery still takes. */
   public double freeKwh;
@@ -81,6 +88,7 @@ public final class ChargerModel implements TestCharger.Responder {
   private boolean isFinishing;
   private boolean isStartAccepted;
   private boolean hasDropped;
+  private boolean isUnreachable;
   private int transactionId;
   private double meterKwh = 1234;
 
@@ -227,7 +235,17 @@ public final class ChargerModel implements TestCharger.Responder {
 
   @Override
   public Confirmation answerRequest(Request request) throws IOException {
-    if (request instanceof SetChargingProfileRequest set) {
+    isUnreachable =
+        dropsBeforeProfile && (isUnreachable || request instanceof SetChargingProfileRequest);
+    if (isUnreachable) {
+      throw new IOException("NotConnectedException");
+    } else if (request instanceof GetConfigurationRequest) {
+      var entry = new KeyValueType("ChargeProfileMaxStackLevel", true);
+      entry.setValue(maxStackLevel);
+      var confirmation = new GetConfigurationConfirmation();
+      confirmation.setConfigurationKey(new KeyValueType[] {entry});
+      return confirmation;
+    } else if (request instanceof SetChargingProfileRequest set) {
       return new SetChargingProfileConfirmation(installProfile(set));
     } else if (request instanceof ClearChargingProfileRequest clear) {
       return new ClearChargingProfileConfirmation(
@@ -267,6 +285,7 @@ public final class ChargerModel implements TestCharger.Responder {
     return request.getId() != null
         ? request.getId().equals(each.profile.getChargingProfileId())
         : Objects.requireNonNullElse(request.getConnectorId(), each.connector) == each.connector
+            && (request.getStackLevel() == null || request.getStackLevel().equals(each.profile.getStackLevel()))
             && (request.getChargingProfilePurpose() == null
                 || request.getChargingProfilePurpose() == each.profile.getChargingProfilePurpose());
   }
