@@ -66,7 +66,7 @@ public record Device(
     if (change instanceof DeviceChange.Checkpoint checkpoint) {
       return checkpoint.progress();
     } else if (change instanceof DeviceChange.Event event) {
-      rules.applyEvent(event.event(), event.lackingWattMinutes());
+      rules.applyEvent(event);
     } else if (change instanceof DeviceChange.Report report) {
       rules.applyReport(report.report());
     } else if (change instanceof DeviceChange.Undelivered undelivered) {

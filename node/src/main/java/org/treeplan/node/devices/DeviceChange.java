@@ -24,8 +24,9 @@ public sealed interface DeviceChange {
    * A member's event.
    *
    * @param lackingWattMinutes for {@code charge_now}, what its session lacked by the instruction
+   * @param hasCharger whether the host drove the charger then, and so would have logged a departure
    */
-  record Event(DeviceEvent event, long lackingWattMinutes) implements DeviceChange {}
+  record Event(DeviceEvent event, long lackingWattMinutes, boolean hasCharger) implements DeviceChange {}
 
   /** A charger's observation. */
   record Report(ChargerReport report) implements DeviceChange {}

@@ -91,9 +91,9 @@ public record DeviceNeeds(Device device, Instant now, ZoneId zone, Instructions 
   }
 
   /** Returns {@code event} as a log entry's content, or throws if it does not apply. */
-  public DeviceChange createChange(DeviceEvent event) {
+  public DeviceChange createChange(DeviceEvent event, boolean hasCharger) {
     // A trial with some lacking energy finds the session that charge_now applies to.
-    var trial = new DeviceChange.Event(event, 1);
+    var trial = new DeviceChange.Event(event, 1, hasCharger);
     Device changed =
         Device.applyChange(device.name(), Optional.of(device), trial, now, zone).orElseThrow();
     Session session = changed.progress().session();
@@ -102,7 +102,7 @@ public record DeviceNeeds(Device device, Instant now, ZoneId zone, Instructions 
         event.type() == DeviceEvent.Type.CHARGE_NOW && session != null && session.end().isAfter(now)
             ? new DeviceNeeds(changed, now, zone, instructions)
                 .computeLackingWattMinutes(session, now)
-            : 0);
+            : 0, hasCharger);
   }
 
   /**

@@ -13,8 +13,6 @@ import org.jspecify.annotations.Nullable;
  * @param describedAt when the device was added; of a heat pump when its mean power last changed,
  *     from which its pauses and their energy count
  * @param isPlugged whether an arrival has been reported, and no departure since
- * @param isSeenByCharger whether a charger has reported that arrival, and so would report the
- *     departure
  * @param awaySince when the car left, if it is not known to be back
  * @param session the latest that an event or an edit has touched
  * @param regularFrom events have replaced the regular sessions that start before it
@@ -25,7 +23,6 @@ import org.jspecify.annotations.Nullable;
 public record DeviceProgress(
     Instant describedAt,
     boolean isPlugged,
-    boolean isSeenByCharger,
     @Nullable Instant awaySince,
     @Nullable Session session,
     Instant regularFrom,
@@ -65,7 +62,7 @@ public record DeviceProgress(
 
   static DeviceProgress create(Instant describedAt) {
     return new DeviceProgress(
-        describedAt, false, false, null, null, Instant.EPOCH, null, List.of());
+        describedAt, false, null, null, Instant.EPOCH, null, List.of());
   }
 
   /** Like {@link #uncountedRanges}, with the latest extra charge. */

@@ -51,7 +51,6 @@ final class EventRules {
   private RegularSessions regular;
   private Instant describedAt;
   private boolean isPlugged;
-  private boolean isSeenByCharger;
   private @Nullable Instant awaySince;
   private @Nullable Session session;
   private Instant regularFrom;
@@ -66,7 +65,6 @@ final class EventRules {
     DeviceProgress progress = device.progress();
     describedAt = progress.describedAt();
     isPlugged = progress.isPlugged();
-    isSeenByCharger = progress.isSeenByCharger();
     awaySince = progress.awaySince();
     session = progress.session();
     regularFrom = progress.regularFrom();
@@ -78,7 +76,6 @@ final class EventRules {
     return new DeviceProgress(
         describedAt,
         isPlugged,
-        isSeenByCharger,
         awaySince,
         session,
         regularFrom,
@@ -87,7 +84,8 @@ final class EventRules {
   }
 
   /** Throws an {@link IllegalArgumentException} or a {@link RefusedException} to refuse it. */
-  void applyEvent(DeviceEvent event, long lackingWattMinutes) {
+  void applyEvent(DeviceChange.Event change) {
+    DeviceEvent event = change.event();
     if (!(regular.description() instanceof Car)
         && !(isAppliance()
             && event.energyKwh() == null
@@ -98,8 +96,8 @@ final class EventRules {
               .formatted(name));
     }
     switch (event.type()) {
-      case PLUGGED_IN -> plugIn(event);
-      case CHARGE_NOW -> chargeNow(event.energyKwh(), lackingWattMinutes);
+      case PLUGGED_IN -> plugIn(event, /* hasStayed= */ isPlugged && change.hasCharger());
+      case CHARGE_NOW -> chargeNow(event.energyKwh(), change.lackingWattMinutes());
       case UNPLUGGED -> unplug();
       case FINISHED, SKIP -> cancelSession(event.type());
     }
@@ -114,7 +112,6 @@ final class EventRules {
       return;
     }
     if (report == ChargerReport.ARRIVAL && isPlugged) {
-      isSeenByCharger = true;
       return;
     }
     if (report != ChargerReport.ARRIVAL) {
@@ -131,16 +128,15 @@ final class EventRules {
         stopImmediate();
       }
       if (findEventSession().or(() -> regular.findSession(now, 1)).isPresent()) {
-        plugIn(DeviceEvent.of(DeviceEvent.Type.PLUGGED_IN));
+        plugIn(DeviceEvent.of(DeviceEvent.Type.PLUGGED_IN), /* hasStayed= */ false);
       } else {
         returnCar();
         isPlugged = true;
       }
-      isSeenByCharger = true;
     }
   }
 
-  /** After a drive, the larger of the stated and the described energy is due by the earlier end. */
+  /** After a drive, the larger of the stated and the described energy is due, from the earlier start to the earlier end. */
   private void restartInterruptedSession(boolean hasReturned) {
     Session left = session;
     if (left == null || !hasState(left, DeviceEvent.Type.UNPLUGGED)) {
@@ -159,6 +155,9 @@ final class EventRules {
             .withRestartedCount(now);
     if (left.wattMinutes() > restarted.wattMinutes()) {
       restarted = restarted.withEnergy(now, left.wattMinutes(), false);
+    }
+    if (left.start().isBefore(restarted.start())) {
+      restarted = restarted.withTimes(TimeRange.findLater(left.start(), now), restarted.end());
     }
     restarted =
         left.end().isBefore(restarted.end()) ? restarted.withDeparture(now, left.end()) : restarted;
@@ -265,7 +264,7 @@ final class EventRules {
     session = changed;
   }
 
-  private void plugIn(DeviceEvent event) {
+  private void plugIn(DeviceEvent event, boolean hasStayed) {
     boolean isBare = event.energyKwh() == null && event.departure() == null;
     boolean isResumed =
         findEventSession().filter(each -> hasState(each, DeviceEvent.Type.UNPLUGGED)).isPresent();
@@ -288,7 +287,7 @@ final class EventRules {
             .or(
                 () ->
                     findNextSession()
-                        .filter(each -> isSeenByCharger && current.isEmpty() && isCurrent(each)))
+                        .filter(each -> hasStayed && current.isEmpty() && isCurrent(each)))
             .orElseGet(() -> createArrival(event, current))
             .withEvent(DeviceEvent.Type.PLUGGED_IN, now);
     if (event.energyKwh() != null) {
@@ -429,7 +428,6 @@ final class EventRules {
     }
     regularFrom = TimeRange.findEarlier(regularFrom, keptUntil.plusSeconds(1));
     isPlugged = false;
-    isSeenByCharger = false;
     awaySince = now;
   }
 

@@ -111,7 +111,6 @@ record Format6Devices(
         device.isPlugged == null
             ? event != null && event != DeviceEvent.Type.UNPLUGGED
             : device.isPlugged,
-        false,
         event == DeviceEvent.Type.UNPLUGGED ? last.orElseThrow().start : null,
         credited.or(() -> last.map(each -> convertSession(each, regular))).orElse(null),
         credited.map(session -> session.start().plusSeconds(1)).orElse(regularFrom),

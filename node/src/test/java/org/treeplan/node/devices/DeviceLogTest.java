@@ -178,6 +178,6 @@ class DeviceLogTest {
                 9.0,
                 toInstant(hour + 30).atZone(ZONE).toOffsetDateTime())
             : DeviceEvent.of(List.of(DeviceEvent.Type.values()).get(random.nextInt(5)));
-    return new DeviceChange.Event(event, 60_000L * random.nextInt(3));
+    return new DeviceChange.Event(event, 60_000L * random.nextInt(3), /* hasCharger= */ false);
   }
 }

@@ -51,7 +51,7 @@ final class TestDevice {
             words.length < 3
                 ? null
                 : toInstant(Double.parseDouble(words[2])).atZone(ZONE).toOffsetDateTime());
-    return addChange(hour, "car", createNeeds(hour).createChange(parsed));
+    return addChange(hour, "car", createNeeds(hour).createChange(parsed, /* hasCharger= */ false));
   }
 
   /**

@@ -494,6 +494,26 @@ class ChargerEventsTest extends HomeRoutesFixture {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {31, 34})
+  void anErrandBeforeTheWindowDoesNotPostponeAStatedSession(int statedHour) throws IOException {
+    TestCharger charger = connectCharger();
+    setHour(12);
+    sendStatus(charger, ChargePointStatus.SuspendedEVSE);
+    postEvent(
+        "{\"type\": \"plugged_in\", \"energy_kwh\": 120, \"departure\": \"%s\"}"
+            .formatted(ChargerFixture.toTime(statedHour)));
+    setHour(12.5);
+    sendStatus(charger, ChargePointStatus.Available);
+    setHour(13.25);
+
+    sendStatus(charger, ChargePointStatus.Preparing);
+
+    assertThat(fetchRemainingKwh()).isEqualTo(120);
+    assertThat(sendRequest("GET", "devices/car", "").at("/session/shortfall_kwh").asText())
+        .isEqualTo("0.0");
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {17, 23})
   void aPowerCutThatLosesTheDiskIsMadeUp(int stampHour) throws IOException {
     TestCharger charger = connectCharger();

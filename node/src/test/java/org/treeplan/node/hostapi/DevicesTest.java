@@ -748,14 +748,17 @@ class DevicesTest extends DevicesFixture {
 
   /** Without a charger's reports, the car may have been away for the window's first hour. */
   @ParameterizedTest
-  @CsvSource({"true, 45", "false, 46"})
+  @CsvSource({"true, true, 45", "false, false, 46", "true, false, 46", "false, true, 45"})
   void aNewDepartureOnTheSecondNightIsAnArrivalUnlessAChargerHasSeenTheCarStay(
-      boolean hasCharger, int expectedEndHour) throws IOException {
+      boolean hadCharger, boolean hasCharger, int expectedEndHour) throws IOException {
     setHour(18);
     putDevice("car", CAR);
     postEvent("{'type':'plugged_in'}");
-    if (hasCharger) {
+    if (hadCharger) {
       api.getDeviceControl().applyChargerReport(AGENT, "car", ChargerReport.ARRIVAL);
+    }
+    if (hasCharger) {
+      api.getDeviceControl().getChargers().putCharger(AGENT, "car", 0, false, List.of());
     }
     setTime(toInstant(43).minusSeconds(30));
     api.checkTime();
