@@ -2,6 +2,7 @@ package org.treeplan.node.hostapi;
 
 import java.time.Instant;
 import java.time.OffsetDateTime;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -109,8 +110,19 @@ record DayPlan(
             .toCoverage());
   }
 
-  /** Returns the slots of the plan. One in which a setpoint changes is split at that instant. */
-  Stream<Slot> streamSlots() {
+  /** Returns whether these are the member's plans, and state no setpoint {@code name}. */
+  boolean omitsSetpoint(String name) {
+    return !getVersion().isGenerated()
+        && getVersion().getSubmitted().getStatedSetpoints(planIndex).getSeries(name).isEmpty();
+  }
+
+  /**
+   * Returns the slots of the plan. One in which a setpoint changes is split at that instant.
+   *
+   * @param heatPumpNames setpoints that have no value in place of 0 if the plans omit them
+   */
+  Stream<Slot> streamSlots(List<String> heatPumpNames) {
+    List<String> omittedNames = heatPumpNames.stream().filter(this::omitsSetpoint).toList();
     Instant start = getDay().getStart();
     int slotSeconds = getSlotSeconds();
     int[] watts = computeWatts();
@@ -128,13 +140,14 @@ record DayPlan(
                     start.plusSeconds(bounds[index - 1]),
                     start.plusSeconds(bounds[index]),
                     watts[bounds[index - 1] / slotSeconds],
-                    getSetpoints(bounds[index - 1])));
+                    getSetpoints(bounds[index - 1], omittedNames)));
   }
 
-  private Map<String, Number> getSetpoints(int second) {
+  private Map<String, Number> getSetpoints(int second, List<String> omittedNames) {
     var values = new TreeMap<String, Number>();
     for (Setpoint setpoint : curve.setpoints()) {
       Optional.ofNullable(Payloads.toNumber(setpoint.series().getValue(second)))
+          .filter(value -> value.doubleValue() != 0 || !omittedNames.contains(setpoint.name()))
           .ifPresent(value -> values.put(setpoint.name(), value));
     }
     return values;

@@ -105,7 +105,7 @@ final class DayViews {
         version.map(stored -> computeDefaultValues(stored, plan.getSlotSeconds())).orElse(null),
         hasMovedEarlier(agent, plan),
         hasMovedNight(agent, plan.getDay()),
-        plan.streamSlots().toList(),
+        plan.streamSlots(instructions.listHeatPumpNames(agent)).toList(),
         request.map(RunRequest::cutoffMillis).map(Instant::ofEpochMilli).orElse(null),
         request.map(known -> known.search().objective().name()).orElse(null),
         computePrices(plan.round(), KnownRound::initialTotalWatts),

@@ -166,14 +166,7 @@ final class DispatchReader implements DeviceNeeds.Instructions {
   /** Returns false if the member's plans for {@code time} state no setpoint for {@code device}. */
   boolean isNamed(Device device, Instant time) {
     return findPlanInForce(toDate(time))
-        .filter(plan -> !plan.getVersion().isGenerated())
-        .filter(
-            plan ->
-                plan.getVersion()
-                    .getSubmitted()
-                    .getStatedSetpoints(plan.planIndex())
-                    .getSeries(device.findSetpointName().orElse(""))
-                    .isEmpty())
+        .filter(plan -> plan.omitsSetpoint(device.findSetpointName().orElse("")))
         .isEmpty();
   }
 

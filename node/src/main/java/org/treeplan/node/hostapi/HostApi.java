@@ -73,7 +73,7 @@ public final class HostApi implements HttpApi {
     plans = new PlanRoutes(schedule, editor, writes, parser);
     optOuts = new OptOutRoutes(schedule, editor, writes);
     selections = new SelectionRoutes(config.agents(), host, store);
-    instructions = new InstructionReader(schedule);
+    instructions = new InstructionReader(schedule, homePlans.getDevicePlanner().devices());
     devices =
         new DeviceRoutes(
             new DeviceControl(homePlans.getDevicePlanner(), instructions, chargers),

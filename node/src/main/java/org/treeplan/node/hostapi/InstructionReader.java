@@ -12,6 +12,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.node.config.AgentConfig;
+import org.treeplan.node.devices.DeviceStore;
+import org.treeplan.node.devices.HeatPump;
 import org.treeplan.node.plans.PlanCurve;
 import org.treeplan.protocol.host.Instruction;
 import org.treeplan.protocol.host.KnownRound;
@@ -39,9 +41,11 @@ public final class InstructionReader {
   record Resolved(InstructionView view, DayPlan plan) {}
 
   private final HomeSchedule schedule;
+  private final DeviceStore devices;
 
-  InstructionReader(HomeSchedule schedule) {
+  InstructionReader(HomeSchedule schedule, DeviceStore devices) {
     this.schedule = schedule;
+    this.devices = devices;
   }
 
   /** Returns the ledger's time, or the host's until the ledger has answered. */
@@ -73,7 +77,16 @@ public final class InstructionReader {
 
   Stream<Slot> streamSlots(AgentConfig agent, LocalDate first, LocalDate last) {
     first.minusDays(1).datesUntil(last.plusDays(1)).forEach(date -> checkSecret(agent, date));
-    return schedule.listSlots(agent, first, last).stream();
+    return schedule.listSlots(agent, first, last, listHeatPumpNames(agent)).stream();
+  }
+
+  /** Returns the setpoint names of the agent's described heat pumps. */
+  List<String> listHeatPumpNames(AgentConfig agent) {
+    return devices.findDevices(agent.number()).stream()
+        .flatMap(home -> home.devices().stream())
+        .filter(device -> device.description() instanceof HeatPump)
+        .flatMap(device -> device.findSetpointName().stream())
+        .toList();
   }
 
   DeliveryDay parseDay(String dateText) {

@@ -22,6 +22,7 @@ import org.treeplan.node.config.AgentConfig;
 import org.treeplan.node.config.ClusterConfig;
 import org.treeplan.node.config.Endpoint;
 import org.treeplan.node.config.HostConfig;
+import org.treeplan.node.devices.DeviceStore;
 import org.treeplan.node.http.Json;
 import org.treeplan.node.plans.PlanStore;
 import org.treeplan.node.plans.RoundFiles;
@@ -93,7 +94,7 @@ class ConvertedInstructionTest {
       JsonNode actual =
           Json.MAPPER.readTree(
               Json.format(
-                  new InstructionReader(schedule)
+                  new InstructionReader(schedule, new DeviceStore(data.resolve("devices"), expected.cluster().timeZone()))
                       .findInstruction(expected.agent(), expected.date())
                       .orElseThrow()));
       for (String field : List.of("run", "round", "id", "values")) {

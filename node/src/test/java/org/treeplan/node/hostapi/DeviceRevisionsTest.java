@@ -314,5 +314,7 @@ class DeviceRevisionsTest extends DevicesFixture {
 
     assertThat(api.getDeviceControl().getDevice(AGENT, "pump").powerWatts()).isNull();
     assertThat(api.getDeviceControl().getDevice(AGENT, "car").powerWatts()).isZero();
+    assertThat(sendRequest("GET", "schedule", "").at("/slots/0/setpoints").toString())
+        .isEqualTo("{\"P_deferrable0\":0}");
   }
 }
