@@ -77,8 +77,16 @@ final class ConvertedNightRepair {
       List<PlanCurve> frozen = listCurvesWithNightPower(current, day, instructed);
       Optional<PlanCurve> source = findSource(agent, day, current, instructed);
       if (source.isEmpty()) {
-        reportNight(agent, day, instructed, frozen);
-      } else if (!frozen.stream()
+        if (!isVerified(agent, day, instructed, frozen)) {
+          reportNight(agent, day);
+        }
+        return;
+      }
+      // Format 5 served the stated setpoint of a battery that only the revision names.
+      if (getNight(day, instructed).hasBatteryDifference(getNight(day, source.get()))) {
+        reportNight(agent, day);
+      }
+      if (!frozen.stream()
           .allMatch(curve -> hasSetpoints(day, curve, getNight(day, source.get())))) {
         LOG.warn(
             "Restoring the setpoints of agent {} in the night after {}", agent.id(), day.date());
@@ -97,7 +105,7 @@ final class ConvertedNightRepair {
    *
    * @param frozen the candidates that have the night's power of {@code instructed}
    */
-  private void reportNight(
+  private boolean isVerified(
       AgentConfig agent, DeliveryDay day, PlanCurve instructed, List<PlanCurve> frozen) {
     boolean isIncluded =
         schedule
@@ -110,13 +118,15 @@ final class ConvertedNightRepair {
             && Arrays.stream(
                     getNight(day, instructed).subtractLoads().computeSlotMeans(day.slotSeconds()))
                 .allMatch(watts -> watts >= 0);
-    if (!isIncluded && !isConsistent) {
+    return isIncluded || isConsistent;
+  }
+
+  private void reportNight(AgentConfig agent, DeliveryDay day) {
       LOG.warn(
           "The setpoints of agent {} in the night after {} may differ from its power; submit that date's plans again",
           agent.id(),
           day.date());
       unverifiedNights.add(Map.entry(agent.number(), day.date()));
-    }
   }
 
   /** Every other version of submitted plans has the time of its acceptance. */

@@ -165,6 +165,13 @@ public record PlanCurve(StepSeries power, List<Setpoint> setpoints) {
         .min(Comparator.comparingInt(Difference::second));
   }
 
+  /** Returns whether a battery's setpoint differs where both curves have a value. */
+  public boolean hasBatteryDifference(PlanCurve other) {
+    return streamNames()
+        .filter(name -> Setpoint.isNamedLoad(name) && !Setpoint.isDeferrable(name))
+        .anyMatch(name -> getSeries(name).findDifference(other.getSeries(name), 0, getEndSecond()).isPresent());
+  }
+
   /**
    * Returns this curve without the runs that {@code next} has moved or cancelled, so that no client
    * follows both. Any other setpoint takes the value of {@code next}.

@@ -6,18 +6,27 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.node.config.ClusterConfig;
 import org.treeplan.node.config.Endpoint;
 import org.treeplan.node.config.HostConfig;
 import org.treeplan.node.http.Json;
+import org.treeplan.node.plans.PlanVersion;
+import org.treeplan.node.plans.Setpoint;
+import org.treeplan.node.plans.StepSeries;
+import org.treeplan.node.plans.Submission;
+import org.treeplan.node.plans.VersionTerms;
 import org.treeplan.node.storage.DurableFiles;
 import org.treeplan.node.upgrade.HostUpgrade;
 
@@ -110,6 +119,58 @@ class ConvertedNightTest extends HomeRoutesFixture {
       setHour(49);
     }
     assertThat(hasNightWarning()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {26, 30})
+  void aMovedBatteryIsReported(int statedHour) throws IOException {
+    convertBatteryNight(statedHour);
+
+    assertThat(hasNightWarning()).isEqualTo(statedHour != 26);
+  }
+
+  @Test
+  @ExpectedToFail(value = "only deferrable loads are restored", withExceptions = AssertionError.class)
+  void aMovedBatteryIsRepaired() throws IOException {
+    convertBatteryNight(30);
+
+    assertHours(slot -> -slot.at("/setpoints/P_batt").asInt(), 26);
+  }
+
+  /** The frozen night charges from hour 26, and the revision's setpoint from {@code statedHour}. */
+  private void convertBatteryNight(int statedHour) throws IOException {
+    PlanBuilder plan = planToday(0, 36).addBattery(26, 27, -CAR_WATTS);
+    submitPlans(200, TODAY, "", plan);
+    markConverted(26);
+    commitPlan(0);
+    setHour(12);
+    submitPlans(200, TOMORROW, "", planTomorrow().addPower(2, 3, CAR_WATTS));
+    commitNextPlan(0);
+    setHour(13);
+    submitPlans(200, TODAY, "", plan.addPower(20, 21, 500));
+    markConverted(statedHour);
+    restartHost();
+    host.hasQuorum = true;
+    api.checkTime();
+  }
+
+  /** Gives today's plans the terms of a conversion, and a setpoint from {@code statedHour}. */
+  private void markConverted(int statedHour) throws IOException {
+    int[] watts = new int[4 * 36];
+    Arrays.fill(watts, 4 * statedHour, 4 * statedHour + 4, -CAR_WATTS);
+    var annotation =
+        new Submission.Annotation(
+            Optional.empty(), Optional.empty(), List.of(new Setpoint("P_batt", StepSeries.ofSlots(watts, 900))));
+    PlanVersion version = store.findLatest(AGENT.number(), TODAY.date().toString()).orElseThrow();
+    VersionTerms terms = version.getTerms();
+    VersionTerms.Continuation old = terms.continuation();
+    var converted =
+        new PlanVersion(
+            new Submission(version.getSubmitted().plans(), List.of(annotation)),
+            terms.withSource(
+                terms.source(),
+                new VersionTerms.Continuation(0, old.fixedSecond(), old.instruction(), old.exclusions(), old.carryOver())));
+    store.updateVersions(AGENT.number(), TODAY.date().toString(), unused -> List.of(converted));
   }
 
   private boolean hasNightWarning() {

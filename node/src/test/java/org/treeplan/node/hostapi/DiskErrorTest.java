@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.node.storage.DurableFiles;
 
 /**
@@ -54,6 +55,23 @@ class DiskErrorTest extends HomeRoutesFixture {
 
     assertThat(rounds.getRounds("2027-02-02").rounds()).hasSize(2);
     assertChargingHours(21);
+  }
+
+  @Test
+  @ExpectedToFail(value = "no space is reserved for a round", withExceptions = AssertionError.class)
+  void aRoundThatCannotBeStoredSurvivesAnOfflineRestart() throws IOException {
+    putPlans(TODAY, -1, 18, 22);
+    rounds.close();
+    Path stored = Files.createDirectories(directory.resolve("rounds"));
+    Path moved = Files.move(stored, directory.resolve("moved"));
+    Files.createFile(stored);
+    commitPlan(1);
+    Files.delete(stored);
+    Files.move(moved, stored);
+
+    restartHost();
+
+    assertChargingHours(22);
   }
 
   @Test

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.node.enrollment.EnrollmentBodies;
 import org.treeplan.node.enrollment.EnrollmentToken;
 import org.treeplan.node.enrollment.RenewalSignature;
@@ -159,6 +160,20 @@ class EnrollmentRoutesTest {
     replica.advanceClock(cutoff);
     JsonNode watts = replica.getJson("/v1/runs/" + id + "/rounds/latest").get("total_watts");
     return watts.valueStream().mapToLong(JsonNode::asLong).sum() / 4;
+  }
+
+  /** The backups of a home's devices are bound to its agent number. */
+  @Test
+  @ExpectedToFail(value = "a removed home that no run lists is erased at the next clock report", withExceptions = AssertionError.class)
+  void aRemovedHomeThatNoRunListsKeepsItsAgentNumberForHours() {
+    JsonNode first = readSuccess(enrollDevice(inviteHome(), firstKeys, AGENT_KEY));
+    readSuccess(replica.sendRequest("DELETE", "/v1/agents/home", ""));
+    replica.advanceClock("2027-01-11T10:00:00+01:00");
+    replica.advanceClock("2027-01-11T11:00:00+01:00");
+
+    JsonNode second = readSuccess(enrollDevice(inviteHome(), secondKeys, AGENT_KEY));
+
+    assertThat(second.get("agent_number")).isEqualTo(first.get("agent_number"));
   }
 
   @Test
