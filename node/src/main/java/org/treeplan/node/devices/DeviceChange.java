@@ -26,7 +26,8 @@ public sealed interface DeviceChange {
    * @param lackingWattMinutes for {@code charge_now}, what its session lacked by the instruction
    * @param hasCharger whether the host drove the charger then, and so would have logged a departure
    */
-  record Event(DeviceEvent event, long lackingWattMinutes, boolean hasCharger) implements DeviceChange {}
+  record Event(DeviceEvent event, long lackingWattMinutes, boolean hasCharger)
+      implements DeviceChange {}
 
   /** A charger's observation. */
   record Report(ChargerReport report) implements DeviceChange {}

@@ -102,7 +102,8 @@ public record DeviceNeeds(Device device, Instant now, ZoneId zone, Instructions 
         event.type() == DeviceEvent.Type.CHARGE_NOW && session != null && session.end().isAfter(now)
             ? new DeviceNeeds(changed, now, zone, instructions)
                 .computeLackingWattMinutes(session, now)
-            : 0, hasCharger);
+            : 0,
+        hasCharger);
   }
 
   /**

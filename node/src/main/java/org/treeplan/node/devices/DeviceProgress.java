@@ -61,8 +61,7 @@ public record DeviceProgress(
   }
 
   static DeviceProgress create(Instant describedAt) {
-    return new DeviceProgress(
-        describedAt, false, null, null, Instant.EPOCH, null, List.of());
+    return new DeviceProgress(describedAt, false, null, null, Instant.EPOCH, null, List.of());
   }
 
   /** Like {@link #uncountedRanges}, with the latest extra charge. */

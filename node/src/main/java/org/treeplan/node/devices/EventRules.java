@@ -74,13 +74,7 @@ final class EventRules {
 
   DeviceProgress getProgress() {
     return new DeviceProgress(
-        describedAt,
-        isPlugged,
-        awaySince,
-        session,
-        regularFrom,
-        immediate,
-        uncountedRanges);
+        describedAt, isPlugged, awaySince, session, regularFrom, immediate, uncountedRanges);
   }
 
   /** Throws an {@link IllegalArgumentException} or a {@link RefusedException} to refuse it. */
@@ -136,7 +130,10 @@ final class EventRules {
     }
   }
 
-  /** After a drive, the larger of the stated and the described energy is due, from the earlier start to the earlier end. */
+  /**
+   * After a drive, the larger of the stated and the described energy is due, from the earlier start
+   * to the earlier end.
+   */
   private void restartInterruptedSession(boolean hasReturned) {
     Session left = session;
     if (left == null || !hasState(left, DeviceEvent.Type.UNPLUGGED)) {

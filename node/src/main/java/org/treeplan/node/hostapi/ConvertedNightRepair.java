@@ -122,11 +122,11 @@ final class ConvertedNightRepair {
   }
 
   private void reportNight(AgentConfig agent, DeliveryDay day) {
-      LOG.warn(
-          "The setpoints of agent {} in the night after {} may differ from its power; submit that date's plans again",
-          agent.id(),
-          day.date());
-      unverifiedNights.add(Map.entry(agent.number(), day.date()));
+    LOG.warn(
+        "The setpoints of agent {} in the night after {} may differ from its power; submit that date's plans again",
+        agent.id(),
+        day.date());
+    unverifiedNights.add(Map.entry(agent.number(), day.date()));
   }
 
   /** Every other version of submitted plans has the time of its acceptance. */

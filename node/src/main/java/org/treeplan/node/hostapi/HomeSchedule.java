@@ -95,7 +95,8 @@ record HomeSchedule(
    * Returns the slots of the plans from the day before {@code first} through {@code last}. A plan
    * continues after its midnight only if the next day has none.
    */
-  Collection<Slot> listSlots(AgentConfig agent, LocalDate first, LocalDate last, List<String> heatPumpNames) {
+  Collection<Slot> listSlots(
+      AgentConfig agent, LocalDate first, LocalDate last, List<String> heatPumpNames) {
     var slots = new TreeMap<Instant, Slot>();
     for (LocalDate date : first.minusDays(1).datesUntil(last.plusDays(1)).toList()) {
       findPlan(agent, createDay(date))

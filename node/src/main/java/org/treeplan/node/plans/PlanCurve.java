@@ -169,7 +169,11 @@ public record PlanCurve(StepSeries power, List<Setpoint> setpoints) {
   public boolean hasBatteryDifference(PlanCurve other) {
     return streamNames()
         .filter(name -> Setpoint.isNamedLoad(name) && !Setpoint.isDeferrable(name))
-        .anyMatch(name -> getSeries(name).findDifference(other.getSeries(name), 0, getEndSecond()).isPresent());
+        .anyMatch(
+            name ->
+                getSeries(name)
+                    .findDifference(other.getSeries(name), 0, getEndSecond())
+                    .isPresent());
   }
 
   /**

@@ -94,7 +94,9 @@ class ConvertedInstructionTest {
       JsonNode actual =
           Json.MAPPER.readTree(
               Json.format(
-                  new InstructionReader(schedule, new DeviceStore(data.resolve("devices"), expected.cluster().timeZone()))
+                  new InstructionReader(
+                          schedule,
+                          new DeviceStore(data.resolve("devices"), expected.cluster().timeZone()))
                       .findInstruction(expected.agent(), expected.date())
                       .orElseThrow()));
       for (String field : List.of("run", "round", "id", "values")) {

@@ -130,7 +130,9 @@ class ConvertedNightTest extends HomeRoutesFixture {
   }
 
   @Test
-  @ExpectedToFail(value = "only deferrable loads are restored", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "only deferrable loads are restored",
+      withExceptions = AssertionError.class)
   void aMovedBatteryIsRepaired() throws IOException {
     convertBatteryNight(30);
 
@@ -160,7 +162,9 @@ class ConvertedNightTest extends HomeRoutesFixture {
     Arrays.fill(watts, 4 * statedHour, 4 * statedHour + 4, -CAR_WATTS);
     var annotation =
         new Submission.Annotation(
-            Optional.empty(), Optional.empty(), List.of(new Setpoint("P_batt", StepSeries.ofSlots(watts, 900))));
+            Optional.empty(),
+            Optional.empty(),
+            List.of(new Setpoint("P_batt", StepSeries.ofSlots(watts, 900))));
     PlanVersion version = store.findLatest(AGENT.number(), TODAY.date().toString()).orElseThrow();
     VersionTerms terms = version.getTerms();
     VersionTerms.Continuation old = terms.continuation();
@@ -169,7 +173,8 @@ class ConvertedNightTest extends HomeRoutesFixture {
             new Submission(version.getSubmitted().plans(), List.of(annotation)),
             terms.withSource(
                 terms.source(),
-                new VersionTerms.Continuation(0, old.fixedSecond(), old.instruction(), old.exclusions(), old.carryOver())));
+                new VersionTerms.Continuation(
+                    0, old.fixedSecond(), old.instruction(), old.exclusions(), old.carryOver())));
     store.updateVersions(AGENT.number(), TODAY.date().toString(), unused -> List.of(converted));
   }
 

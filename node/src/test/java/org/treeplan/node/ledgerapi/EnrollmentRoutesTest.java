@@ -164,7 +164,9 @@ class EnrollmentRoutesTest {
 
   /** The backups of a home's devices are bound to its agent number. */
   @Test
-  @ExpectedToFail(value = "a removed home that no run lists is erased at the next clock report", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "a removed home that no run lists is erased at the next clock report",
+      withExceptions = AssertionError.class)
   void aRemovedHomeThatNoRunListsKeepsItsAgentNumberForHours() {
     JsonNode first = readSuccess(enrollDevice(inviteHome(), firstKeys, AGENT_KEY));
     readSuccess(replica.sendRequest("DELETE", "/v1/agents/home", ""));

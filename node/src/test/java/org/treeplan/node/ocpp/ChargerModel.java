@@ -285,7 +285,8 @@ public final class ChargerModel implements TestCharger.Responder {
     return request.getId() != null
         ? request.getId().equals(each.profile.getChargingProfileId())
         : Objects.requireNonNullElse(request.getConnectorId(), each.connector) == each.connector
-            && (request.getStackLevel() == null || request.getStackLevel().equals(each.profile.getStackLevel()))
+            && (request.getStackLevel() == null
+                || request.getStackLevel().equals(each.profile.getStackLevel()))
             && (request.getChargingProfilePurpose() == null
                 || request.getChargingProfilePurpose() == each.profile.getChargingProfilePurpose());
   }
