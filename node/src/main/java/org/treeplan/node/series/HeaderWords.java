@@ -36,7 +36,7 @@ record HeaderWords(List<String> words) {
   private static final Pattern CURRENT_WORD = Pattern.compile("(?iu).*(stro+m|current|amp).*");
   private static final Pattern DIFFERENCE_WORD =
       Pattern.compile(
-          "(?iu)\\p{L}*(reduction|reductie|reduktion|reduzierung|senkung|verlaging)|reduce|curtail(ment)?|headroom|delta|decrease|increase");
+          "(?iu)\\p{L}*(redu[ckz]|senkung|verlaging|curtail)\\p{L}*|shed(ding)?|flex(ibility)?|headroom|delta|decrease|increase");
   private static final Pattern NET_WORD = Pattern.compile("(?i)net(to)?|saldo");
   private static final Pattern PHASE_WORD = Pattern.compile("(?i)l[123]|phase|fase");
 

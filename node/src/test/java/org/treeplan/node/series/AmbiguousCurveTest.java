@@ -279,6 +279,7 @@ class AmbiguousCurveTest {
         "requested reduction (MW)",
         "curtailment (kW)",
         "headroom (kW)",
+        "reductions (kW)", "curtailed (kW)", "shed (kW)", "flexibility (kW)",
         "Reduzierung [kW]"
       })
   void refusesALimitThatIsRelativeToTheLoad(String header) {
