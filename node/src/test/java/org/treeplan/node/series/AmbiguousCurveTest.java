@@ -279,7 +279,10 @@ class AmbiguousCurveTest {
         "requested reduction (MW)",
         "curtailment (kW)",
         "headroom (kW)",
-        "reductions (kW)", "curtailed (kW)", "shed (kW)", "flexibility (kW)",
+        "reductions (kW)",
+        "curtailed (kW)",
+        "shed (kW)",
+        "flexibility (kW)",
         "Reduzierung [kW]"
       })
   void refusesALimitThatIsRelativeToTheLoad(String header) {

@@ -10,6 +10,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.testkit.simulation.check.CheckedCluster;
 import org.treeplan.testkit.simulation.check.RunTruth;
@@ -98,6 +99,12 @@ class ScenarioTest {
   @Test
   void everyAvailableHomeGetsToMove() {
     assertFinalRun(Name.RANDOM_ENROLLED, 3602136);
+  }
+
+  @Test
+  @ExpectedToFail(value = "the cause is unknown", withExceptions = Violation.class)
+  void aDeliveryRunCountsTheReadingsOfAllHealthyHomes() {
+    assertFinalRun(Name.RANDOM_DATE, 77214);
   }
 
   private static void assertFinalRun(Name name, long seed) {
