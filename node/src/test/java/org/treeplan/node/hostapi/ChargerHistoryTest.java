@@ -55,6 +55,20 @@ class ChargerHistoryTest extends ChargerFixture {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void aCarLeavesWithItsEnergyOrAReportedShortfall(int seed) throws IOException {
+    charger.hasMeter = seed % 2 == 0;
+    charger.dropsBeforeQueue = seed % 4 == 1;
+    bootReason = seed % 3 == 0 ? Reason.Other : Reason.PowerLoss;
+    runHistory(seed);
+  }
+
+  /** No meter reading tells the host how much the car has received. */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void aCarLeavesWithItsEnergyOrAReportedShortfallWithoutAMeter(int seed) throws IOException {
+    runHistory(seed);
+  }
+
+  private void runHistory(int seed) throws IOException {
     random = new SplittableRandom(seed);
     charger.takesOnlyWholeAmperes = random.nextBoolean();
     charger.stopsAtZeroAmperes = random.nextInt(3) == 0;
@@ -63,9 +77,6 @@ class ChargerHistoryTest extends ChargerFixture {
     charger.sendsStatusBeforeQueue = random.nextBoolean();
     charger.hasUnusableTimestamps = random.nextInt(3) == 0;
     charger.startsWithoutRequest = random.nextInt(3) == 0;
-    charger.hasMeter = seed % 2 == 0;
-    charger.dropsBeforeQueue = seed % 4 == 1;
-    bootReason = seed % 3 == 0 ? Reason.Other : Reason.PowerLoss;
     startHome();
     if (random.nextBoolean()) {
       charger.addForeignProfile(random.nextInt(2), ChargingProfilePurposeType.TxDefaultProfile, 0);

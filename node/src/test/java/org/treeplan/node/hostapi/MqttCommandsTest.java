@@ -53,6 +53,22 @@ class MqttCommandsTest extends HomeRoutesFixture {
     assertThat(getPlan()).isEqualTo(before);
   }
 
+  /** The 3 kWh take 25 minutes. */
+  @Test
+  void aChargeNowIsRepeatedOnlyUntilItsEnergyIsDelivered() throws IOException {
+    String command = "{'type':'charge_now','energy_kwh':3}";
+    assertThat(sendCommands(command)).isEqualTo("accepted");
+    setHour(19.25);
+    restartHost();
+    JsonNode before = getPlan();
+
+    assertThat(sendCommands(command)).isEqualTo("repeated");
+    assertThat(getPlan()).isEqualTo(before);
+
+    setHour(20);
+    assertThat(sendCommands(command)).isEqualTo("accepted");
+  }
+
   @Test
   void theSameEnergyAfterADriveIsANewEvent() throws IOException {
     sendCommands(PLUGGED_IN);

@@ -3,7 +3,6 @@ package org.treeplan.testkit.simulation.check;
 import static org.treeplan.testkit.simulation.EventQueue.SECOND;
 import static org.treeplan.testkit.simulation.Violation.require;
 
-import java.nio.IntBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -222,12 +221,12 @@ final class WaitingChecker implements Observer {
   }
 
   /**
-   * Returns whether the run has changed the plan of a home whose candidates differ in the frozen
-   * slots. A real host offers none such, but a simulated disk does if it has no record of what it
-   * has served.
+   * Returns whether the run has changed the plan of a home of whose candidates only some have the
+   * counted values in the upcoming frozen slots. A real host offers none such, but a simulated disk
+   * does if it has no record of what it has served.
    */
   private static boolean mayHaveMovedInFrozenSlots(RunTruth run, int agent) {
-    int frozenSlotCount = run.getRequest().getFrozenSlotCount();
+    int[] counted = run.getCountedPlan(agent).getWatts();
     return run.findBase()
             .filter(
                 base ->
@@ -235,7 +234,11 @@ final class WaitingChecker implements Observer {
                         && base.getCountedPlan(agent).equals(run.getCountedPlan(agent)))
             .isEmpty()
         && run.listCandidates(agent).stream()
-                .map(candidate -> IntBuffer.wrap(candidate.getWatts(), 0, frozenSlotCount))
+                .map(CountedPlan.Candidate::getWatts)
+                .map(
+                    watts ->
+                        streamUpcomingFrozenSlots(run)
+                            .anyMatch(slot -> watts[slot] != counted[slot]))
                 .distinct()
                 .count()
             > 1;
@@ -266,9 +269,15 @@ final class WaitingChecker implements Observer {
                                     slot -> (double) watts[slot] - counted.getWatts()[slot])
                                 .toArray())))
             .orElse(counted.getWatts());
-    return IntStream.range(0, request.getFrozenSlotCount())
-        .filter(slot -> request.getSlotStartMillis(slot + 1) > run.getSpec().openedAtMillis())
+    return streamUpcomingFrozenSlots(run)
         .anyMatch(slot -> slot < profileSlotCount || nearest[slot] != counted.getWatts()[slot]);
+  }
+
+  /** Returns the frozen slots that had not elapsed at the opening. */
+  private static IntStream streamUpcomingFrozenSlots(RunTruth run) {
+    RunRequest request = run.getRequest();
+    return IntStream.range(0, request.getFrozenSlotCount())
+        .filter(slot -> request.getSlotStartMillis(slot + 1) > run.getSpec().openedAtMillis());
   }
 
   /**
