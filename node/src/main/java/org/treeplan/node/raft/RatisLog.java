@@ -278,7 +278,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     if (role == ReplicaHealth.Role.RECOVERING
         || role == ReplicaHealth.Role.FAILED
         || (role == ReplicaHealth.Role.CANDIDATE && !getHealth().isVoter())) {
-      result.completeExceptionally(createRefusal(getHealth().detail()));
+      result.completeExceptionally(createRefusal(describeUnavailability()));
       return result;
     }
     var unused =
@@ -289,18 +289,25 @@ public final class RatisLog implements ReplicatedLog, Closeable {
                   if (error == null) {
                     result.complete(value);
                   } else {
-                    ReplicaHealth health = getHealth();
                     result.completeExceptionally(
                         error instanceof RefusedException
                             ? error
-                            : createRefusal(
-                                health.isServing()
-                                    ? "no quorum confirmed the request in time"
-                                    : health.detail()));
+                            : createRefusal(describeUnavailability()));
                   }
                 },
                 callbackExecutor);
     return result;
+  }
+
+  /** Contains no file path, because {@code /health} returns it without authentication. */
+  private String describeUnavailability() {
+    ReplicaHealth health = getHealth();
+    if (health.role() == ReplicaHealth.Role.FAILED) {
+      return "it has stopped; read its log output, check the free space, and restart the replica if it has exited";
+    }
+    return health.isServing()
+        ? "no quorum confirmed the request in time; retry when a majority of the replicas is up"
+        : health.detail();
   }
 
   private RefusedException createRefusal(String detail) {

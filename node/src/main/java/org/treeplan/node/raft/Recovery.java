@@ -79,7 +79,7 @@ final class Recovery {
       }
       if (getElapsedMillis() >= nextWarningMillis) {
         LOG.warn(
-            "Replica {} is recovering: {}", config.replicaIndex(), replica.getHealth().detail());
+            "Replica {} is recovering: {} (its --data-dir is {})", config.replicaIndex(), replica.getHealth().detail(), config.dataDirectory());
         nextWarningMillis = getElapsedMillis() + WARNING_INTERVAL_MILLIS;
       }
       Thread.sleep(Math.min(500, 20 + getElapsedMillis() / 50));
@@ -169,8 +169,7 @@ final class Recovery {
       replica.setRecoveryDetail(
           "replica " + source.replica() + " is starting the new or restored log");
     } catch (ColdRecoveryRule.BlockedException e) {
-      replica.setRecoveryDetail(
-          e.getMessage() + " (this replica's --data-dir is " + config.dataDirectory() + ")");
+      replica.setRecoveryDetail(String.valueOf(e.getMessage()));
     }
     return Optional.empty();
   }

@@ -171,7 +171,20 @@ final class ReplicaClient implements Closeable {
     voters.streamPeers().forEach(this::addPeer);
     Set<Integer> numbers = voters.listNumbers();
     members.forEach(member -> numbers.add(member.number()));
+    numbers.forEach(this::discardCachedFailure);
     return pollReports(numbers, 0, REPORT_TIMEOUT);
+  }
+
+  /**
+   * Makes the next call to {@code replica} wait for a new connection attempt. gRPC otherwise fails
+   * it with the previous attempt's error, even after a reset of the backoff.
+   */
+  private void discardCachedFailure(int replica) {
+    Connection connection = connections.get(replica);
+    if (connection != null
+        && connection.channel().getState(false) == ConnectivityState.TRANSIENT_FAILURE) {
+      connection.channel().enterIdle();
+    }
   }
 
   /** Returns the reports by replica number, without the replicas that did not answer. */
@@ -222,6 +235,7 @@ final class ReplicaClient implements Closeable {
    * connection, or a proxy closes it. A paused or partitioned replica gives no answer instead.
    */
   boolean isConnectionRefused(int replica) {
+    discardCachedFailure(replica);
     return callUnary(
             replica,
             ReplicaProtocol.GET_REPORT,

@@ -1,6 +1,7 @@
 package org.treeplan.node.raft;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
@@ -47,7 +48,7 @@ final class ReplicaService {
             ReplicaProtocol.DEMOTE,
             createHandler(
                 demotion ->
-                    VoterManager.demoteVoter(replica.getControl(), demotion.replica())
+                    demoteUnlessRunning(replica, client, demotion.replica())
                         .thenApply(done -> demotion)))
         .addMethod(ReplicaProtocol.SUBMIT, createHandler(replica::submit))
         .addMethod(
@@ -59,6 +60,21 @@ final class ReplicaService {
                       storage.getLog(), request, (ServerCallStreamObserver<FileChunk>) observer);
                 }))
         .build();
+  }
+
+  /** The caller may be the only replica that cannot connect to replica {@code number}. */
+  private static CompletableFuture<?> demoteUnlessRunning(
+      LocalReplica replica, ReplicaClient client, int number) {
+    return client
+        .pollReports(List.of(number), 0, ReplicaClient.REPORT_TIMEOUT)
+        .thenCompose(
+            reports -> {
+              if (VoterManager.listRunning(reports.values(), replica.summarizeLog().history())
+                  .contains(number)) {
+                throw new IllegalStateException("replica " + number + " is running");
+              }
+              return VoterManager.demoteVoter(replica.getControl(), number);
+            });
   }
 
   private static void sendLog(

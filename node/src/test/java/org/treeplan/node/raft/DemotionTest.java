@@ -6,6 +6,8 @@ import static org.treeplan.node.raft.TestCluster.waitUntil;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -14,6 +16,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.treeplan.node.tls.Credentials;
 
 /** Restarts replicas beside silent ones. */
 @Timeout(120)
@@ -67,6 +70,38 @@ class DemotionTest {
     assertThat(cluster.getLog(0).getVoters().listNumbers()).containsExactly(0, 1, 2);
     cluster.commitCommands(2);
     cluster.assertConfirmedCommands();
+  }
+
+  @ClusterTest
+  void refusalFromBeforeARestartIsNotReportedAgain() throws Exception {
+    cluster = new TestCluster(directory, 3, /* usesProxies= */ false);
+    cluster.startReplicas();
+    cluster.commitCommands(0);
+    cluster.stopReplica(2);
+    try (ReplicaClient prober = createClient();
+        ReplicaClient poller = createClient()) {
+      waitUntil(() -> prober.isConnectionRefused(2) && poller.isConnectionRefused(2));
+      cluster.startReplica(2);
+
+      assertThat(prober.isConnectionRefused(2)).isFalse();
+      assertThat(poller.pollMembers(List.of(), Voters.createInitial(3)).join()).containsKey(2);
+    }
+  }
+
+  @ClusterTest
+  void leaderRefusesToDemoteARunningVoter() throws Exception {
+    startCluster(3, VoterManager.SILENCE_TIMEOUT);
+    int leader = cluster.awaitLeader();
+    try (ReplicaClient client = createClient()) {
+      assertThat(client.requestDemotion(leader, (leader + 1) % 3)).isFalse();
+    }
+    assertThat(cluster.getLog(leader).getVoters().listNumbers()).containsExactly(0, 1, 2);
+  }
+
+  private ReplicaClient createClient() throws IOException {
+    RaftConfig config = cluster.getConfig(0);
+    return new ReplicaClient(
+        config.replicas(), Optional.empty(), Credentials.read(config.credentialsDirectory()));
   }
 
   @ClusterTest

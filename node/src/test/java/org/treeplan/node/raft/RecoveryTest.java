@@ -18,7 +18,13 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.treeplan.migration.MigratingStateMachine;
 import org.treeplan.node.storage.DurableFiles;
+import org.treeplan.node.storage.FileBuffer;
+import org.treeplan.node.upgrade.LedgerUpgrade;
+import org.treeplan.protocol.ledger.Ledger;
+import org.treeplan.protocol.ledger.LedgerState;
+import org.treeplan.protocol.registry.Registry;
 
 @Timeout(120)
 class RecoveryTest {
@@ -109,6 +115,24 @@ class RecoveryTest {
     LogBackup.Summary summary =
         LogBackup.createBackup(config, directory.resolve("slow.zip"), false);
     assertThat(summary.isCurrent()).isTrue();
+  }
+
+  @ClusterTest
+  void ledgerRefusalsGiveTheReasonWithoutTheDataDirectory() throws Exception {
+    cluster.stopReplicas();
+    deleteData(0);
+    deleteData(1);
+    cluster.startReplicas();
+    cluster.assertRecoveryBlocks(2, "no usable log");
+    var state = new LedgerState(new Registry(), 0);
+    var machine = new MigratingStateMachine(state, () -> new FileBuffer(directory));
+    var ledger = new Ledger(new LedgerUpgrade(cluster.getLog(2), machine, directory), state);
+
+    for (CompletableFuture<?> request : List.of(ledger.checkWritable(), ledger.read(any -> 0))) {
+      assertThatThrownBy(request::get)
+          .hasMessageContaining("no usable log")
+          .hasMessageNotContaining(directory.toString());
+    }
   }
 
   @ClusterTest

@@ -1,6 +1,7 @@
 package org.treeplan.protocol.ledger;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -98,7 +99,8 @@ public final class Ledger {
   }
 
   private static void requireQuorum(@Nullable Throwable failure) {
-    if (failure instanceof RefusedException refusal) {
+    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+    if (cause instanceof RefusedException refusal) {
       throw refusal;
     }
     if (failure != null) {
