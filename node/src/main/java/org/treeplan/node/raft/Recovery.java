@@ -79,7 +79,10 @@ final class Recovery {
       }
       if (getElapsedMillis() >= nextWarningMillis) {
         LOG.warn(
-            "Replica {} is recovering: {} (its --data-dir is {})", config.replicaIndex(), replica.getHealth().detail(), config.dataDirectory());
+            "Replica {} is recovering: {} (its --data-dir is {})",
+            config.replicaIndex(),
+            replica.getHealth().detail(),
+            config.dataDirectory());
         nextWarningMillis = getElapsedMillis() + WARNING_INTERVAL_MILLIS;
       }
       Thread.sleep(Math.min(500, 20 + getElapsedMillis() / 50));

@@ -65,7 +65,9 @@ class ProcessFaultTest {
     assertEveryReplicaReads("[0]");
     replicas[0].retryRequest("append 1 7000000");
     waitUntil(() -> replicas[2].executeRequest("role").equals("FAILED"));
-    assertThat(replicas[2].executeRequest("read")).contains("check the free space").doesNotContain(directory.toString());
+    assertThat(replicas[2].executeRequest("read"))
+        .contains("check the free space")
+        .doesNotContain(directory.toString());
     replicas[2].close();
     replicas[2] = new ReplicaProcess(cluster.getConfig(2), "unlimited");
     assertEveryReplicaReads("[0, 1]");
