@@ -143,7 +143,7 @@ class DashboardFaultsIT {
   }
 
   private void verifySavingsOfTwoDays() {
-    cluster.readOutput("run --cutoff PT5S --wait --date 2027-01-10");
+    cluster.readOutput("run --cutoff PT5S --wait --date 2027-01-09");
     browser.assertText("#savings-tiles", "Days with a result2");
     browser.assertText("#savings-chart", "Peak before");
     page.getByLabel("Previous month").click();
