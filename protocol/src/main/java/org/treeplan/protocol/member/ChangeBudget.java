@@ -1,6 +1,7 @@
 package org.treeplan.protocol.member;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -65,6 +66,30 @@ final class ChangeBudget {
       }
     }
     return number;
+  }
+
+  /**
+   * Returns whether all {@code steps} fit the budget of one part that consists of those
+   * {@code changedSlots} that have used more than half of their sets. A toggled load is the same
+   * vector there each time, and a device with a new start time is not. Fewer returns to a value
+   * occur by chance in a forecast, which would make a toggled load independent.
+   */
+  static boolean fitsRepeatedSlots(List<SeenPlans.Step> steps, int[] changedSlots, int setCount) {
+    int[] repeatedSlots =
+        Arrays.stream(changedSlots)
+            .filter(slot -> findSlotSet(steps, slot) > setCount / 2)
+            .toArray();
+    ChangeBudget budget = new ChangeBudget(setCount);
+    for (SeenPlans.Step step : steps) {
+      double[] change =
+          Arrays.stream(repeatedSlots)
+              .mapToDouble(slot -> (double) step.next()[slot] - step.previous()[slot])
+              .toArray();
+      if (!budget.addChange(change)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Joins the trees of two values in a disjoint-set forest; false if they are in one tree. */

@@ -1,5 +1,6 @@
 package org.treeplan.protocol.member;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -320,7 +321,10 @@ public final class Member {
         });
   }
 
-  /** A move needs no such check: it changes the same slots by the same watts after any revision. */
+  /**
+   * A move needs no such check: it changes the same slots by the same watts after any revision. A
+   * novel plan may exceed the budget of a slot if it changes a new combination of repeated slots.
+   */
   private boolean fitsSlots(
       PlanParts parts,
       List<SeenPlans.Step> earlier,
@@ -329,10 +333,13 @@ public final class Member {
       int setCount) {
     SeenPlans.Step delta = createDelta(step.next());
     List<SeenPlans.Step> steps = Stream.concat(earlier.stream(), Stream.of(step)).toList();
-    return (knownParts == 0 || !parts.hasExhaustedSlot(earlier, setCount))
-        && IntStream.range(0, step.next().length)
-            .filter(delta::changesSlot)
+    int[] changedSlots = IntStream.range(0, step.next().length).filter(delta::changesSlot).toArray();
+    boolean fitsEachSlot =
+        Arrays.stream(changedSlots)
             .allMatch(slot -> ChangeBudget.findSlotSet(steps, slot) <= setCount);
+    return knownParts == 0
+        ? fitsEachSlot || ChangeBudget.fitsRepeatedSlots(steps, changedSlots, setCount)
+        : fitsEachSlot && !parts.hasExhaustedSlot(earlier, setCount);
   }
 
   /**
