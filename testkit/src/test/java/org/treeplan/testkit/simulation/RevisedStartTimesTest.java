@@ -11,6 +11,7 @@ import java.util.SplittableRandom;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.run.RunTerms;
 
@@ -21,11 +22,18 @@ class RevisedStartTimesTest {
   private static final int REVISION_COUNT = 8;
   private static final int CANDIDATE_COUNT = 8;
 
-  /** By chance, a home's start times can repeat the changes of a toggled load. */
   @Test
   void nearlyAllNewStartTimesAreCounted() {
     assertThat(countWaitingByRevision(RevisedStartTimesTest::drawStartTimes))
         .allMatch(waitingCount -> waitingCount <= HOME_COUNT / 10);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "start times can repeat a change by chance",
+      withExceptions = AssertionError.class)
+  void allNewStartTimesAreCounted() {
+    assertThat(countWaitingByRevision(RevisedStartTimesTest::drawStartTimes)).containsOnly(0L);
   }
 
   /** Three changes fill the sets, and the evening slot that returns is independent in two more. */
