@@ -69,10 +69,10 @@ final class ChangeBudget {
   }
 
   /**
-   * Returns whether all {@code steps} fit the budget of one part that consists of those
-   * {@code changedSlots} that have used more than half of their sets. A toggled load is the same
-   * vector there each time, and a device with a new start time is not. Fewer returns to a value
-   * occur by chance in a forecast, which would make a toggled load independent.
+   * Returns whether all {@code steps} fit the budget of one part that consists of those {@code
+   * changedSlots} that have used more than half of their sets. A toggled load is the same vector
+   * there each time, and a device with a new start time is not. Fewer returns to a value occur by
+   * chance in a forecast, which would make a toggled load independent.
    */
   static boolean fitsRepeatedSlots(List<SeenPlans.Step> steps, int[] changedSlots, int setCount) {
     int[] repeatedSlots =

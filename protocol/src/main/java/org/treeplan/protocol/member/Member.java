@@ -333,7 +333,8 @@ public final class Member {
       int setCount) {
     SeenPlans.Step delta = createDelta(step.next());
     List<SeenPlans.Step> steps = Stream.concat(earlier.stream(), Stream.of(step)).toList();
-    int[] changedSlots = IntStream.range(0, step.next().length).filter(delta::changesSlot).toArray();
+    int[] changedSlots =
+        IntStream.range(0, step.next().length).filter(delta::changesSlot).toArray();
     boolean fitsEachSlot =
         Arrays.stream(changedSlots)
             .allMatch(slot -> ChangeBudget.findSlotSet(steps, slot) <= setCount);
