@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
@@ -37,7 +38,8 @@ class EarlierCapTest {
   private static final long NODE_LIMIT_WATTS = 10_000_000;
 
   /** The caps of the total, or of a node that has all homes. */
-  private record CappedDate(SimulatedDate date, boolean hasNode, List<NodeCap> caps) {
+  private record CappedDate(
+      SimulatedDate date, Objective uncapped, boolean hasNode, List<NodeCap> caps) {
     void addCap(int firstSlot, int endSlot, long watts) {
       long[] upperWatts = new long[endSlot - firstSlot];
       Arrays.fill(upperWatts, watts);
@@ -51,7 +53,8 @@ class EarlierCapTest {
       Arrays.fill(upperWatts, Objective.MAX_CURVE_VALUE);
       caps.forEach(
           cap -> Arrays.fill(upperWatts, cap.firstSlot(), cap.getEndSlot(), cap.upperWatts()[0]));
-      Objective objective = hasNode ? PEAK : PEAK.withLimits(new Limits(new long[0], upperWatts));
+      Objective objective =
+          hasNode ? uncapped : uncapped.withLimits(new Limits(new long[0], upperWatts));
       date.executeRun(
           date.createRequest(objective, 120, true)
               .withTerms(
@@ -88,6 +91,39 @@ class EarlierCapTest {
     capped.executeAmendment(false);
     assertThat(capped.getCappedWatts()).as("after one more run").isLessThanOrEqualTo(capWatts);
     capped.date().cluster.checkFinalState();
+  }
+
+  /** The revised homes that can move to 21:00 suffice for the cap; the others can move to 20:00. */
+  @Test
+  @ExpectedToFail(
+      value = "the restoration drops the missed cap, and commits moves into its period",
+      withExceptions = AssertionError.class)
+  void isRestoredWithoutUndoingTheReduction() {
+    long[] eveningPrices = {200_000, 300_000, 150_000, 400_000};
+    long[] prices = new long[SLOT_COUNT];
+    Arrays.setAll(
+        prices,
+        slot -> slot < REDUCTION_SLOT ? 100_000 : eveningPrices[(slot - REDUCTION_SLOT) / 4]);
+    CappedDate capped =
+        createDate(0, 200, Objective.of("price", prices), agent -> createGroupPlans(agent, 0));
+    long capWatts = capped.getCappedWatts() - 240_000;
+    capped.addCap(CAP_SLOT, REDUCTION_SLOT, capWatts);
+    capped.addCap(REDUCTION_SLOT, REDUCTION_SLOT + 4, -5_000_000);
+    assertThat(capped.getCappedWatts()).isLessThanOrEqualTo(capWatts);
+    SimulatedDate date = capped.date();
+    long reducedWatts = date.getLatestRound().total()[REDUCTION_SLOT];
+    date.submitPlans(
+        IntStream.range(0, 200).filter(agent -> agent % 5 < 2),
+        agent -> createGroupPlans(agent, 1000));
+
+    capped.executeAmendment(true);
+
+    assertThat(capped.getCappedWatts()).as("cap").isLessThanOrEqualTo(capWatts);
+    assertThat(date.getLatestRound().total()[REDUCTION_SLOT])
+        .as("reduction")
+        .isLessThanOrEqualTo(reducedWatts);
+    assertThat(date.countWaitingAgents()).isZero();
+    date.cluster.checkFinalState();
   }
 
   @Test
@@ -145,10 +181,15 @@ class EarlierCapTest {
   }
 
   private static CappedDate createDate(int seed, int homeCount) {
+    return createDate(seed, homeCount, PEAK, agent -> createEveningPlans(agent, 0));
+  }
+
+  private static CappedDate createDate(
+      int seed, int homeCount, Objective objective, IntFunction<PlanSet> plansByAgent) {
     var date =
         new SimulatedDate(
             1 + seed,
-            IntStream.range(0, homeCount).mapToObj(agent -> createEveningPlans(agent, 0)).toList(),
+            IntStream.range(0, homeCount).mapToObj(plansByAgent).toList(),
             0,
             LinkModel.DATA_CENTER);
     boolean hasNode = (seed & 1) == 1;
@@ -159,8 +200,8 @@ class EarlierCapTest {
               IntStream.range(0, homeCount).mapToObj(Population::formatAgentId).toList());
       date.cluster.setGrid(new GridDefinition(List.of(node), homeCount));
     }
-    date.executeRun(PEAK);
-    return new CappedDate(date, hasNode, new ArrayList<>());
+    date.executeRun(objective);
+    return new CappedDate(date, objective, hasNode, new ArrayList<>());
   }
 
   /** Lets half of the homes revise, so that their sum exceeds {@code capWatts} by 1 kW or more. */
@@ -173,6 +214,19 @@ class EarlierCapTest {
         .submitPlans(
             IntStream.range(0, homeCount).filter(agent -> agent % 2 == 0),
             agent -> createEveningPlans(agent, addedWatts));
+  }
+
+  /** One hour of 3 kW. Groups 0 and 1 get their second plan with {@code addedWatts} from 19:00. */
+  private static PlanSet createGroupPlans(int agent, int addedWatts) {
+    int[][] hoursByGroup = {{19, 20}, {19, 21}, {19, 22}, {19, 22}, {20, 23}};
+    int[] baseWatts = new int[SLOT_COUNT];
+    Arrays.fill(baseWatts, 300);
+    Arrays.fill(baseWatts, CAP_SLOT, REDUCTION_SLOT, 300 + addedWatts);
+    return SimulatedDate.createPlans(
+        Arrays.stream(hoursByGroup[agent % 5])
+            .limit(agent % 5 < 2 && addedWatts == 0 ? 1 : 2)
+            .mapToObj(hour -> SimulatedDate.addLoad(baseWatts, 4 * hour, 4, 3000 + agent))
+            .toArray(int[][]::new));
   }
 
   /** One hour of 3 kW from 19:00, 20:00, 21:00 or 22:00, and {@code addedWatts} from 19:00. */
