@@ -37,6 +37,7 @@ This index has the key decisions. Most other entries record single fixes.
 | Masks from fixed-key AES | [0241](0241-fixed-key-masks.md), [0360](0360-fixed-key-masks-reviewed.md) |
 | When a run's horizon is fixed | [0200](0200-lookahead-horizon.md), [0201](0201-lookahead-peak.md) |
 | **A budget of repeated changes;** the night; bounds and proofs | [2321](2321-change-budget.md), [2325](2325-the-night.md), [2326](2326-bounds-and-proofs.md) |
+| The budget per slot; leaks that stay open | [2500](2500-budget-per-slot.md), [2508](2508-attempts-at-open-limits.md) |
 | Withheld runs open no update | [2297](2297-withheld-runs-open-no-update.md) |
 | One definition of waiting | [2350](2350-waiting-table.md) |
 
@@ -51,6 +52,7 @@ This index has the key decisions. Most other entries record single fixes.
 | Two stalls in Ratis; a home's newest backup | [1940](1940-two-stalls-in-ratis.md), [1941](1941-the-newest-backup-stays.md) |
 | Protocol Buffers, and conversion of earlier formats | [0130](0130-protocol-buffers.md), [1340](1340-conversion-in-the-log.md), [1341](1341-conversion-of-a-host.md) |
 | **A ledger has an identity** | [2200](2200-ledger-identity.md) |
+| **Finished runs go to disk;** a run awaits its deposit | [2700](2700-paged-runs.md), [2770](2770-pending-deposits.md) |
 | Format 7 is frozen; queries share the lock | [2150](2150-ledger-format-8.md), [2152](2152-queries-starved-the-coordinator.md) |
 
 ## Homes

@@ -119,8 +119,9 @@ class HouseholdSetupIT {
     browser.page.click("#save-device");
     browser.assertText("#device-list", "Runs tomorrow at 18:00 until 21:00, at 7.4 kW");
     // After 21:00, the charge that starts at once precedes it in tomorrow's list.
-    browser.assertText("#devices", "car");
     browser.assertText("#devices", "18:00 to 21:00: runs at 7.4 kW");
+    assertThat(browser.page.textContent("#devices"))
+        .containsPattern("car(00:00 to 0.:..: runs at 7.4 kW)?18:00 to 21:00: runs at 7.4 kW");
 
     for (String type : List.of("shiftable", "heat_pump", "base_load")) {
       browser.page.click("#add-device");
