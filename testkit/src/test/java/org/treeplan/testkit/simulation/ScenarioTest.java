@@ -107,6 +107,36 @@ class ScenarioTest {
     assertFinalRun(Name.RANDOM_DATE, 77214);
   }
 
+  @Test
+  @ExpectedToFail(value = "the cause is unknown", withExceptions = Violation.class)
+  void noTotalsIsolateANight() {
+    assertFinalRun(Name.RANDOM_GRID, 8109226);
+  }
+
+  @Test
+  @ExpectedToFail(value = "the cause is unknown", withExceptions = Violation.class)
+  void aConditionalRunPricesNoUpdate() {
+    assertFinalRun(Name.RANDOM, 8106018);
+  }
+
+  @Test
+  @ExpectedToFail(value = "the cause is unknown", withExceptions = Violation.class)
+  void anUpdateThatLowersTheCostIsKept() {
+    assertFinalRun(Name.RANDOM_DATE, 8119012);
+  }
+
+  @Test
+  @ExpectedToFail(value = "the cause is unknown", withExceptions = Violation.class)
+  void aRunWithAvailableHomesHasARound() {
+    assertFinalRun(Name.RANDOM_ENROLLED, 8113209);
+  }
+
+  @Test
+  @ExpectedToFail(value = "the cause is unknown", withExceptions = Violation.class)
+  void anUpdateOfEnoughHomesIsOpened() {
+    assertFinalRun(Name.RANDOM_ENROLLED, 8115247);
+  }
+
   private static void assertFinalRun(Name name, long seed) {
     Scenario scenario = NamedScenarios.createScenario(name, seed, 0);
     scenario.execute();
