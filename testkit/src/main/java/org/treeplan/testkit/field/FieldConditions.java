@@ -174,6 +174,18 @@ public record FieldConditions(
         changed, outage, gatewayKillSeconds, deviceFaults, revisesUntilCutoff);
   }
 
+  /** Has nine homes in ten revise their plans between the start and gate closure. */
+  FieldConditions withMassRevision(long seed) {
+    SplittableRandom random = new SplittableRandom(~seed).split().split();
+    List<Home> changed = new ArrayList<>();
+    for (Home home : homes) {
+      changed.add(
+          random.nextDouble() < 0.9 ? home.addRevision(random.nextDouble(GATE_SECONDS)) : home);
+    }
+    return new FieldConditions(
+        changed, outage, gatewayKillSeconds, deviceFaults, revisesUntilCutoff);
+  }
+
   /** The last one ends before the final entry, so that the home has its instruction in time. */
   private static List<Outage> drawFailures(SplittableRandom random, double maxUpSeconds) {
     List<Outage> failures = new ArrayList<>();

@@ -99,6 +99,7 @@ record FieldScore(List<PlanSet> plans, IntPredicate isFixed, GridDefinition grid
     figures.put("committed_peak_watts", computePeak(agent -> last[agent]));
     figures.put("followed_peak_watts", computePeak(agent -> result.instructions()[agent]));
     figures.put("round_0_s", (float) commitSeconds[0]);
+    figures.put("last_round_s", (float) commitSeconds[commitSeconds.length - 1]);
     return figures;
   }
 

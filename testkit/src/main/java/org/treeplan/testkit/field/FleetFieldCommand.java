@@ -69,6 +69,11 @@ public final class FleetFieldCommand implements Callable<Integer> {
       description = "Add homes that fail again and again, and a stream of revisions.")
   private boolean hasRepeatedFailures;
 
+  @Option(
+      names = "--mass-revision",
+      description = "Have nine homes in ten revise their plans before gate closure.")
+  private boolean hasMassRevision;
+
   @Mixin private GridOption grid = new GridOption();
   @Mixin private FleetOptions fleetOptions = new FleetOptions();
 
@@ -97,7 +102,8 @@ public final class FleetFieldCommand implements Callable<Integer> {
     PlanDirectory files = PlanDirectory.validateFiles(planDirectory, PlanFileWriter.WATTS_PER_UNIT);
     List<PlanSet> plans = Workload.readPlanSets(planDirectory);
     FieldConditions drawn = FieldConditions.draw(seed, plans);
-    FieldConditions conditions = hasRepeatedFailures ? drawn.withRepeatedFailures(seed) : drawn;
+    FieldConditions revised = hasMassRevision ? drawn.withMassRevision(seed) : drawn;
+    FieldConditions conditions = hasRepeatedFailures ? revised.withRepeatedFailures(seed) : revised;
     List<HostSpec.Agent> agents =
         IntStream.range(0, plans.size())
             .mapToObj(

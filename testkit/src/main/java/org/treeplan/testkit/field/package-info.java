@@ -18,6 +18,7 @@
  *   <li>With {@code --repeated-failures}: 5-25% of the homes are down for 1-8 s at a time, at
  *       random intervals of up to 10-60 s. Another 2-30% revise until 60-180 s before the final
  *       entry.
+ *   <li>With {@code --mass-revision}: Nine homes in ten revise between the start and gate closure.
  * </ul>
  *
  * <p>The figures are:
