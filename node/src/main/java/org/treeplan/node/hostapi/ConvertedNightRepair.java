@@ -9,8 +9,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.treeplan.core.calendar.DeliveryDay;
@@ -19,20 +19,22 @@ import org.treeplan.node.plans.FollowedPlan;
 import org.treeplan.node.plans.PlanCurve;
 import org.treeplan.node.plans.PlanStore;
 import org.treeplan.node.plans.PlanVersion;
-import org.treeplan.node.plans.Setpoint;
 import org.treeplan.node.plans.StepSeries;
 import org.treeplan.node.plans.Submission;
 import org.treeplan.node.plans.VersionTerms;
-import org.treeplan.protocol.host.KnownRound;
 
 /**
  * Repairs what release d1a85489 has converted from plan store format 5. That format served a frozen
  * night in place of the one that a revision stated, and the conversion kept the frozen power with
- * the stated setpoints. The version from before the freeze has the setpoints of that power.
- * Thread-safe. See journal/2603-converted-nights.md.
+ * the stated setpoints. The setpoints of that power are in the instruction at the conversion, or
+ * else in the version from before the freeze. Thread-safe. See
+ * journal/3110-converted-battery-night.md.
  */
 final class ConvertedNightRepair {
   private static final Logger LOG = LoggerFactory.getLogger(ConvertedNightRepair.class);
+
+  /** The time of acceptance of a version whose repair is uncertain, so that it stays reported. */
+  private static final long UNVERIFIED_MILLIS = 1;
 
   private final PlanEditor editor;
   private final HomeSchedule schedule;
@@ -67,58 +69,122 @@ final class ConvertedNightRepair {
       if (current == null) {
         return;
       }
-      DeliveryDay nextDay = schedule.createDay(day.date().plusDays(1));
       long freezeMillis =
-          schedule.findRound(nextDay).map(KnownRound::openedAtMillis).orElse(Long.MAX_VALUE);
+          schedule
+              .rounds()
+              .getRounds(day.date().plusDays(1).toString())
+              .findEarliestOpeningMillis()
+              .orElse(Long.MAX_VALUE);
       if (current.getTerms().source().submittedMillis() < freezeMillis) {
         return;
       }
-      PlanCurve instructed = schedule.findPlan(agent, day).orElseThrow().curve();
-      List<PlanCurve> frozen = listCurvesWithNightPower(current, day, instructed);
-      Optional<PlanCurve> source = findSource(agent, day, current, instructed);
-      if (source.isEmpty()) {
-        if (!isVerified(agent, day, instructed, frozen)) {
-          reportNight(agent, day);
-        }
-        return;
-      }
-      // Format 5 served the stated setpoint of a battery that only the revision names.
-      if (getNight(day, instructed).hasBatteryDifference(getNight(day, source.get()))) {
+      DayPlan plan = schedule.findPlan(agent, day).orElseThrow();
+      Optional<PlanCurve> original = findOriginalInstruction(plan, current);
+      Optional<PlanCurve> source =
+          original
+              .or(() -> findEarlierCandidate(agent, day, current, plan.curve(), freezeMillis))
+              .or(() -> findIncludedNight(agent, day, plan.curve()));
+      boolean isVerified =
+          current.getTerms().continuation().acceptedMillis() != UNVERIFIED_MILLIS
+              && (original.isPresent()
+                  || source
+                      .map(frozen -> isUnambiguous(plan, current, frozen))
+                      .orElse(plan.curve().setpoints().isEmpty()));
+      if (!isVerified) {
         reportNight(agent, day);
       }
-      if (!frozen.stream()
-          .allMatch(curve -> hasSetpoints(day, curve, getNight(day, source.get())))) {
-        LOG.warn(
-            "Restoring the setpoints of agent {} in the night after {}", agent.id(), day.date());
-        PlanVersion repaired = replaceSetpoints(current, day, source.get());
-        editor.changeVersions(
+      if (source.isPresent()) {
+        restoreSetpoints(
             agent,
             day,
-            latest -> latest.stream().map(each -> each.isReserved() ? each : repaired).toList());
+            source.get(),
+            isVerified ? schedule.getNow().toEpochMilli() : UNVERIFIED_MILLIS);
       }
     }
   }
 
+  private void restoreSetpoints(
+      AgentConfig agent, DeliveryDay day, PlanCurve source, long acceptedMillis)
+      throws IOException {
+    Predicate<PlanVersion> isWrong =
+        version ->
+            isConverted(version)
+                && !listCurvesWithNightPower(version, day, source).stream()
+                    .allMatch(
+                        curve ->
+                            hasSameNightSetpoints(day, curve, withFrozenNight(day, curve, source)));
+    if (store.listLatest(agent.number(), day.date().toString()).stream().anyMatch(isWrong)) {
+      LOG.warn("Restoring the setpoints of agent {} in the night after {}", agent.id(), day.date());
+      editor.changeVersions(
+          agent,
+          day,
+          latest ->
+              latest.stream()
+                  .map(
+                      each ->
+                          isWrong.test(each)
+                              ? withAcceptance(replaceSetpoints(each, day, source), acceptedMillis)
+                              : each)
+                  .toList());
+    }
+  }
+
   /**
-   * A night is right if the next date's plans include it, or if its candidates agree on it and its
-   * power covers its loads.
-   *
-   * @param frozen the candidates that have the night's power of {@code instructed}
+   * Returns the instruction at the conversion. A revision during its day has a copy, and the record
+   * has it until the home changes its candidate.
    */
-  private boolean isVerified(
-      AgentConfig agent, DeliveryDay day, PlanCurve instructed, List<PlanCurve> frozen) {
-    boolean isIncluded =
-        schedule
-            .findVersion(agent, schedule.createDay(day.date().plusDays(1)))
-            .flatMap(next -> next.getTerms().carryOver())
-            .filter(carryOver -> hasSetpoints(day, instructed, carryOver.included()))
-            .isPresent();
-    boolean isConsistent =
-        frozen.stream().allMatch(curve -> hasSetpoints(day, curve, getNight(day, instructed)))
-            && Arrays.stream(
-                    getNight(day, instructed).subtractLoads().computeSlotMeans(day.slotSeconds()))
-                .allMatch(watts -> watts >= 0);
-    return isIncluded || isConsistent;
+  private static Optional<PlanCurve> findOriginalInstruction(DayPlan plan, PlanVersion version) {
+    DeliveryDay day = plan.getDay();
+    PlanCurve candidate = version.getCurve(plan.planIndex(), day.slotSeconds());
+    int firstSecond = Math.max(FollowedPlan.getDaySeconds(day), plan.nowSecond());
+    return version
+        .getTerms()
+        .continuation()
+        .instruction()
+        .filter(curve -> hasSameNightPower(day, curve, plan.curve()))
+        .or(
+            () ->
+                Optional.of(plan.curve())
+                    .filter(curve -> !curve.hasSameSetpoints(candidate, firstSecond)));
+  }
+
+  /**
+   * Returns {@code instructed} with the night that the next date's converted plans include, unless
+   * the night has changed between their submission and the conversion.
+   */
+  private Optional<PlanCurve> findIncludedNight(
+      AgentConfig agent, DeliveryDay day, PlanCurve instructed) {
+    int midnight = FollowedPlan.getDaySeconds(day);
+    return schedule
+        .findVersion(agent, schedule.createDay(day.date().plusDays(1)))
+        .filter(ConvertedNightRepair::isConverted)
+        .flatMap(next -> next.getTerms().carryOver())
+        .filter(
+            carryOver ->
+                carryOver
+                    .night()
+                    .map(night -> night.curve().sumLoads().addScaled(carryOver.addedWatts(), 1))
+                    .map(loads -> loads.addScaled(carryOver.included().sumLoads(), -1))
+                    .filter(
+                        change ->
+                            Arrays.stream(change.computeSlotMeans(day.slotSeconds()))
+                                .allMatch(watts -> watts == 0))
+                    .isPresent())
+        .map(carryOver -> carryOver.included().extractPeriod(-midnight, Integer.MAX_VALUE))
+        .map(night -> new PlanCurve(instructed.power(), night.setpoints()));
+  }
+
+  /**
+   * Revisions that are no longer stored may have added or dropped a setpoint other than a
+   * deferrable load. So those are certain only if all candidates and {@code source} agree on them.
+   */
+  private static boolean isUnambiguous(DayPlan plan, PlanVersion version, PlanCurve source) {
+    DeliveryDay day = plan.getDay();
+    PlanCurve expected = withFrozenNight(day, plan.curve(), source);
+    PlanCurve loads = source.shiftDeferrableLoads(0);
+    return listCurvesWithNightPower(version, day, source).stream()
+        .allMatch(
+            curve -> hasSameNightSetpoints(day, withFrozenNight(day, curve, loads), expected));
   }
 
   private void reportNight(AgentConfig agent, DeliveryDay day) {
@@ -133,17 +199,22 @@ final class ConvertedNightRepair {
   private static boolean isConverted(PlanVersion version) {
     return !version.isImported()
         && !version.isRestored()
-        && version.getTerms().continuation().acceptedMillis() == 0;
+        && version.getTerms().continuation().acceptedMillis() <= UNVERIFIED_MILLIS;
   }
 
-  /** Searches the oldest version first, because later ones can have been converted wrongly too. */
-  private Optional<PlanCurve> findSource(
-      AgentConfig agent, DeliveryDay day, PlanVersion current, PlanCurve instructed) {
+  /** Returns the candidate with the night's power in the oldest version from before the freeze. */
+  private Optional<PlanCurve> findEarlierCandidate(
+      AgentConfig agent,
+      DeliveryDay day,
+      PlanVersion current,
+      PlanCurve instructed,
+      long freezeMillis) {
     String date = day.date().toString();
     return store.getVersions(agent.number(), date).stream()
         .filter(plans -> !current.hasPlans(plans))
         .flatMap(plans -> store.findVersion(agent.number(), date, plans).stream())
         .filter(ConvertedNightRepair::isConverted)
+        .filter(version -> version.getTerms().source().submittedMillis() < freezeMillis)
         .sorted(Comparator.comparingLong(version -> version.getTerms().source().submittedMillis()))
         .map(version -> listCurvesWithNightPower(version, day, instructed))
         .filter(curves -> !curves.isEmpty())
@@ -164,7 +235,8 @@ final class ConvertedNightRepair {
   /**
    * The digest stays, so that the next date takes the change for one of loads and keeps its power.
    */
-  private PlanVersion replaceSetpoints(PlanVersion version, DeliveryDay day, PlanCurve source) {
+  private static PlanVersion replaceSetpoints(
+      PlanVersion version, DeliveryDay day, PlanCurve source) {
     Submission submitted = version.getSubmitted();
     List<Submission.Annotation> annotations =
         IntStream.range(0, submitted.annotations().size())
@@ -175,32 +247,30 @@ final class ConvertedNightRepair {
                       ? new Submission.Annotation(
                           own.id(),
                           own.payload(),
-                          replaceDeferrableLoads(own.setpoints(), day, source))
+                          withFrozenNight(
+                                  day, new PlanCurve(StepSeries.EMPTY, own.setpoints()), source)
+                              .setpoints())
                       : own;
                 })
             .toList();
-    VersionTerms terms = version.getTerms();
-    VersionTerms.Continuation old = terms.continuation();
-    // With the same terms, the store would take the version for a repetition.
+    return new PlanVersion(new Submission(submitted.plans(), annotations), version.getTerms());
+  }
+
+  /** With the same terms, the store would take the version for a repetition. */
+  private static PlanVersion withAcceptance(PlanVersion version, long acceptedMillis) {
+    VersionTerms.Continuation old = version.getTerms().continuation();
     var accepted =
         new VersionTerms.Continuation(
-            schedule.getNow().toEpochMilli(),
+            acceptedMillis,
             old.fixedSecond(),
             old.instruction(),
             old.exclusions(),
             old.carryOver());
-    return new PlanVersion(
-        new Submission(submitted.plans(), annotations), terms.withSource(terms.source(), accepted));
+    return version.withTerms(terms -> terms.withSource(terms.source(), accepted));
   }
 
-  private static List<Setpoint> replaceDeferrableLoads(
-      List<Setpoint> own, DeliveryDay day, PlanCurve source) {
-    PlanCurve spliced =
-        new PlanCurve(StepSeries.EMPTY, own).splice(FollowedPlan.getDaySeconds(day), source);
-    return Stream.concat(
-            own.stream().filter(setpoint -> !Setpoint.isDeferrable(setpoint.name())),
-            spliced.shiftDeferrableLoads(0).setpoints().stream())
-        .toList();
+  private static PlanCurve withFrozenNight(DeliveryDay day, PlanCurve curve, PlanCurve source) {
+    return curve.withFrozenSetpoints(FollowedPlan.getDaySeconds(day), source);
   }
 
   private static boolean hasSameNightPower(DeliveryDay day, PlanCurve first, PlanCurve second) {
@@ -209,15 +279,8 @@ final class ConvertedNightRepair {
         getNight(day, second).power().computeSlotMeans(day.slotSeconds()));
   }
 
-  /** Compares the deferrable loads of {@code night} with those of {@code curve} after midnight. */
-  private static boolean hasSetpoints(DeliveryDay day, PlanCurve curve, PlanCurve night) {
-    StepSeries difference =
-        getNight(day, curve)
-            .shiftDeferrableLoads(0)
-            .sumLoads()
-            .addScaled(night.shiftDeferrableLoads(0).sumLoads(), -1);
-    return Arrays.stream(difference.computeSlotMeans(day.slotSeconds()))
-        .allMatch(watts -> watts == 0);
+  private static boolean hasSameNightSetpoints(DeliveryDay day, PlanCurve first, PlanCurve second) {
+    return first.hasSameSetpoints(second, FollowedPlan.getDaySeconds(day));
   }
 
   private static PlanCurve getNight(DeliveryDay day, PlanCurve curve) {

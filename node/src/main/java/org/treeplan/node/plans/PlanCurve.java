@@ -165,15 +165,39 @@ public record PlanCurve(StepSeries power, List<Setpoint> setpoints) {
         .min(Comparator.comparingInt(Difference::second));
   }
 
-  /** Returns whether a battery's setpoint differs where both curves have a value. */
-  public boolean hasBatteryDifference(PlanCurve other) {
-    return streamNames()
-        .filter(name -> Setpoint.isNamedLoad(name) && !Setpoint.isDeferrable(name))
-        .anyMatch(
+  /**
+   * Returns this curve with the setpoints of {@code frozen} from {@code second} on: all deferrable
+   * loads, and those others that this curve states until then.
+   */
+  public PlanCurve withFrozenSetpoints(int second, PlanCurve frozen) {
+    PlanCurve spliced = splice(second, frozen);
+    return create(
+        power,
+        spliced.streamNames(),
+        name -> {
+          StepSeries own = getSeries(name);
+          if (Setpoint.isDeferrable(name)) {
+            return spliced.getSeries(name);
+          }
+          return own.getEndSecond() < second
+              ? own
+              : frozen.getSeries(name).crop(second, Integer.MAX_VALUE).fillGaps(own);
+        });
+  }
+
+  /**
+   * Returns whether the setpoints equal those of {@code other} from {@code second} on. A missing
+   * value counts as 0.
+   */
+  public boolean hasSameSetpoints(PlanCurve other, int second) {
+    return Stream.concat(streamNames(), other.streamNames())
+        .allMatch(
             name ->
                 getSeries(name)
-                    .findDifference(other.getSeries(name), 0, getEndSecond())
-                    .isPresent());
+                    .addScaled(other.getSeries(name), -1)
+                    .crop(second, Integer.MAX_VALUE)
+                    .listRuns()
+                    .isEmpty());
   }
 
   /**

@@ -268,7 +268,9 @@ final class HomeConverter {
     return new VersionTerms.Continuation(
         0,
         stored.alignedSlotCount() * slotSeconds,
-        Optional.of(instruction).filter(unused -> stored.alignedSlotCount() > 0),
+        Optional.of(instruction)
+            .filter(
+                unused -> stored.alignedSlotCount() > 0 || stored.frozenNightSlot().isPresent()),
         stored.excludedPlans().stream()
             .mapToObj(
                 index -> new VersionTerms.Exclusion(index, "it does not continue the instruction"))

@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.node.config.ClusterConfig;
 import org.treeplan.node.config.Endpoint;
@@ -41,11 +40,26 @@ class ConvertedNightTest extends HomeRoutesFixture {
   /** The same directories, after the conversion of commit d1a85489. */
   private static final String CONVERTED_FIXTURE = "src/test/fixtures-nights-6.zip";
 
+  /**
+   * Histories with a battery, which commit d1a85489 has converted and served. In all but the
+   * "unchanged" ones, the home has then opted out and in. "reported" ones lack the data for a
+   * repair.
+   */
+  private static final String BATTERY_FIXTURE = "src/test/fixtures-battery-nights-6.zip";
+
   /** {@code slots} has that release's power, car and battery in each slot of both days. */
   private record Expected(List<String> history, Instant now, List<List<Integer>> slots) {}
 
   static List<String> listCases() throws IOException {
-    try (var archive = new ZipFile(FIXTURE)) {
+    return listDirectories(FIXTURE);
+  }
+
+  static List<String> listBatteryCases() throws IOException {
+    return listDirectories(BATTERY_FIXTURE);
+  }
+
+  private static List<String> listDirectories(String fixture) throws IOException {
+    try (var archive = new ZipFile(fixture)) {
       return archive.stream().map(entry -> entry.getName().split("/", -1)[0]).distinct().toList();
     }
   }
@@ -99,13 +113,48 @@ class ConvertedNightTest extends HomeRoutesFixture {
     }
   }
 
-  /** The revision has replaced the only version with the frozen night, and the record is lost. */
+  @ParameterizedTest
+  @MethodSource("listBatteryCases")
+  void aConvertedNightWithABatteryIsRepairedOrReported(String name) throws IOException {
+    Path disk = extractCase(BATTERY_FIXTURE, name);
+    var expected = Json.MAPPER.readValue(disk.resolve("expected.json").toFile(), Expected.class);
+    setTime(expected.now());
+    replaceDisk(disk);
+    host.hasQuorum = true;
+
+    for (int start = 0; start < 2; start++) {
+      restartHost();
+      api.checkTime();
+
+      if (name.startsWith("reported")) {
+        assertThat(hasNightWarning()).as("the warning after %s", expected.history()).isTrue();
+      } else {
+        assertThat(listValues()).as("after %s", expected.history()).isEqualTo(expected.slots());
+      }
+    }
+  }
+
+  @Test
+  void aRevisionDuringItsDayIsRepairedWithoutItsRecord() throws IOException {
+    Path disk = extractCase(CONVERTED_FIXTURE, "1");
+    var expected = Json.MAPPER.readValue(disk.resolve("expected.json").toFile(), Expected.class);
+    DurableFiles.deleteRecursively(disk.resolve("rounds/served"));
+    setHour(13);
+    replaceDisk(disk);
+    host.hasQuorum = true;
+
+    api.checkTime();
+
+    assertThat(listValues()).isEqualTo(expected.slots());
+    assertThat(hasNightWarning()).isFalse();
+  }
+
+  /** A revision has replaced the only version with the frozen night, and an opt-out its record. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aNightThatCannotBeRepairedIsReportedUntilItEndsOrIsSubmitted(boolean isSubmitted)
       throws IOException {
-    Path disk = extractCase(CONVERTED_FIXTURE, "1");
-    DurableFiles.deleteRecursively(disk.resolve("rounds/served"));
+    Path disk = extractCase(BATTERY_FIXTURE, "reported-157");
     setHour(13);
     replaceDisk(disk);
     host.hasQuorum = true;
@@ -114,7 +163,7 @@ class ConvertedNightTest extends HomeRoutesFixture {
     assertThat(hasNightWarning()).isTrue();
 
     if (isSubmitted) {
-      submitPlans(200, TODAY, "", planCharge(TODAY, 0, PlanBuilder.DEVICE, 31));
+      submitPlans(200, TODAY, "", planToday(0, 36).addBattery(27, 28, -2000));
     } else {
       setHour(49);
     }
@@ -130,9 +179,6 @@ class ConvertedNightTest extends HomeRoutesFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only deferrable loads are restored",
-      withExceptions = AssertionError.class)
   void aMovedBatteryIsRepaired() throws IOException {
     convertBatteryNight(30);
 

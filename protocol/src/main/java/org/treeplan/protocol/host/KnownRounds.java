@@ -51,6 +51,15 @@ public record KnownRounds(
     return index < 0 ? empty : histories.get(index);
   }
 
+  /** Returns a time at or before the opening of the date's first run, if a round is known. */
+  public Optional<Long> findEarliestOpeningMillis() {
+    boolean isTruncated =
+        rounds.stream().filter(KnownRound::isFinal).count() >= MAX_FINAL_ROUND_COUNT;
+    return rounds.stream()
+        .map(round -> isTruncated ? 0 : round.openedAtMillis())
+        .min(Long::compare);
+  }
+
   boolean hasFinalRound(long run) {
     return findRound(run).filter(KnownRound::isFinal).isPresent();
   }
