@@ -18,8 +18,8 @@ import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.node.enrollment.EnrollmentBodies;
 import org.treeplan.node.enrollment.EnrollmentToken;
 import org.treeplan.node.enrollment.RenewalSignature;
@@ -164,9 +164,6 @@ class EnrollmentRoutesTest {
 
   /** The backups of a home's devices are bound to its agent number. */
   @Test
-  @ExpectedToFail(
-      value = "a removed home that no run lists is erased at the next clock report",
-      withExceptions = AssertionError.class)
   void aRemovedHomeThatNoRunListsKeepsItsAgentNumberForHours() {
     JsonNode first = readSuccess(enrollDevice(inviteHome(), firstKeys, AGENT_KEY));
     readSuccess(replica.sendRequest("DELETE", "/v1/agents/home", ""));
@@ -176,6 +173,27 @@ class EnrollmentRoutesTest {
     JsonNode second = readSuccess(enrollDevice(inviteHome(), secondKeys, AGENT_KEY));
 
     assertThat(second.get("agent_number")).isEqualTo(first.get("agent_number"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"6, false, true", "8, false, false", "20, true, true", "40, true, false"})
+  void aRemovedHomeThatNoRunListsStaysForAWeekOrWhileItIsInvited(
+      int dayCount, boolean isInvited, boolean isRetained) throws IOException {
+    replica.advanceClock("2027-01-11T10:00:00+01:00");
+    JsonNode first = readSuccess(enrollDevice(inviteHome(), firstKeys, AGENT_KEY));
+    readSuccess(replica.sendRequest("DELETE", "/v1/agents/home", ""));
+    if (isInvited) {
+      inviteHome();
+    }
+    replica.restartFromSnapshot();
+    OffsetDateTime start = OffsetDateTime.parse("2027-01-11T10:00:00+01:00");
+    for (int hourCount = 12; hourCount <= 24 * dayCount; hourCount += 12) {
+      replica.advanceClock(start.plusHours(hourCount).toInstant().toString());
+    }
+
+    JsonNode second = readSuccess(enrollDevice(inviteHome(), secondKeys, AGENT_KEY));
+
+    assertThat(second.get("agent_number").equals(first.get("agent_number"))).isEqualTo(isRetained);
   }
 
   @Test

@@ -579,7 +579,8 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
       clocks = clocks.addReport(report);
     } else if (command instanceof Command.EraseRemovedAgents) {
       applyRetention(nowMillis);
-      BitSet listed = runs.findListedAgents();
+      BitSet listed = registry.findReturningAgents(getConfirmedMillis(nowMillis));
+      listed.or(runs.findListedAgents());
       grid = grid.withoutAgents(registry.eraseRemovedHomes(listed, getConfirmedMillis(nowMillis)));
       runs.getBackups().deleteAgents(agent -> registry.isRemoved(agent) && !listed.get(agent));
     } else if (command instanceof Command.MarkRestored) {

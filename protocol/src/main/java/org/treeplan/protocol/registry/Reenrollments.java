@@ -1,5 +1,6 @@
 package org.treeplan.protocol.registry;
 
+import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
@@ -12,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 
 /**
  * Lets a removed home enroll again under its agent number, to which its backups, tokens and stored
@@ -26,19 +28,48 @@ public final class Reenrollments {
   public record EnergyChange(
       int agent, long earlierWattHours, String firstDate, List<String> runDates) {}
 
+  /** The time at which the operator has removed {@code agent}. */
+  public record Removal(int agent, long timeMillis) {}
+
+  /** The time that the operator has to invite a removed home again, even if no run lists it. */
+  private static final long MIN_RETENTION_MILLIS = Duration.ofDays(7).toMillis();
+
   /** The agents that the operator has removed, until their id is enrolled again or erased. */
   private final Map<String, Integer> removedNumbersById = new HashMap<>();
+
+  /** For those of {@link #removedNumbersById} whose time is known. */
+  private final Map<Integer, Removal> removalsByAgent = new TreeMap<>();
 
   /** By agent number, oldest first. */
   private final Map<Integer, List<EnergyChange>> changesByAgent = new TreeMap<>();
 
-  Reenrollments(BitSet removedAgents, IntFunction<String> getId, List<EnergyChange> changes) {
-    removedAgents.stream().forEach(number -> addRemovedAgent(getId.apply(number), number));
+  Reenrollments(
+      BitSet removedAgents,
+      IntFunction<String> getId,
+      List<EnergyChange> changes,
+      List<Removal> removals) {
+    removedAgents.stream().forEach(number -> removedNumbersById.put(getId.apply(number), number));
     changes.forEach(this::addChange);
+    removals.forEach(removal -> removalsByAgent.put(removal.agent(), removal));
   }
 
-  void addRemovedAgent(String agentId, int number) {
+  void addRemovedAgent(String agentId, int number, long nowMillis) {
     removedNumbersById.put(agentId, number);
+    removalsByAgent.put(number, new Removal(number, nowMillis));
+  }
+
+  /** Returns the agents that were removed recently, or whose id {@code isInvited} again. */
+  BitSet findReturningAgents(long nowMillis, Predicate<String> isInvited) {
+    BitSet numbers = new BitSet();
+    removedNumbersById.forEach(
+        (id, number) -> {
+          Removal removal = removalsByAgent.get(number);
+          numbers.set(
+              number,
+              isInvited.test(id)
+                  || (removal != null && nowMillis < removal.timeMillis() + MIN_RETENTION_MILLIS));
+        });
+    return numbers;
   }
 
   Optional<Integer> findRemovedNumber(String agentId) {
@@ -46,11 +77,13 @@ public final class Reenrollments {
   }
 
   void recordEnrollment(String agentId) {
+    findRemovedNumber(agentId).ifPresent(removalsByAgent::remove);
     removedNumbersById.remove(agentId);
   }
 
   void eraseAgent(AgentRecord agent) {
     removedNumbersById.remove(agent.id(), agent.number());
+    removalsByAgent.remove(agent.number());
     changesByAgent.remove(agent.number());
   }
 
@@ -82,6 +115,10 @@ public final class Reenrollments {
 
   List<EnergyChange> listChanges() {
     return changesByAgent.values().stream().flatMap(List::stream).toList();
+  }
+
+  List<Removal> listRemovals() {
+    return List.copyOf(removalsByAgent.values());
   }
 
   private void addChange(EnergyChange change) {

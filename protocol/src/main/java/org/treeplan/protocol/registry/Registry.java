@@ -45,7 +45,8 @@ public final class Registry {
       List<String> reinvitedIds,
       Optional<ReplicaSet> replicas,
       BitSet reenrollableAgents,
-      List<Reenrollments.EnergyChange> energyChanges) {
+      List<Reenrollments.EnergyChange> energyChanges,
+      List<Reenrollments.Removal> removals) {
     /** Replaces the lists that grow with the homes. */
     public Snapshot withTables(
         List<HostEntry> otherHosts, List<Invitation> pending, List<Invitation> closed) {
@@ -61,7 +62,8 @@ public final class Registry {
           reinvitedIds,
           replicas,
           reenrollableAgents,
-          energyChanges);
+          energyChanges,
+          removals);
     }
   }
 
@@ -105,6 +107,7 @@ public final class Registry {
             List.of(),
             Optional.empty(),
             new BitSet(),
+            List.of(),
             List.of()));
   }
 
@@ -119,7 +122,10 @@ public final class Registry {
     snapshot.hosts().forEach(this::insertHost);
     reenrollments =
         new Reenrollments(
-            snapshot.reenrollableAgents(), this::getAgentId, snapshot.energyChanges());
+            snapshot.reenrollableAgents(),
+            this::getAgentId,
+            snapshot.energyChanges(),
+            snapshot.removals());
   }
 
   public Snapshot createSnapshot() {
@@ -135,7 +141,8 @@ public final class Registry {
         List.copyOf(reinvitedIds),
         Optional.of(replicas).filter(set -> !set.replicas().isEmpty()),
         reenrollments.getRemovedAgents(),
-        reenrollments.listChanges());
+        reenrollments.listChanges(),
+        reenrollments.listRemovals());
   }
 
   /** Applies {@code command} to the registry of a ledger without runs. */
@@ -164,7 +171,7 @@ public final class Registry {
           .ifPresent(
               agent -> {
                 removeAgent(agent);
-                reenrollments.addRemovedAgent(agent.id(), agent.number());
+                reenrollments.addRemovedAgent(agent.id(), agent.number(), nowMillis);
               });
     } else if (command instanceof RegistryCommand.RevokeHome revoke) {
       invitations.closeInvitations(revoke.agentId());
@@ -192,6 +199,15 @@ public final class Registry {
   /** Returns whether a removed agent is not erased yet. */
   public boolean hasErasableAgents() {
     return !reinvitedIds.isEmpty() || streamErasableAgents().findAny().isPresent();
+  }
+
+  /** Returns the removed agents that must stay, so that they can join again with their backups. */
+  public BitSet findReturningAgents(long nowMillis) {
+    return reenrollments.findReturningAgents(
+        nowMillis,
+        id ->
+            invitations.listPending(id).stream()
+                .anyMatch(invitation -> nowMillis < invitation.expiresAtMillis()));
   }
 
   /**
