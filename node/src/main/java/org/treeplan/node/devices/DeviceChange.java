@@ -24,7 +24,7 @@ public sealed interface DeviceChange {
    * A member's event.
    *
    * @param lackingWattMinutes for {@code charge_now}, what its session lacked by the instruction
-   * @param hasCharger whether the host drove the charger then, and so would have logged a departure
+   * @param hasCharger whether a charger detected the car then, and so would have logged a departure
    */
   record Event(DeviceEvent event, long lackingWattMinutes, boolean hasCharger)
       implements DeviceChange {}

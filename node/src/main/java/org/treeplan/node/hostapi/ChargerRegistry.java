@@ -12,7 +12,8 @@ import org.treeplan.node.devices.DeviceDescription;
 public final class ChargerRegistry {
   private record Key(int agentNumber, String device) {}
 
-  private record Entry(int minWatts, boolean isStoppedLocally, List<String> warnings) {}
+  private record Entry(
+      int minWatts, boolean isStoppedLocally, boolean detectsCar, List<String> warnings) {}
 
   private final Map<Key, Entry> entries = new ConcurrentHashMap<>();
 
@@ -22,14 +23,20 @@ public final class ChargerRegistry {
       String device,
       int minWatts,
       boolean isStoppedLocally,
+      boolean detectsCar,
       List<String> warnings) {
     entries.put(
         new Key(agent.number(), device),
-        new Entry(minWatts, isStoppedLocally, List.copyOf(warnings)));
+        new Entry(minWatts, isStoppedLocally, detectsCar, List.copyOf(warnings)));
   }
 
   public boolean hasCharger(AgentConfig agent, String device) {
     return findEntry(agent, device).isPresent();
+  }
+
+  /** Returns whether the charger is connected, has a car, and has reported all its departures. */
+  boolean detectsCar(AgentConfig agent, String device) {
+    return findEntry(agent, device).filter(Entry::detectsCar).isPresent();
   }
 
   /** Returns whether the charger's user has stopped it, and it has not started since. */

@@ -101,7 +101,7 @@ public final class DeviceControl {
               explicitDate.map(LocalDate::toString).orElse(""));
           return new DeviceNeeds(
                   device, now, getZone(), new DispatchReader(schedule, agent, planner.devices()))
-              .createChange(event, chargers.hasCharger(agent, name));
+              .createChange(event, chargers.detectsCar(agent, name));
         });
   }
 

@@ -277,6 +277,7 @@ final class ChargerDriver {
             charger.device(),
             ChargePlan.computeMinWatts(charger),
             state.localStopTime != null,
+            connection != null && tracker.isPresenceKnown() && Boolean.TRUE.equals(state.isPlugged),
             current);
   }
 }

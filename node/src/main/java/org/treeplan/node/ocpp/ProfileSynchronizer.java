@@ -15,16 +15,22 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import org.treeplan.node.config.OcppConfig;
 import org.treeplan.node.devices.Dispatch;
 import org.treeplan.node.ocpp.ChargerDriver.Connection;
 
 /** Sends a charger's profile until it is the only one that decides a transaction's limit. */
 final class ProfileSynchronizer {
+  private static final Logger LOG = LoggerFactory.getLogger(ProfileSynchronizer.class);
   private static final String STACK_LEVEL_KEY = "ChargeProfileMaxStackLevel";
 
-  /** Each level costs a request per connection, which delays a lost profile's replacement. */
-  private static final int MAX_STACK_LEVEL = 32;
+  /** Each level costs a request per connection. */
+  private static final int MAX_STACK_LEVEL = 255;
+
+  /** Bounds the delay of a lost profile's replacement. */
+  private static final int LEVELS_PER_POLL = 32;
 
   private final OcppConfig.Charger charger;
   private final DeliveryHistory history;
@@ -34,6 +40,13 @@ final class ProfileSynchronizer {
   private @Nullable ChargePlan confirmedPlan;
   private boolean isConfirmed;
   private boolean mayHaveForeignProfiles;
+
+  /** The stack levels up to this one are cleared in this connection. */
+  private int clearedLevel;
+
+  /** Empty if the charger states none, or one above {@link #MAX_STACK_LEVEL}. */
+  private Optional<Integer> maxLevel = Optional.empty();
+
   private @Nullable String setFailure;
   private @Nullable String clearFailure;
 
@@ -47,6 +60,7 @@ final class ProfileSynchronizer {
   void recordConnection() {
     isConfirmed = false;
     mayHaveForeignProfiles = true;
+    clearedLevel = 0;
     setBackoff.resetDelay();
     clearBackoff.resetDelay();
   }
@@ -92,11 +106,13 @@ final class ProfileSynchronizer {
    */
   private void clearForeignProfiles(Connection target, Instant now) {
     try {
-      clearPurpose(target, charger.connector(), ChargingProfilePurposeType.TxProfile);
-      clearPurpose(target, 0, ChargingProfilePurposeType.TxDefaultProfile);
-      isConfirmed = false;
-      clearDefaultProfiles(target);
-      mayHaveForeignProfiles = false;
+      if (clearedLevel == 0) {
+        clearPurpose(target, charger.connector(), ChargingProfilePurposeType.TxProfile);
+        clearPurpose(target, 0, ChargingProfilePurposeType.TxDefaultProfile);
+        isConfirmed = false;
+        maxLevel = readMaxStackLevel(target).filter(level -> level <= MAX_STACK_LEVEL);
+      }
+      mayHaveForeignProfiles = !clearDefaultProfiles(target, now);
       clearFailure = null;
     } catch (IOException e) {
       clearFailure = "may follow an earlier central system's profile: " + e.getMessage();
@@ -105,21 +121,39 @@ final class ProfileSynchronizer {
   }
 
   /**
-   * Spares stack level 0 if possible, so that the plan applies until the next one replaces it, even
-   * if the link drops first.
+   * Spares stack level 0 while it has a plan, so that the plan applies until the next one replaces
+   * it, even if the link drops first. Returns false if levels remain for the next poll.
    */
-  private void clearDefaultProfiles(Connection target) throws IOException {
-    Optional<Integer> maxLevel = readMaxStackLevel(target).filter(each -> each <= MAX_STACK_LEVEL);
-    if (maxLevel.isEmpty()) {
-      clearPurpose(target, charger.connector(), ChargingProfilePurposeType.TxDefaultProfile);
-      return;
+  private boolean clearDefaultProfiles(Connection target, Instant now) throws IOException {
+    if (maxLevel.isPresent()) {
+      return clearNextLevels(target, maxLevel.get());
     }
-    for (int level = 1; level <= maxLevel.get(); level++) {
+    if (history.getLimitWatts(now) != ChargePlan.NO_LIMIT) {
+      try {
+        return clearNextLevels(target, MAX_STACK_LEVEL);
+      } catch (IOException e) {
+        LOG.info(
+            "Charger {} has not cleared stack level {}: {}",
+            charger.id(),
+            clearedLevel + 1,
+            e.getMessage());
+      }
+    }
+    isConfirmed = false;
+    clearPurpose(target, charger.connector(), ChargingProfilePurposeType.TxDefaultProfile);
+    return true;
+  }
+
+  private boolean clearNextLevels(Connection target, int lastLevel) throws IOException {
+    int endLevel = Math.min(lastLevel, clearedLevel + LEVELS_PER_POLL);
+    while (clearedLevel < endLevel) {
       ClearChargingProfileRequest request =
           createClearRequest(charger.connector(), ChargingProfilePurposeType.TxDefaultProfile);
-      request.setStackLevel(level);
+      request.setStackLevel(clearedLevel + 1);
       target.sendRequest(request);
+      clearedLevel++;
     }
+    return clearedLevel == lastLevel;
   }
 
   private static Optional<Integer> readMaxStackLevel(Connection target) {

@@ -11,7 +11,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.node.devices.Car;
 import org.treeplan.node.devices.Dispatch;
 
@@ -166,12 +165,10 @@ class ChargerFaultsTest extends ChargerFixture {
     assertLimitAfterInterruptedConnection();
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "without a usable stack level, the host clears its own profile with the others",
-      withExceptions = AssertionError.class)
-  void aChargerWithManyStackLevelsKeepsItsLimit() throws IOException {
-    charger.maxStackLevel = "99";
+  @ParameterizedTest
+  @ValueSource(strings = {"99", "9999", "none"})
+  void aChargerWithManyStackLevelsKeepsItsLimit(String maxStackLevel) throws IOException {
+    charger.maxStackLevel = maxStackLevel;
     assertLimitAfterInterruptedConnection();
   }
 
@@ -194,6 +191,40 @@ class ChargerFaultsTest extends ChargerFixture {
     plugCarAt(18.1);
 
     assertThat(charger.getLimitWatts()).isPositive();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"99, 99, 999", "9999, 200, 9999", "none, 200, 999", "none, 8, 0"})
+  void aForeignProfileIsClearedBesideTheHostsOwn(
+      String maxStackLevel, int foreignLevel, int maxClearableLevel) throws IOException {
+    charger.maxStackLevel = maxStackLevel;
+    charger.maxClearableLevel = maxClearableLevel;
+    plugCarAt(17);
+    charger.closeConnection();
+    charger.addForeignProfile(1, ChargingProfilePurposeType.TxDefaultProfile, 0, foreignLevel);
+
+    runUntil(18.1);
+
+    assertThat(charger.getLimitWatts()).isPositive();
+    assertThat(getCar().warnings()).isEmpty();
+  }
+
+  /** The member's events are all that the host knows of the car. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSecondNightsArrivalGetsItsEnergyWhileTheChargerIsOffline(boolean hasConnected)
+      throws IOException {
+    hasNetwork = hasConnected;
+    plugCarAt(17);
+    hasNetwork = false;
+    runMinute();
+    sendRequest("POST", "devices/car/events", "{\"type\": \"plugged_in\"}");
+    setTime(toTime(47));
+    api.checkTime();
+
+    sendRequest("POST", "devices/car/events", "{\"type\": \"plugged_in\"}");
+
+    assertThat(getSession().remainingKwh()).isEqualTo(SESSION_KWH);
   }
 
   @Test

@@ -758,7 +758,7 @@ class DevicesTest extends DevicesFixture {
       api.getDeviceControl().applyChargerReport(AGENT, "car", ChargerReport.ARRIVAL);
     }
     if (hasCharger) {
-      api.getDeviceControl().getChargers().putCharger(AGENT, "car", 0, false, List.of());
+      api.getDeviceControl().getChargers().putCharger(AGENT, "car", 0, false, true, List.of());
     }
     setTime(toInstant(43).minusSeconds(30));
     api.checkTime();

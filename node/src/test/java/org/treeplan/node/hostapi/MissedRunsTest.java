@@ -68,7 +68,7 @@ class MissedRunsTest extends HomeRoutesFixture {
 
   @Test
   void aDeviceAtAChargerDoesNotDependOnMqtt() throws IOException {
-    api.getDeviceControl().getChargers().putCharger(AGENT, "boiler", 0, false, List.of());
+    api.getDeviceControl().getChargers().putCharger(AGENT, "boiler", 0, false, false, List.of());
     startPublisher();
     setHour(13);
 

@@ -64,6 +64,7 @@ public final class ChargerModel implements TestCharger.Responder {
   public boolean failsProfiles;
   public boolean losesProfileResponses;
   public String maxStackLevel = "8";
+  public int maxClearableLevel = Integer.MAX_VALUE;
 
   /** Whether no request arrives from the next profile on. */
   public boolean dropsBeforeProfile;
@@ -177,6 +178,11 @@ public final class ChargerModel implements TestCharger.Responder {
 
   /** Installs a profile without an end, as an earlier central system may have left it. */
   public void addForeignProfile(int connector, ChargingProfilePurposeType purpose, double amperes) {
+    addForeignProfile(connector, purpose, amperes, 8);
+  }
+
+  public void addForeignProfile(
+      int connector, ChargingProfilePurposeType purpose, double amperes, int stackLevel) {
     var schedule =
         new ChargingSchedule(
             ChargingRateUnitType.A,
@@ -185,7 +191,8 @@ public final class ChargerModel implements TestCharger.Responder {
     profiles.add(
         new Installed(
             connector,
-            new ChargingProfile(16, 8, purpose, ChargingProfileKindType.Absolute, schedule)));
+            new ChargingProfile(
+                16, stackLevel, purpose, ChargingProfileKindType.Absolute, schedule)));
   }
 
   /** Makes the transitions that are due, and sends what it can. */
@@ -248,6 +255,9 @@ public final class ChargerModel implements TestCharger.Responder {
     } else if (request instanceof SetChargingProfileRequest set) {
       return new SetChargingProfileConfirmation(installProfile(set));
     } else if (request instanceof ClearChargingProfileRequest clear) {
+      if (Objects.requireNonNullElse(clear.getStackLevel(), 0) > maxClearableLevel) {
+        throw new IOException("PropertyConstraintViolation");
+      }
       return new ClearChargingProfileConfirmation(
           profiles.removeIf(each -> matchesRequest(each, clear))
               ? ClearChargingProfileStatus.Accepted
