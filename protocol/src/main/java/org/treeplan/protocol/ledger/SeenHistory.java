@@ -31,6 +31,7 @@ public record SeenHistory(long id, int count, List<Block> blocks, long tokenDige
    * @param agentWords a bit set of those numbers
    * @param ranks for each word, the number of bits that are set in the earlier ones
    * @param nonceIndexes per token, an unsigned index into {@code nonces}
+   * @param isBase whether the tokens are not new, but those from which a restart continues
    */
   public record Block(
       int totalIndex,
@@ -38,9 +39,20 @@ public record SeenHistory(long id, int count, List<Block> blocks, long tokenDige
       int[] ranks,
       long[] nonces,
       byte[] nonceIndexes,
-      long[] ciphertexts) {
+      long[] ciphertexts, boolean isBase) {
+    private static List<Block> createAll(
+        int totalIndex, List<TokenUpdate> updates, IntUnaryOperator getAgentNumber, boolean isBase) {
+      List<Block> blocks = new ArrayList<>();
+      List<TokenUpdate> joined = updates.stream().filter(update -> update.nonce() != 0).toList();
+      for (int first = 0; first < joined.size(); first += MAX_NONCES_PER_BLOCK) {
+        int end = Math.min(joined.size(), first + MAX_NONCES_PER_BLOCK);
+        blocks.add(create(totalIndex, joined.subList(first, end), getAgentNumber, isBase));
+      }
+      return blocks;
+    }
+
     private static Block create(
-        int totalIndex, List<TokenUpdate> updates, IntUnaryOperator getAgentNumber) {
+        int totalIndex, List<TokenUpdate> updates, IntUnaryOperator getAgentNumber, boolean isBase) {
       BitSet agents = new BitSet();
       updates.forEach(update -> update.agents().stream().map(getAgentNumber).forEach(agents::set));
       long[] words = agents.toLongArray();
@@ -50,7 +62,7 @@ public record SeenHistory(long id, int count, List<Block> blocks, long tokenDige
       }
       long[] nonces = updates.stream().mapToLong(TokenUpdate::nonce).toArray();
       int size = agents.cardinality();
-      Block block = new Block(totalIndex, words, ranks, nonces, new byte[size], new long[size]);
+      Block block = new Block(totalIndex, words, ranks, nonces, new byte[size], new long[size], isBase);
       for (int nonceIndex = 0; nonceIndex < nonces.length; nonceIndex++) {
         TokenUpdate update = updates.get(nonceIndex);
         int[] numbers = update.agents().stream().map(getAgentNumber).toArray();
@@ -99,6 +111,11 @@ public record SeenHistory(long id, int count, List<Block> blocks, long tokenDige
           ciphertexts.add(block.totalIndex + 1);
           tokenCounts[member]++;
         } else if (row >= 0) {
+          if (block.isBase) {
+            nonces.add(Token.STANDARD_PROFILE.nonce());
+            ciphertexts.add(-(block.totalIndex + 1));
+            tokenCounts[member]++;
+          }
           nonces.add(block.nonces[Byte.toUnsignedInt(block.nonceIndexes[row])]);
           ciphertexts.add(block.ciphertexts[row]);
           tokenCounts[member]++;
@@ -117,13 +134,11 @@ public record SeenHistory(long id, int count, List<Block> blocks, long tokenDige
     List<Block> next = new ArrayList<>(blocks);
     long baseDigest = Arrays.stream(base.ciphertexts()).sum();
     if (baseDigest != tokenDigest) {
-      next.add(Block.create(count, List.of(), getAgentNumber));
+      next.add(Block.create(count, List.of(), getAgentNumber, /* isBase= */ false));
+      List<TokenUpdate> baseTokens = base.computeUpdates(TokenTable.create(base.getSize()));
+      next.addAll(Block.createAll(count, baseTokens, getAgentNumber, /* isBase= */ true));
     }
-    List<TokenUpdate> joined = updates.stream().filter(update -> update.nonce() != 0).toList();
-    for (int first = 0; first < joined.size(); first += MAX_NONCES_PER_BLOCK) {
-      int end = Math.min(joined.size(), first + MAX_NONCES_PER_BLOCK);
-      next.add(Block.create(count, joined.subList(first, end), getAgentNumber));
-    }
+    next.addAll(Block.createAll(count, updates, getAgentNumber, /* isBase= */ false));
     long digest = baseDigest;
     for (TokenUpdate update : updates) {
       digest += Arrays.stream(update.ciphertexts()).sum();

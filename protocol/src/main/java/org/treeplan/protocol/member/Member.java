@@ -302,7 +302,7 @@ public final class Member {
             && ChangeBudget.permitsTotal(minMovers, seen.getTotalCount() + lostRunCount))) {
       return true;
     }
-    if (plans.getCounted() == null && knownParts != 0 && seen.countJoins() >= maxSetCount) {
+    if (plans.getCounted() == null && knownParts != 0 && seen.countJoins() >= maxSetCount && !hasFirstReadings()) {
       return false;
     }
     return next.fitsBudget(
@@ -317,7 +317,7 @@ public final class Member {
           return parts.fitsBudget(
                   knownParts, Stream.concat(steps.stream(), Stream.of(step)).toList(), setCount)
               && (!plans.getStatus().canUpdate()
-                  || fitsSlots(parts, steps, step, knownParts, setCount));
+                  || hasFirstReadings() || fitsSlots(parts, steps, step, knownParts, setCount));
         });
   }
 
@@ -344,18 +344,31 @@ public final class Member {
   }
 
   /**
+   * Returns whether the update has the first readings of the date. That happens once, so it cannot
+   * fill split after split, however often the plans were repeated.
+   */
+  private boolean hasFirstReadings() {
+    if (!context.getRequest().getKind().countsReadings()) {
+      return false;
+    }
+    seen.resolvePlans(plans);
+    return !seen.mayHaveReadings();
+  }
+
+  /**
    * Returns the start of the step that the next total would show. An update starts from the last
-   * round, so that total is a restart, and the result null, unless the counted plan is the latest
-   * seen one.
+   * round, whose total need not be the latest seen one. The result is null for a join.
    */
   private int @Nullable [] findPreviousWatts(PlanParts parts) {
     NamedPlan counted = plans.getCounted();
-    return seen.findLatestPlan()
+    if (!plans.getStatus().canUpdate()) {
+      return seen.findLatestPlan().map(CountedPlan::watts).orElse(null);
+    }
+    return seen.listPlans().stream()
+        .flatMap(Optional::stream)
         .map(CountedPlan::watts)
-        .filter(
-            latest ->
-                !plans.getStatus().canUpdate()
-                    || (counted != null && parts.findChangedParts(latest, counted.getWatts()) == 0))
+        .filter(watts -> counted != null && watts.length >= counted.getWatts().length && parts.findChangedParts(watts, counted.getWatts()) == 0)
+        .findFirst()
         .orElse(null);
   }
 

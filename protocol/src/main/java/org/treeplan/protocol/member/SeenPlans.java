@@ -19,10 +19,13 @@ final class SeenPlans {
   /** Precedes a total that does not continue the one before it. */
   private static final long RESTART = 0;
 
+  /** Precedes the plan of an earlier total, from which a restart continues. That is no change. */
+  private static final long REWIND = 1;
+
   private static final long[] NO_DIGESTS = {};
 
   /**
-   * A change in a seen total. A join is the first one, or follows a restart, and starts at zeros.
+   * A change in a seen total. A join leaves the standard profile, and starts at zeros.
    */
   record Step(int[] previous, int[] next, boolean isJoin) {
     static Step create(int @Nullable [] previous, int[] next) {
@@ -60,8 +63,16 @@ final class SeenPlans {
     if (totalCount < seenCount && poll.hasSeenTokensFrom(row, totalCount)) {
       List<Token> tokens = poll.streamSeenTokens(row).toList();
       // The poll may repeat tokens whose acknowledgement the coordinator lacks.
-      for (Token token : tokens.subList(tokens.indexOf(lastToken) + 1, tokens.size())) {
-        addDigest(token.isJoined() ? key.decryptDigest(token) : RESTART);
+      // A later rewind repeats tokens too.
+      int knownCount =
+          tokens.stream()
+                  .takeWhile(token -> token.isJoined() || token.ciphertext() <= totalCount)
+                  .toList()
+                  .lastIndexOf(lastToken)
+              + 1;
+      for (Token token : tokens.subList(knownCount, tokens.size())) {
+        long marker = token.ciphertext() < 0 ? REWIND : RESTART;
+        addDigest(token.isJoined() ? key.decryptDigest(token) : marker);
         lastToken = token;
       }
       totalCount = seenCount;
@@ -86,18 +97,22 @@ final class SeenPlans {
   }
 
   /**
-   * Returns how often a total has begun with the member's whole plan: first, or after a restart.
+   * Returns how often the member has left its standard profile.
    */
   int countJoins() {
     return (int)
         IntStream.range(0, digests.length)
-            .filter(index -> index == 0 || digests[index - 1] == RESTART)
+            .filter(index -> isStep(index) && (index == 0 || digests[index - 1] == RESTART))
             .count();
   }
 
   /** Returns the number of changes, also to lost plans. */
   int countSteps() {
-    return (int) streamDigests().count();
+    return (int) IntStream.range(0, digests.length).filter(this::isStep).count();
+  }
+
+  private boolean isStep(int index) {
+    return isPlan(digests[index]) && (index == 0 || digests[index - 1] != REWIND);
   }
 
   /** Returns a non-negative number that changes whenever the digests do. */
@@ -125,7 +140,7 @@ final class SeenPlans {
     plansByDigest = Map.of();
   }
 
-  /** Returns each distinct plan; empty if it is lost. Like the next two, it needs them resolved. */
+  /** Returns each distinct plan; empty if it is lost. Like the next three, it needs them resolved. */
   List<Optional<CountedPlan>> listPlans() {
     return streamDigests().distinct().mapToObj(this::findPlan).toList();
   }
@@ -135,13 +150,18 @@ final class SeenPlans {
     return digests.length == 0 ? Optional.empty() : findPlan(digests[digests.length - 1]);
   }
 
+  /** Returns whether a total may have the member's meter readings, which have no own slots. */
+  boolean mayHaveReadings() {
+    return listPlans().stream().anyMatch(plan -> plan.map(CountedPlan::ownSlotCount).orElse(0) == 0);
+  }
+
   /** Returns the changes to each plan that is not lost. */
   List<Step> listSteps() {
     List<Step> steps = new ArrayList<>();
     int[] previous = null;
-    for (long digest : digests) {
-      int[] next = findPlan(digest).map(CountedPlan::watts).orElse(null);
-      if (next != null) {
+    for (int index = 0; index < digests.length; index++) {
+      int[] next = findPlan(digests[index]).map(CountedPlan::watts).orElse(null);
+      if (next != null && isStep(index)) {
         steps.add(Step.create(previous, next));
       }
       previous = next;
@@ -154,6 +174,10 @@ final class SeenPlans {
   }
 
   private LongStream streamDigests() {
-    return Arrays.stream(digests).filter(digest -> digest != RESTART);
+    return Arrays.stream(digests).filter(SeenPlans::isPlan);
+  }
+
+  private static boolean isPlan(long digest) {
+    return digest != RESTART && digest != REWIND;
   }
 }

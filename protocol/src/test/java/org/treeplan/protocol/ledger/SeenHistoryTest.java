@@ -125,7 +125,8 @@ class SeenHistoryTest {
             .addTotal(first, second.computeUpdates(first), index -> index);
 
     assertThat(history.selectTokens(new int[1], new int[1]).tokens().nonces())
-        .containsExactly(1, 2, 0, 2);
+        .containsExactly(1, 2, 0, 0, 1, 2);
+    assertThat(history.selectTokens(new int[1], new int[] {2}).tokens().ciphertexts()).containsExactly(3, -3, 11, 22);
   }
 
   @Test
