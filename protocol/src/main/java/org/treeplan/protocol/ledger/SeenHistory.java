@@ -39,9 +39,13 @@ public record SeenHistory(long id, int count, List<Block> blocks, long tokenDige
       int[] ranks,
       long[] nonces,
       byte[] nonceIndexes,
-      long[] ciphertexts, boolean isBase) {
+      long[] ciphertexts,
+      boolean isBase) {
     private static List<Block> createAll(
-        int totalIndex, List<TokenUpdate> updates, IntUnaryOperator getAgentNumber, boolean isBase) {
+        int totalIndex,
+        List<TokenUpdate> updates,
+        IntUnaryOperator getAgentNumber,
+        boolean isBase) {
       List<Block> blocks = new ArrayList<>();
       List<TokenUpdate> joined = updates.stream().filter(update -> update.nonce() != 0).toList();
       for (int first = 0; first < joined.size(); first += MAX_NONCES_PER_BLOCK) {
@@ -52,7 +56,10 @@ public record SeenHistory(long id, int count, List<Block> blocks, long tokenDige
     }
 
     private static Block create(
-        int totalIndex, List<TokenUpdate> updates, IntUnaryOperator getAgentNumber, boolean isBase) {
+        int totalIndex,
+        List<TokenUpdate> updates,
+        IntUnaryOperator getAgentNumber,
+        boolean isBase) {
       BitSet agents = new BitSet();
       updates.forEach(update -> update.agents().stream().map(getAgentNumber).forEach(agents::set));
       long[] words = agents.toLongArray();
@@ -62,7 +69,8 @@ public record SeenHistory(long id, int count, List<Block> blocks, long tokenDige
       }
       long[] nonces = updates.stream().mapToLong(TokenUpdate::nonce).toArray();
       int size = agents.cardinality();
-      Block block = new Block(totalIndex, words, ranks, nonces, new byte[size], new long[size], isBase);
+      Block block =
+          new Block(totalIndex, words, ranks, nonces, new byte[size], new long[size], isBase);
       for (int nonceIndex = 0; nonceIndex < nonces.length; nonceIndex++) {
         TokenUpdate update = updates.get(nonceIndex);
         int[] numbers = update.agents().stream().map(getAgentNumber).toArray();

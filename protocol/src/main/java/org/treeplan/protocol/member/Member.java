@@ -302,7 +302,10 @@ public final class Member {
             && ChangeBudget.permitsTotal(minMovers, seen.getTotalCount() + lostRunCount))) {
       return true;
     }
-    if (plans.getCounted() == null && knownParts != 0 && seen.countJoins() >= maxSetCount && !hasFirstReadings()) {
+    if (plans.getCounted() == null
+        && knownParts != 0
+        && seen.countJoins() >= maxSetCount
+        && !hasFirstReadings()) {
       return false;
     }
     return next.fitsBudget(
@@ -317,7 +320,8 @@ public final class Member {
           return parts.fitsBudget(
                   knownParts, Stream.concat(steps.stream(), Stream.of(step)).toList(), setCount)
               && (!plans.getStatus().canUpdate()
-                  || hasFirstReadings() || fitsSlots(parts, steps, step, knownParts, setCount));
+                  || hasFirstReadings()
+                  || fitsSlots(parts, steps, step, knownParts, setCount));
         });
   }
 
@@ -367,7 +371,11 @@ public final class Member {
     return seen.listPlans().stream()
         .flatMap(Optional::stream)
         .map(CountedPlan::watts)
-        .filter(watts -> counted != null && watts.length >= counted.getWatts().length && parts.findChangedParts(watts, counted.getWatts()) == 0)
+        .filter(
+            watts ->
+                counted != null
+                    && watts.length >= counted.getWatts().length
+                    && parts.findChangedParts(watts, counted.getWatts()) == 0)
         .findFirst()
         .orElse(null);
   }

@@ -24,9 +24,7 @@ final class SeenPlans {
 
   private static final long[] NO_DIGESTS = {};
 
-  /**
-   * A change in a seen total. A join leaves the standard profile, and starts at zeros.
-   */
+  /** A change in a seen total. A join leaves the standard profile, and starts at zeros. */
   record Step(int[] previous, int[] next, boolean isJoin) {
     static Step create(int @Nullable [] previous, int[] next) {
       return new Step(previous == null ? new int[next.length] : previous, next, previous == null);
@@ -96,9 +94,7 @@ final class SeenPlans {
     return historyId != Poll.INCOMPLETE_HISTORY && totalCount >= poll.seenCount();
   }
 
-  /**
-   * Returns how often the member has left its standard profile.
-   */
+  /** Returns how often the member has left its standard profile. */
   int countJoins() {
     return (int)
         IntStream.range(0, digests.length)
@@ -140,7 +136,9 @@ final class SeenPlans {
     plansByDigest = Map.of();
   }
 
-  /** Returns each distinct plan; empty if it is lost. Like the next three, it needs them resolved. */
+  /**
+   * Returns each distinct plan; empty if it is lost. Like the next three, it needs them resolved.
+   */
   List<Optional<CountedPlan>> listPlans() {
     return streamDigests().distinct().mapToObj(this::findPlan).toList();
   }
@@ -152,7 +150,8 @@ final class SeenPlans {
 
   /** Returns whether a total may have the member's meter readings, which have no own slots. */
   boolean mayHaveReadings() {
-    return listPlans().stream().anyMatch(plan -> plan.map(CountedPlan::ownSlotCount).orElse(0) == 0);
+    return listPlans().stream()
+        .anyMatch(plan -> plan.map(CountedPlan::ownSlotCount).orElse(0) == 0);
   }
 
   /** Returns the changes to each plan that is not lost. */

@@ -6,7 +6,9 @@ import org.treeplan.protocol.token.TokenTable;
 /**
  * The tokens of polled members in the seen totals that they have not acknowledged. A token that
  * several totals share occurs once. One with the nonce of the standard profile precedes each total
- * that does not continue the previous one, and has that total's number. If the member is not at its profile in the base of that total, another with the negated number follows, and then its token in the base.
+ * that does not continue the previous one, and has that total's number. If the member is not at its
+ * profile in the base of that total, another with the negated number follows, and then its token in
+ * the base.
  *
  * @param firstIndexes per member, the index of the first seen total that this covers. A member that
  *     knows fewer totals sends no reply, and its answer says how many it knows

@@ -126,7 +126,8 @@ class SeenHistoryTest {
 
     assertThat(history.selectTokens(new int[1], new int[1]).tokens().nonces())
         .containsExactly(1, 2, 0, 0, 1, 2);
-    assertThat(history.selectTokens(new int[1], new int[] {2}).tokens().ciphertexts()).containsExactly(3, -3, 11, 22);
+    assertThat(history.selectTokens(new int[1], new int[] {2}).tokens().ciphertexts())
+        .containsExactly(3, -3, 11, 22);
   }
 
   @Test

@@ -45,7 +45,10 @@ class ChangeBudgetUseTest {
     audit.verifyOpenableSums();
   }
 
-  /** With k = 8 a home can join five runs, so the sixth leaves many at their profiles. After the restore no reading is novel, so a split leaves 8 homes out. */
+  /**
+   * With k = 8 a home can join five runs, so the sixth leaves many at their profiles. After the
+   * restore no reading is novel, so a split leaves 8 homes out.
+   */
   @Test
   void freshRunsDoNotCostTheFirstReadings() {
     SimulatedDate date = createDate(8, 1);

@@ -7,11 +7,13 @@ import static org.treeplan.testkit.simulation.EventQueue.SECOND;
 import static org.treeplan.testkit.simulation.SimulatedDate.PEAK;
 import static org.treeplan.testkit.simulation.SimulatedDate.SLOT_COUNT;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -24,6 +26,7 @@ import org.treeplan.core.grid.Grid;
 import org.treeplan.core.optimize.SearchSettings;
 import org.treeplan.protocol.ledger.LedgerState;
 import org.treeplan.protocol.message.Call;
+import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.RoleResult;
 import org.treeplan.protocol.message.RoundNotice;
@@ -146,6 +149,42 @@ class ConditionalRunTest {
             32, getState().findAssessment(date.getStatus().id()).orElseThrow().movedCount());
     date.simulation.getEvents().runFor(10 * SECOND);
     date.cluster.checkFinalState();
+  }
+
+  /**
+   * The moves of the deposed leader's poll start from tokens that the latest round has replaced.
+   */
+  @Test
+  void aLeaderThatResumesAfterTheRoundPricesNoUpdate() {
+    date.executeRun(createRequest(PEAK, Condition.ALWAYS));
+    List<Integer> roundCounts = new ArrayList<>();
+    date.simulation.addObserver(
+        new Observer() {
+          private @Nullable Machine leader;
+
+          @Override
+          public void onSend(int from, int to, Message message, byte[] bytes) {
+            if (leader == null
+                && message instanceof Message.Forwarded forwarded
+                && forwarded.call() instanceof Call.RoleResponse response
+                && response.result() instanceof RoleResult.Decision decision
+                && decision.order().filter(order -> order.kind() == IterationKind.MOVE).isPresent()
+                && to == date.simulation.getLog().findLeader().orElseThrow().getPeer()) {
+              leader = date.simulation.getLog().findLeader().orElseThrow();
+              leader.pauseFor(30 * SECOND);
+            } else if (leader != null
+                && from == leader.getPeer()
+                && message instanceof Message.RelayPoll poll
+                && poll.poll().kind() == IterationKind.MOVE) {
+              roundCounts.add(date.cluster.getLatestRun().getRounds().size());
+            }
+          }
+        });
+
+    date.executeRun(createReduction(Condition.LIMITS_MET, FEASIBLE_WATTS));
+
+    date.simulation.getEvents().runFor(30 * SECOND);
+    assertThat(roundCounts).isNotEmpty().allMatch(count -> count > 0);
   }
 
   private static SimulatedDate createStandIns() {

@@ -10,7 +10,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.testkit.simulation.check.CheckedCluster;
 import org.treeplan.testkit.simulation.check.RunTruth;
@@ -99,42 +98,6 @@ class ScenarioTest {
   @Test
   void everyAvailableHomeGetsToMove() {
     assertFinalRun(Name.RANDOM_ENROLLED, 3602136);
-  }
-
-  @Test
-  @ExpectedToFail(value = "the cause is unknown", withExceptions = Violation.class)
-  void aDeliveryRunCountsTheReadingsOfAllHealthyHomes() {
-    assertFinalRun(Name.RANDOM_DATE, 77214);
-  }
-
-  @Test
-  @ExpectedToFail(value = "the cause is unknown", withExceptions = Violation.class)
-  void noTotalsIsolateANight() {
-    assertFinalRun(Name.RANDOM_GRID, 8109226);
-  }
-
-  @Test
-  @ExpectedToFail(value = "the cause is unknown", withExceptions = Violation.class)
-  void aConditionalRunPricesNoUpdate() {
-    assertFinalRun(Name.RANDOM, 8106018);
-  }
-
-  @Test
-  @ExpectedToFail(value = "the cause is unknown", withExceptions = Violation.class)
-  void anUpdateThatLowersTheCostIsKept() {
-    assertFinalRun(Name.RANDOM_DATE, 8119012);
-  }
-
-  @Test
-  @ExpectedToFail(value = "the cause is unknown", withExceptions = Violation.class)
-  void aRunWithAvailableHomesHasARound() {
-    assertFinalRun(Name.RANDOM_ENROLLED, 8113209);
-  }
-
-  @Test
-  @ExpectedToFail(value = "the cause is unknown", withExceptions = Violation.class)
-  void anUpdateOfEnoughHomesIsOpened() {
-    assertFinalRun(Name.RANDOM_ENROLLED, 8115247);
   }
 
   private static void assertFinalRun(Name name, long seed) {

@@ -15,6 +15,7 @@ import org.treeplan.protocol.message.Reply;
 import org.treeplan.protocol.message.RoleResult;
 import org.treeplan.protocol.message.RoundNotice;
 import org.treeplan.protocol.runtime.Peers;
+import org.treeplan.protocol.token.Token;
 import org.treeplan.testkit.simulation.Observer;
 import org.treeplan.testkit.simulation.Simulation;
 import org.treeplan.testkit.simulation.Violation.Invariant;
@@ -74,13 +75,20 @@ final class ConditionChecker implements Observer {
     }
   }
 
-  /** Each token must name a plan that its agent has reached from the counted one by moves alone. */
+  /**
+   * Each token must name a plan that its agent has reached from the amended result by moves alone.
+   * The latest round is no such origin, since a deposed leader polls with older tokens.
+   */
   private static void checkTokens(RunTruth run, CohortPoll cohort) {
     for (int row = 0; row < cohort.agents().length; row++) {
       int agent = cohort.agents()[row];
       CountedPlan plan = run.resolveToken(agent, cohort.tokens().get(row));
       require(
-          !plan.isUpdatedSince(run.getCountedPlan(agent)),
+          !plan.isUpdatedSince(
+              run.findBase()
+                  .filter(base -> agent < base.getAgentCount())
+                  .map(base -> base.getCountedPlan(agent))
+                  .orElseGet(() -> run.resolveToken(agent, Token.STANDARD_PROFILE))),
           Invariant.PRIVATE,
           () -> "the conditional run " + run.getId() + " prices an update of agent " + agent);
     }

@@ -4,6 +4,7 @@ import static org.treeplan.testkit.simulation.Violation.require;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -15,12 +16,14 @@ import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.ledger.LedgerState;
 import org.treeplan.protocol.member.MeterReadings;
 import org.treeplan.protocol.message.Command;
+import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.Reply;
 import org.treeplan.protocol.privacy.RosterPolicy;
 import org.treeplan.protocol.run.Round;
 import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.run.RunStatus;
 import org.treeplan.protocol.runtime.AgentFaults;
+import org.treeplan.testkit.simulation.Observer;
 import org.treeplan.testkit.simulation.Simulation;
 import org.treeplan.testkit.simulation.Violation;
 import org.treeplan.testkit.simulation.Violation.Invariant;
@@ -52,11 +55,23 @@ public final class DeliveryChecker {
   private final Map<Key, List<MeterReadings>> submissions = new HashMap<>();
   private final Map<CountedPlan, MeterReadings> readingsByLoad = new HashMap<>();
 
+  /** The agents whose latest answer states that their update exceeds their budget. */
+  private final BitSet overBudgetAgents = new BitSet();
+
   DeliveryChecker(Simulation simulation, RoundChecker rounds, TokenMap tokens) {
     this.simulation = simulation;
     this.rounds = rounds;
     this.tokens = tokens;
     state = simulation.getLog().getCommittedState();
+    simulation.addObserver(
+        new Observer() {
+          @Override
+          public void onSend(int from, int to, Message message, byte[] bytes) {
+            if (message instanceof Message.MemberAnswer answer && answer.member().agent() >= 0) {
+              overBudgetAgents.set(answer.member().agent(), answer.update().exceedsBudget());
+            }
+          }
+        });
   }
 
   /** Returns the delivery runs that no restore has lost, in the order of opening. */
@@ -85,12 +100,17 @@ public final class DeliveryChecker {
 
   /**
    * Requires that the fault-free, final {@code run} reports each healthy home whose readings it
-   * lacks, and that no zone has enough such homes of one {@link Difference} for another update.
+   * lacks, and that no zone has enough such homes of one {@link Difference}, and within their
+   * budgets, for another update.
    */
   public void checkCoverage(RunTruth run) {
     Map<Group, Integer> counts = new LinkedHashMap<>();
-    IntStream.range(0, run.getAgentCount())
-        .filter(agent -> isHealthy(run, agent))
+    int[] uncountedAgents =
+        IntStream.range(0, run.getAgentCount())
+            .filter(agent -> isHealthy(run, agent) && findDifference(run, agent).isPresent())
+            .toArray();
+    Arrays.stream(uncountedAgents)
+        .filter(agent -> !exceedsBudget(run, agent))
         .forEach(
             agent ->
                 findDifference(run, agent)
@@ -109,7 +129,7 @@ public final class DeliveryChecker {
                   "run %s lacks the readings of %s healthy homes of %s"
                       .formatted(run.getId(), count, group));
         });
-    int uncountedCount = counts.values().stream().mapToInt(Integer::intValue).sum();
+    int uncountedCount = uncountedAgents.length;
     int waitingCount = getStatus(run).waitingCount();
     require(
         waitingCount >= uncountedCount,
@@ -117,6 +137,19 @@ public final class DeliveryChecker {
         () ->
             "run %s reports %s waiting homes, but lacks the readings of %s"
                 .formatted(run.getId(), waitingCount, uncountedCount));
+  }
+
+  /** The home's own statement counts only if the seen totals make it possible. */
+  private boolean exceedsBudget(RunTruth run, int agent) {
+    List<TotalTruth> totals = WaitingChecker.listSeenTotals(rounds, run, agent);
+    boolean areFirstReadings =
+        totals.stream().noneMatch(total -> readingsByLoad.containsKey(total.plans()[agent]));
+    List<int[]> loads =
+        simulation.getHost(agent).getDisk().findReadings(agent, run.getRequest().date()).stream()
+            .map(readings -> readings.fillGaps(getResult(run).getCountedPlan(agent).getWatts()))
+            .toList();
+    return overBudgetAgents.get(agent)
+        && !WaitingChecker.hasBudget(simulation, totals, run, agent, loads, areFirstReadings);
   }
 
   private boolean isHealthy(RunTruth run, int agent) {

@@ -64,16 +64,25 @@ public final class LimitChecker {
                     space.canMeet(limits) ? "meets" : "misses"));
   }
 
-  /** Returns whether {@code zoneTotals} have a worse slot under a limit that the round violates. */
+  /**
+   * Returns whether {@code zoneTotals} worsen a limit that the round violates: in its worst slot,
+   * or in any slot of an amendment.
+   */
   static boolean raisesWorstShortfall(RunTruth run, int roundNumber, List<long[]> zoneTotals) {
     List<long[]> initialTotals = listZoneTotals(run, run.getRounds().get(roundNumber).round());
     return !run.getRequest().search().isClassic()
         && listLimits(run).stream()
             .anyMatch(
                 limit -> {
-                  long initialWatts = findMaxShortfall(run, limit, initialTotals);
-                  return initialWatts > 0
-                      && findMaxShortfall(run, limit, zoneTotals) > initialWatts;
+                  long[] initialWatts = computeShortfalls(run, limit, initialTotals);
+                  long[] watts = computeShortfalls(run, limit, zoneTotals);
+                  long worstWatts = Arrays.stream(initialWatts).max().orElse(0);
+                  boolean boundsEachSlot = run.findBase().isPresent();
+                  return worstWatts > 0
+                      && IntStream.range(0, watts.length)
+                          .anyMatch(
+                              slot ->
+                                  watts[slot] > (boundsEachSlot ? initialWatts[slot] : worstWatts));
                 });
   }
 
@@ -82,7 +91,7 @@ public final class LimitChecker {
     return run.getGrid().grid().isEmpty() ? List.of(round.total()) : round.listZoneTotals();
   }
 
-  private static long findMaxShortfall(RunTruth run, GroupLimit limit, List<long[]> zoneTotals) {
+  private static long[] computeShortfalls(RunTruth run, GroupLimit limit, List<long[]> zoneTotals) {
     List<long[]> includedTotals =
         IntStream.range(0, run.getLatestRound().agentCount())
             .filter(limit.includesAgent())
@@ -90,7 +99,7 @@ public final class LimitChecker {
             .distinct()
             .mapToObj(zoneTotals::get)
             .toList();
-    return limit.streamShortfalls(Aggregate.sum(includedTotals)).max().orElse(0);
+    return limit.streamShortfalls(Aggregate.sum(includedTotals)).toArray();
   }
 
   private static boolean mustMeetLimits(RunTruth run) {

@@ -363,8 +363,7 @@ final class WaitingChecker implements Observer {
     require(
         novelCount < minMovers
             && countLargestGroup(
-                    run,
-                    changing.stream().filter(agent -> hasBudget(run, agent, minMovers)).toList())
+                    run, changing.stream().filter(agent -> hasBudget(run, agent)).toList())
                 < minMovers + 2 * Math.max(minMovers, MIN_SPLIT_SIZE),
         Invariant.LIVE,
         () ->
@@ -415,13 +414,28 @@ final class WaitingChecker implements Observer {
                     >= 4);
   }
 
+  private boolean hasBudget(RunTruth run, int agent) {
+    List<int[]> candidates =
+        run.listCandidates(agent).stream().map(CountedPlan.Candidate::getWatts).toList();
+    return hasBudget(simulation, listSeenTotals(run, agent), run, agent, candidates, false);
+  }
+
   /**
    * Returns whether the agent may make its change: its candidates repeat nothing, or it has
    * repeated fewer than k/2 changes. Each change of a home that has lost data may be a repetition,
    * and so may each run that a restore has lost.
+   *
+   * @param totals the seen ones of the date that have the agent
+   * @param areFirstReadings whether no exhausted slot keeps back new {@code candidates}
    */
-  private boolean hasBudget(RunTruth run, int agent, int minMovers) {
-    List<TotalTruth> totals = listSeenTotals(run, agent);
+  static boolean hasBudget(
+      Simulation simulation,
+      List<TotalTruth> totals,
+      RunTruth run,
+      int agent,
+      List<int[]> candidates,
+      boolean areFirstReadings) {
+    int minMovers = run.getSpec().getMinMovers(run.getGrid().getZone(agent));
     boolean isRestored = simulation.getLog().isRestored();
     long runCount = totals.stream().map(TotalTruth::run).distinct().count();
     if (isRestored && runCount >= Math.max(minMovers, MIN_SPLIT_SIZE)) {
@@ -444,9 +458,8 @@ final class WaitingChecker implements Observer {
         || (isRestored
             ? totals.size() + runCount < Math.max(minMovers, MIN_SPLIT_SIZE)
             : earlier.size() <= minMovers / 2)
-        || (repeatCount < MIN_EXHAUSTED_REPEAT_COUNT
-            && run.listCandidates(agent).stream()
-                .allMatch(candidate -> isNewPlan(run, earlier, candidate.getWatts())));
+        || ((areFirstReadings || repeatCount < MIN_EXHAUSTED_REPEAT_COUNT)
+            && candidates.stream().allMatch(watts -> isNewPlan(run, earlier, watts)));
   }
 
   /**
@@ -558,6 +571,10 @@ final class WaitingChecker implements Observer {
   }
 
   private List<TotalTruth> listSeenTotals(RunTruth run, int agent) {
+    return listSeenTotals(rounds, run, agent);
+  }
+
+  static List<TotalTruth> listSeenTotals(RoundChecker rounds, RunTruth run, int agent) {
     return rounds.getRecordedTotals().stream()
         .filter(total -> total.run().getRequest().date().equals(run.getRequest().date()))
         .filter(total -> agent < total.plans().length)
