@@ -286,6 +286,17 @@ public final class SearchLoop {
     step = null;
   }
 
+  /** Takes the violated limits as infeasible until their proofs fail, so their shortfalls only fall. */
+  public void concedeLimits() {
+    certifier.concedeLimits();
+    step = null;
+  }
+
+  /** Returns whether a violated limit is not held, so that homes still move for it. */
+  public boolean needsRepair() {
+    return certifier.needsRepair();
+  }
+
   /** Stops lowering the shortfalls, if every violated limit seems to be infeasible. */
   public void abandonRepair() {
     hasEndedPhase |= phases.abandonRepair();

@@ -64,6 +64,9 @@ final class Search {
    */
   private Optional<SearchProblem> restoration = Optional.empty();
 
+  /** Whether a restoration may have raised a shortfall, and the search is still lowering that. */
+  private boolean isRecoveringShortfall;
+
   private int iterationCount;
   private int stalledCount;
   private Optional<StopReport> proposedReport;
@@ -213,8 +216,10 @@ final class Search {
             memberCounts.lateReplyCount() > 0));
     advanceTo(next);
     stalledCount = rounds.isAtBest() && !report.proposals().isEmpty() ? 0 : stalledCount + 1;
+    isRecoveringShortfall &= loop.needsRepair();
     if (spec.request().terms().isRolling()
         && restoration.isEmpty()
+        && !isRecoveringShortfall
         && iterationCount >= MIN_ROLLING_ITERATION_COUNT
         && stalledCount >= MAX_ROLLING_STALL_COUNT) {
       if (spec.request().terms().reduction().isEmpty()) {
@@ -266,20 +271,29 @@ final class Search {
     return announceRound(source, withheld);
   }
 
-  /** Proposes the best total of {@code relaxed} once it is due, and continues with all limits. */
+  /**
+   * Continues with all limits from the best total of {@code relaxed}, once that is due. That total
+   * may have moved homes into the periods of the missed caps. It is published only if it must be,
+   * because the homes' returns from a seen total would not be novel.
+   */
   private Optional<RoundNotice> endRestoration(
       SearchProblem relaxed, long millisUntilFinal, boolean isBlocked, WithheldRounds withheld) {
     boolean isRestored = relaxed.computeCost(rounds.getWorking().copyUnfrozenSlots()).meetsLimits();
     if (!isRestored && !isBlocked && !loop.isStopped() && !isOverdue(millisUntilFinal)) {
       return Optional.empty();
     }
-    Optional<RoundNotice.Source> source = rounds.publishBest();
-    lastRoundMillis = millisUntilFinal;
+    Optional<RoundNotice.Source> source = Optional.empty();
+    if (isBlocked || !rounds.isAtBest()) {
+      source = rounds.publishBest();
+      lastRoundMillis = millisUntilFinal;
+    }
     restoration = Optional.empty();
+    isRecoveringShortfall = true;
     hasPolledOtherTotals = false;
     hasCertifiedLastRound = false;
     stalledCount = 0;
     replaceLoop();
+    loop.concedeLimits();
     return announceRound(source, withheld);
   }
 
@@ -419,7 +433,7 @@ final class Search {
   }
 
   private SearchLoop createLoop(Optional<SearchState> saved) {
-    return new SearchLoop(restoration.orElse(problem), rounds.getLast().copyUnfrozenSlots(), saved);
+    return new SearchLoop(restoration.orElse(problem), rounds.getWorking().copyUnfrozenSlots(), saved);
   }
 
   private static SearchProblem createProblem(RunSpec spec, ZoneCohorts cohorts) {

@@ -94,18 +94,16 @@ class EarlierCapTest {
   }
 
   /** The revised homes that can move to 21:00 suffice for the cap; the others can move to 20:00. */
-  @Test
-  @ExpectedToFail(
-      value = "the restoration drops the missed cap, and commits moves into its period",
-      withExceptions = AssertionError.class)
-  void isRestoredWithoutUndoingTheReduction() {
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void isRestoredWithoutUndoingTheReduction(int seed) {
     long[] eveningPrices = {200_000, 300_000, 150_000, 400_000};
     long[] prices = new long[SLOT_COUNT];
     Arrays.setAll(
         prices,
         slot -> slot < REDUCTION_SLOT ? 100_000 : eveningPrices[(slot - REDUCTION_SLOT) / 4]);
     CappedDate capped =
-        createDate(0, 200, Objective.of("price", prices), agent -> createGroupPlans(agent, 0));
+        createDate(seed, 200, Objective.of("price", prices), agent -> createGroupPlans(agent, 0));
     long capWatts = capped.getCappedWatts() - 240_000;
     capped.addCap(CAP_SLOT, REDUCTION_SLOT, capWatts);
     capped.addCap(REDUCTION_SLOT, REDUCTION_SLOT + 4, -5_000_000);
@@ -116,7 +114,7 @@ class EarlierCapTest {
         IntStream.range(0, 200).filter(agent -> agent % 5 < 2),
         agent -> createGroupPlans(agent, 1000));
 
-    capped.executeAmendment(true);
+    capped.executeAmendment((seed & 2) == 0);
 
     assertThat(capped.getCappedWatts()).as("cap").isLessThanOrEqualTo(capWatts);
     assertThat(date.getLatestRound().total()[REDUCTION_SLOT])
