@@ -1,4 +1,6 @@
-# 2850: Restoring an earlier cap undoes the neighbouring reduction (open)
+# 2850: Restoring an earlier cap undoes the neighbouring reduction
+
+Fixed in [3080](3080-recovery-after-a-restored-cap.md).
 
 **Found by** a model tester. With 200 homes, a cap on 19:00 is met, and an infeasible reduction takes 20:00 from 184 to 60 kW. Revisions exceed the cap. The rolling amendment restores it, and left 20:00 at 118 or 183 kW in 5 of 5 runs, although moves to 21:00 suffice.
 

@@ -286,7 +286,9 @@ public final class SearchLoop {
     step = null;
   }
 
-  /** Takes the violated limits as infeasible until their proofs fail, so their shortfalls only fall. */
+  /**
+   * Takes the violated limits as infeasible until their proofs fail, so their shortfalls only fall.
+   */
   public void concedeLimits() {
     certifier.concedeLimits();
     step = null;

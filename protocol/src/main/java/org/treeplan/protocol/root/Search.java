@@ -433,7 +433,8 @@ final class Search {
   }
 
   private SearchLoop createLoop(Optional<SearchState> saved) {
-    return new SearchLoop(restoration.orElse(problem), rounds.getWorking().copyUnfrozenSlots(), saved);
+    return new SearchLoop(
+        restoration.orElse(problem), rounds.getWorking().copyUnfrozenSlots(), saved);
   }
 
   private static SearchProblem createProblem(RunSpec spec, ZoneCohorts cohorts) {
