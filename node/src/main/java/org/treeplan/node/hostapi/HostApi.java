@@ -223,6 +223,16 @@ public final class HostApi implements HttpApi {
     homePlans.checkTime();
   }
 
+  /** Reserves the disk space for rounds, if it is missing. Blocks on disk I/O. */
+  public void reserveSpace() {
+    try {
+      rounds.reserveSpace(agents.size());
+    } catch (IOException e) {
+      LOG.error(
+          "Cannot reserve space for rounds; check the data directory's disk: {}", e.toString());
+    }
+  }
+
   /** Unloads idle dates and deletes expired ones. Blocks on disk I/O; call it every few minutes. */
   public void runMaintenance() {
     store.unloadIdleDates();

@@ -10,6 +10,7 @@ import java.time.InstantSource;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -59,6 +60,7 @@ public final class RoundFiles implements RoundStore, AutoCloseable {
   private final BoundedSync sync = new BoundedSync(this::writeChanges);
   private CompletableFuture<?> lastWrite = CompletableFuture.completedFuture(null);
 
+  private final RoundReserve reserve;
   private final ServedFiles served;
   private final HostClock clock;
   private final Map<String, List<UnaryOperator<KnownRounds>>> pendingUpdates =
@@ -82,6 +84,14 @@ public final class RoundFiles implements RoundStore, AutoCloseable {
     DurableFiles.createDirectories(directory);
     Path timeFile = directory.resolve(TIME_FILE_NAME);
     clock = new HostClock(timeFile, localClock, write -> enqueueWrite(timeFile, write));
+    reserve = new RoundReserve(directory.resolveSibling(directory.getFileName() + ".reserve"));
+    unwrittenDates.putAll(reserve.getRounds());
+    cachedDates.putAll(unwrittenDates);
+  }
+
+  /** Reserves the space in which the rounds of {@code agentCount} agents outlast a full disk. */
+  public void reserveSpace(int agentCount) throws IOException {
+    reserve.allocateSpace(agentCount);
   }
 
   /**
@@ -297,20 +307,26 @@ public final class RoundFiles implements RoundStore, AutoCloseable {
     cachedDates.put(date, rounds);
   }
 
+  /** The reserve takes precedence at a start, so no file may be newer than its entry there. */
   private boolean writeChanges() {
-    boolean hasFailed = false;
-    for (var change : Map.copyOf(unwrittenDates).entrySet()) {
+    Map<String, KnownRounds> changes = Map.copyOf(unwrittenDates);
+    if (!reserve.getRounds().isEmpty()) {
+      reserve.storeRounds(changes);
+    }
+    var failedChanges = new HashMap<String, KnownRounds>();
+    for (var change : changes.entrySet()) {
       try {
         MessageFile.FORMAT_6.writeMessage(
             getFile(change.getKey()), CODEC.encode(change.getValue()));
         damagedFiles.removeFile(getFile(change.getKey()));
         unwrittenDates.remove(change.getKey(), change.getValue());
       } catch (UncheckedIOException e) {
-        hasFailed = true;
+        failedChanges.put(change.getKey(), change.getValue());
         logFailure(getFile(change.getKey()), e);
       }
     }
-    return !hasFailed;
+    reserve.storeRounds(failedChanges);
+    return failedChanges.isEmpty();
   }
 
   private static void logFailure(Path file, Throwable failure) {

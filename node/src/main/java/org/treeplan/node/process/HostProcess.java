@@ -82,6 +82,7 @@ public final class HostProcess {
 
   private void runMaintenance(HostApi api) {
     api.runMaintenance();
+    api.reserveSpace();
     if (config.agents().size() == 1) {
       // Only a full collection returns a home's unused heap to the operating system.
       System.gc();
@@ -91,7 +92,12 @@ public final class HostProcess {
   /** Returns after the first planning pass, so that no answer precedes the plans of the start. */
   private void startMaintenance(NodeProcess process, HostApi api) {
     var timer = process.addService(new MaintenanceTimer());
-    timer.runOnce(api::checkTime, FIRST_PLANNING_TIMEOUT);
+    timer.runOnce(
+        () -> {
+          api.checkTime();
+          api.reserveSpace();
+        },
+        FIRST_PLANNING_TIMEOUT);
     timer.scheduleTask(() -> runMaintenance(api), Duration.ofMinutes(MAINTENANCE_INTERVAL_MINUTES));
     timer.scheduleTask(api::checkTime, Duration.ofSeconds(1));
     timer.scheduleTask(HeapBudget.createEnforcer(), Duration.ofSeconds(1));

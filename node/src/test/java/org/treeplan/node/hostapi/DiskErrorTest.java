@@ -7,12 +7,13 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.node.storage.DurableFiles;
+import org.treeplan.protocol.host.KnownRounds;
 
 /**
  * A file that cannot be read is not a missing file. A symbolic link to itself injects the error.
@@ -58,20 +59,67 @@ class DiskErrorTest extends HomeRoutesFixture {
   }
 
   @Test
-  @ExpectedToFail(value = "no space is reserved for a round", withExceptions = AssertionError.class)
   void aRoundThatCannotBeStoredSurvivesAnOfflineRestart() throws IOException {
     putPlans(TODAY, -1, 18, 22);
-    rounds.close();
-    Path stored = Files.createDirectories(directory.resolve("rounds"));
-    Path moved = Files.move(stored, directory.resolve("moved"));
-    Files.createFile(stored);
-    commitPlan(1);
-    Files.delete(stored);
-    Files.move(moved, stored);
+    commitPlanWithoutRoundFiles(1);
 
     restartHost();
 
     assertChargingHours(22);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aReservedRoundDoesNotHideALaterOne(boolean hasRecovered) throws IOException {
+    putPlans(TODAY, -1, 18, 22, 20);
+    commitPlanWithoutRoundFiles(1);
+    restartHost();
+    assertChargingHours(22);
+
+    if (hasRecovered) {
+      commitPlan(2);
+    } else {
+      commitPlanWithoutRoundFiles(2);
+    }
+    restartHost();
+
+    assertChargingHours(20);
+  }
+
+  @Test
+  void aTornWriteOfTheReserveLeavesThePreviousRound() throws IOException {
+    putPlans(TODAY, -1, 18, 22, 20);
+    commitPlanWithoutRoundFiles(1);
+    Path file = directory.resolve("rounds.reserve");
+    byte[] earlier = Files.readAllBytes(file);
+    runWithoutRoundFiles(
+        () -> {
+          rounds.updateRounds(TODAY.date().toString(), known -> KnownRounds.NONE);
+          rounds.close();
+        });
+    byte[] torn = Files.readAllBytes(file);
+    torn[Arrays.mismatch(earlier, torn)] ^= 1;
+    Files.write(file, torn);
+
+    restartHost();
+
+    assertChargingHours(22);
+  }
+
+  private void commitPlanWithoutRoundFiles(int planIndex) throws IOException {
+    runWithoutRoundFiles(() -> commitPlan(planIndex));
+  }
+
+  /** Runs {@code action} while no file can be created in the directory of the rounds. */
+  private void runWithoutRoundFiles(Runnable action) throws IOException {
+    api.reserveSpace();
+    rounds.close();
+    Path stored = Files.createDirectories(directory.resolve("rounds"));
+    Path moved = Files.move(stored, directory.resolve("moved"));
+    Files.createFile(stored);
+    action.run();
+    Files.delete(stored);
+    Files.move(moved, stored);
   }
 
   @Test
