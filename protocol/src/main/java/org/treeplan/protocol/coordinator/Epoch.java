@@ -378,7 +378,7 @@ final class Epoch {
     layout = layout.selectNext(grant.grant().createPlacement(run.rosterPolicy), order.redraws());
     updates.recordOrder(order);
     if (order.voidsLateReplies()) {
-      run.replyValidity.voidReplies();
+      run.replyValidity.voidMoveReplies();
     }
     Poll poll =
         new Poll(
@@ -392,9 +392,11 @@ final class Epoch {
             run.seenTotals.getCount());
     IntPredicate isPolled =
         switch (order.kind()) {
-          case UPDATE -> updates.planUpdate(poll.iteration(), hasRounds);
+          case UPDATE -> updates.planUpdate(poll.iteration(), hasRounds, order);
+          case UPDATE_ROLL_CALL -> updates.planRollCall(order);
+          case MOVE -> updates.planMove(order);
           case DRY_RUN -> layout.selectDryRunMembers();
-          default -> members;
+          case ROLL_CALL -> members;
         };
     IterationContext context =
         new IterationContext(
@@ -408,7 +410,12 @@ final class Epoch {
             run.lookaheadPolicy.listModes(order.kind()),
             order.skippedCohorts(),
             run.replyValidity
-                .createRules(run.spec.request(), poll, order.waitNanos(), order.skippedCohorts())
+                .createRules(
+                    run.spec.request(),
+                    poll,
+                    order.waitNanos(),
+                    order.skippedCohorts(),
+                    order.overlapsUpdate())
                 .withOnlySlowHomes(order.awaitsOnlySlowHomes()),
             scheduler.getNanoTime(),
             isPolled);
@@ -423,8 +430,13 @@ final class Epoch {
 
   private MemberCounts countMembers(IterationKind kind, int lateReplyCount) {
     boolean canUpdate = hasRounds && !run.spec.request().terms().isConditional();
-    return run.attendance.countMembers(
-        kind, tokens.getTable(), lateReplyCount, canUpdate ? updates.countMembers(lastId + 1) : 0);
+    return run.attendance
+        .countMembers(
+            kind,
+            tokens.getTable(),
+            lateReplyCount,
+            canUpdate ? updates.countMembers(lastId + 1) : 0)
+        .withPendingCount(updates.countPending(kind));
   }
 
   private void finishIteration(long durationNanos) {

@@ -111,6 +111,7 @@ final class PollStep {
           .recordAnswer(() -> "gateway %d, %d homes".formatted(gateway, answerCount));
       run.attendance.recordReply(gateway, reply);
       reply.answers().forEach(this::recordReports);
+      run.waitingMembers.recordPending(reply);
       reply
           .sums()
           .forEach(
@@ -207,7 +208,7 @@ final class PollStep {
   private long computeTimeoutNanos() {
     return context.poll().kind() == IterationKind.MOVE
         ? TimeUnit.MILLISECONDS.toNanos(Math.max(1, run.getMillisUntilClose())) / 2
-        : 0;
+        : context.rules().timeoutNanos();
   }
 
   private CohortPoll createCohortPoll(int cohort, int[] agents, long[] feedback) {

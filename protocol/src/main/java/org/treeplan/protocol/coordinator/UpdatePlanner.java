@@ -10,9 +10,12 @@ import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.protocol.crypto.SplitMix;
 import org.treeplan.protocol.message.IterationKind;
+import org.treeplan.protocol.message.MemberCounts;
+import org.treeplan.protocol.message.MemberStatus;
 import org.treeplan.protocol.message.Order;
 import org.treeplan.protocol.privacy.Reserve;
 import org.treeplan.protocol.privacy.UpdateSelection;
@@ -42,13 +45,23 @@ final class UpdatePlanner {
   private List<UpdateSelection> selections = List.of();
   private BitSet polledAgents = new BitSet();
 
-  /** The {@link Reserve} of every zone, in an attempt at round 0. */
+  /** The members that the attempt leaves for the next update, so that it has enough of them. */
   private BitSet reservedAgents = new BitSet();
 
   /** The members that the last attempt has lacked. The next is planned without them if possible. */
   private BitSet missedAgents = new BitSet();
 
   private boolean hasNearedGate;
+  private boolean hasMoved;
+  private boolean isPartial;
+  private boolean isOverlapping;
+
+  /** Null unless an update overlaps the search, and has had a roll call. */
+  private @Nullable AwaitedMembers awaited;
+
+  /** The members of the latest update that have reached no opened pool. */
+  private BitSet lostAgents = new BitSet();
+
   private int attemptCount;
   private long firstAttemptNanos;
   private long lastAttemptNanos;
@@ -60,14 +73,49 @@ final class UpdatePlanner {
   /**
    * The first roll call near gate closure polls every member. A home that has lost power stays
    * connected until a poll finds it silent, and many such homes must postpone the gate.
+   *
+   * @return who is polled. Between moves, a roll call would void the late moves of active members
    */
-  void recordOrder(Order order) {
-    if (order.kind() == IterationKind.UPDATE_ROLL_CALL
-        && order.waitNanos() == 0
-        && !hasNearedGate) {
+  IntPredicate planRollCall(Order order) {
+    if (order.waitNanos() == 0 && !order.overlapsUpdate() && !hasNearedGate) {
       hasNearedGate = true;
       run.attendance.unsettleAll();
     }
+    BitSet skipped = new BitSet();
+    if (order.overlapsUpdate() && hasMoved) {
+      skipped.or(run.attendance.selectAgents(MemberStatus.ACTIVE::equals));
+      skipped.andNot(run.waitingMembers.selectPending());
+    }
+    run.waitingMembers.clearPending();
+    return agent -> !skipped.get(agent);
+  }
+
+  /** Returns who is polled. A relay drops the held update of a member that is polled for a move. */
+  IntPredicate planMove(Order order) {
+    hasMoved = true;
+    if (!order.overlapsUpdate()) {
+      return agent -> true;
+    }
+    BitSet skipped = run.waitingMembers.selectCandidates();
+    skipped.or(run.waitingMembers.selectPending());
+    return agent -> !skipped.get(agent);
+  }
+
+  /** Ends an overlap that the root has ended. */
+  void recordOrder(Order order) {
+    isOverlapping = order.overlapsUpdate();
+    awaited = isOverlapping ? awaited : null;
+  }
+
+  /** Returns {@link MemberCounts#pendingCount} after an iteration of {@code kind}. */
+  int countPending(IterationKind kind) {
+    if (!isOverlapping) {
+      return 0;
+    }
+    AwaitedMembers members = awaited == null ? new AwaitedMembers(run) : awaited;
+    boolean isLast = kind == IterationKind.UPDATE && !isPartial;
+    awaited = isLast ? null : members;
+    return isLast ? members.countAmong(lostAgents) : members.countPending();
   }
 
   /** Returns the size of an update that {@code iteration} could open. */
@@ -86,10 +134,23 @@ final class UpdatePlanner {
         .allMatch(run.attendance::isSettled);
   }
 
-  /** Returns who is polled. Round 0 also polls the members that have no current statement. */
-  IntPredicate planUpdate(long iteration, boolean hasRounds) {
+  /**
+   * Returns who is polled. Round 0 also polls the members that have no current statement. An update
+   * that overlaps the search leaves out the pending members, and is partial if it awaits no role.
+   */
+  IntPredicate planUpdate(long iteration, boolean hasRounds, Order order) {
     BitSet candidates = run.waitingMembers.selectCandidates();
+    isPartial = order.overlapsUpdate() && order.waitNanos() == 0;
     reservedAgents = hasRounds ? new BitSet() : selectReserve(candidates);
+    if (order.overlapsUpdate()) {
+      reservedAgents = isPartial ? selectDeferred(candidates) : run.waitingMembers.selectPending();
+      reservedAgents.and(candidates);
+    } else if (hasRounds) {
+      // The roll call has awaited these. The others have sent no reply only to their first poll.
+      run.waitingMembers.selectPending().stream()
+          .filter(agent -> !run.attendance.isSettled(agent) || run.attendance.isUnstable(agent))
+          .forEach(missedAgents::set);
+    }
     candidates.andNot(reservedAgents);
     selections = selectMembers(iteration, candidates);
     polledAgents = new BitSet();
@@ -115,6 +176,10 @@ final class UpdatePlanner {
                         .get(context.getZone(pool.getNumber()))
                         .permitsOpening(pool.streamAgents().toArray()))
             .toList();
+    lostAgents = findOmittedAgents(permitted);
+    if (isPartial) {
+      return permitted;
+    }
     boolean hasStaleHorizon =
         !context.poll().hasRounds()
             && !run.lookaheadPolicy.selectZones().equals(run.lookaheadPolicy.getZones());
@@ -195,6 +260,23 @@ final class UpdatePlanner {
       }
     }
     return reserve;
+  }
+
+  /** Returns the {@code candidates} that a partial update leaves for the next. */
+  private BitSet selectDeferred(BitSet candidates) {
+    BitSet deferred = run.waitingMembers.selectPending();
+    BitSet prepared = (BitSet) candidates.clone();
+    prepared.andNot(deferred);
+    List<int[]> agentsByZone = groupByZone(prepared);
+    for (int zone = 0; zone < agentsByZone.size(); zone++) {
+      Reserve.streamDeferred(
+              run.spec.getMinMovers(zone),
+              agentsByZone.get(zone),
+              run.waitingMembers::getChange,
+              agent -> run.attendance.isPrompt(agent) && !run.attendance.isUnstable(agent))
+          .forEach(deferred::set);
+    }
+    return deferred;
   }
 
   /** The extra energy of a profile then lowers the cost, so the reserve's update would not fit. */

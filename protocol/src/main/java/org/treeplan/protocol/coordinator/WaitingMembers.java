@@ -32,6 +32,9 @@ final class WaitingMembers {
   /** The members whose present change this root has opened, and that no round has. */
   private final BitSet openedAgents = new BitSet();
 
+  /** The members that have asked for a poll, or owe the roll call of an update their reply. */
+  private final BitSet pendingAgents = new BitSet();
+
   WaitingMembers(CoordinatedRun run, int agentCount) {
     this.run = run;
     changes = new Change[agentCount];
@@ -42,6 +45,9 @@ final class WaitingMembers {
   void recordReports(Message.AnswerGroup group, TokenTable working, TokenTable committed) {
     MemberReport report = group.report();
     boolean canUpdate = report.status().canUpdate();
+    if (!pendingAgents.isEmpty()) {
+      Arrays.stream(group.agents()).forEach(pendingAgents::clear);
+    }
     if (!canUpdate && report.deviation() == Deviation.NONE) {
       if (!reportedAgents.isEmpty()) {
         Arrays.stream(group.agents()).forEach(reportedAgents::clear);
@@ -60,6 +66,20 @@ final class WaitingMembers {
               ? Deviation.COUNTABLE
               : report.deviation());
     }
+  }
+
+  void clearPending() {
+    pendingAgents.clear();
+  }
+
+  void recordPending(Message.RelayReply reply) {
+    Arrays.stream(reply.pendingAgents()).forEach(pendingAgents::set);
+    Arrays.stream(reply.requestingAgents()).forEach(pendingAgents::set);
+  }
+
+  /** Returns a new set of the reachable {@link #pendingAgents}. */
+  BitSet selectPending() {
+    return run.attendance.selectReachable(pendingAgents);
   }
 
   /** Records other plans, or with {@code isRestart} that they may have changed unnoticed. */

@@ -11,9 +11,11 @@ import org.treeplan.protocol.authority.DropReason;
 import org.treeplan.protocol.crypto.Keys;
 import org.treeplan.protocol.crypto.SplitMix;
 import org.treeplan.protocol.message.CohortPoll;
+import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.message.LookaheadMode;
 import org.treeplan.protocol.message.MaskedReply;
 import org.treeplan.protocol.message.MemberReport;
+import org.treeplan.protocol.message.MemberStatus;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.Poll;
 import org.treeplan.protocol.timing.ReplyWindow;
@@ -65,6 +67,12 @@ final class RelayIteration {
 
     private int getAgent() {
       return sum.getPoll().agents()[index];
+    }
+
+    private boolean isPending() {
+      return report == null
+          || report.status() == MemberStatus.UNKNOWN
+          || (report.status().canUpdate() && member.heldAnswer == null);
     }
   }
 
@@ -165,7 +173,10 @@ final class RelayIteration {
               announcements,
               relay.takeRequestingAgents(),
               isFirst,
-              relay.takeLateAgents());
+              relay.takeLateAgents(),
+              poll.kind() == IterationKind.UPDATE_ROLL_CALL
+                  ? rows.stream().filter(Row::isPending).mapToInt(Row::getAgent).toArray()
+                  : new int[0]);
       rows.clear();
       sums.clear();
     }

@@ -18,6 +18,8 @@ package org.treeplan.protocol.message;
  * @param slowCount active members that have not answered their last poll promptly
  * @param followsOutage whether a gateway or the leader has just failed, so that absent members may
  *     be reconnecting
+ * @param pendingCount members whose replies an update that overlaps the search still awaits; after
+ *     it, those that it has lost
  */
 public record MemberCounts(
     int presentCount,
@@ -30,11 +32,40 @@ public record MemberCounts(
     int changedCount,
     int lateReplyCount,
     int slowCount,
-    boolean followsOutage) {
+    boolean followsOutage,
+    int pendingCount) {
   public static final MemberCounts EMPTY = new MemberCounts(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, false);
 
   /** Fewer slow homes seldom have a role, and a bound can do without their replies. */
   private static final double MIN_SLOW_SHARE = 0.03;
+
+  /** Creates counts without pending members. */
+  public MemberCounts(
+      int presentCount,
+      int joinedCount,
+      int activeCount,
+      int optOutCount,
+      int waitingCount,
+      int updateCount,
+      int returnedCount,
+      int changedCount,
+      int lateReplyCount,
+      int slowCount,
+      boolean followsOutage) {
+    this(
+        presentCount,
+        joinedCount,
+        activeCount,
+        optOutCount,
+        waitingCount,
+        updateCount,
+        returnedCount,
+        changedCount,
+        lateReplyCount,
+        slowCount,
+        followsOutage,
+        0);
+  }
 
   /** Returns whether a step that awaits members must be expected to take its whole timeout. */
   public boolean hasSlowHomes() {
@@ -42,6 +73,14 @@ public record MemberCounts(
   }
 
   public MemberCounts withChangedCount(int count) {
+    return withCounts(count, pendingCount);
+  }
+
+  public MemberCounts withPendingCount(int count) {
+    return withCounts(changedCount, count);
+  }
+
+  private MemberCounts withCounts(int newChangedCount, int newPendingCount) {
     return new MemberCounts(
         presentCount,
         joinedCount,
@@ -50,9 +89,10 @@ public record MemberCounts(
         waitingCount,
         updateCount,
         returnedCount,
-        count,
+        newChangedCount,
         lateReplyCount,
         slowCount,
-        followsOutage);
+        followsOutage,
+        newPendingCount);
   }
 }

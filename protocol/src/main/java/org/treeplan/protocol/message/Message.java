@@ -270,6 +270,8 @@ public sealed interface Message {
    * @param requestingAgents members that have sent a {@link PollRequest}
    * @param isFirst whether the relay knows of no earlier poll, as after a restart
    * @param lateAgents members that have answered between polls
+   * @param pendingAgents in an {@link IterationKind#UPDATE_ROLL_CALL}, the polled members that may
+   *     be waiting, and whose reply the relay does not hold
    */
   record RelayReply(
       long run,
@@ -280,7 +282,8 @@ public sealed interface Message {
       List<Announcement> announcements,
       int[] requestingAgents,
       boolean isFirst,
-      int[] lateAgents)
+      int[] lateAgents,
+      int[] pendingAgents)
       implements Message {}
 
   /**

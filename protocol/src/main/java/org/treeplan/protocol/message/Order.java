@@ -17,6 +17,8 @@ import org.treeplan.core.optimize.ZoneSignal;
  * @param voidsLateReplies whether a move sums only the replies to its own poll
  * @param awaitsOnlySlowHomes whether the wait is only for the homes that answer no other poll in
  *     time
+ * @param overlapsUpdate whether moves alternate with the roll calls of an update. Each then leaves
+ *     the other's members alone
  */
 public record Order(
     IterationKind kind,
@@ -27,7 +29,8 @@ public record Order(
     List<ZoneSignal> zoneSignals,
     BitSet skippedCohorts,
     boolean voidsLateReplies,
-    boolean awaitsOnlySlowHomes) {
+    boolean awaitsOnlySlowHomes,
+    boolean overlapsUpdate) {
   public static Order createRollCall(Optional<Signal> signal, long waitNanos) {
     return new Order(
         IterationKind.ROLL_CALL,
@@ -37,6 +40,7 @@ public record Order(
         false,
         List.of(),
         new BitSet(),
+        false,
         false,
         false);
   }

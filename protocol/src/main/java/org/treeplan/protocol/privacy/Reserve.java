@@ -4,8 +4,10 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Chooses the homes of a zone that round 0 leaves for the update at gate closure. If round 0 and
@@ -36,7 +38,7 @@ public final class Reserve {
       int[] candidates,
       IntFunction<Change> changes,
       IntUnaryOperator getAgentNumber) {
-    int size = minMovers + (int) Math.ceil(SPARE_SHARE * minMovers);
+    int size = computeSize(minMovers);
     List<Integer> alike =
         Arrays.stream(candidates)
             .filter(
@@ -55,5 +57,32 @@ public final class Reserve {
             .limit(size)
             .mapToInt(Integer::intValue)
             .toArray();
+  }
+
+  /**
+   * Returns the {@code candidates} that an update leaves for a second one, so that it can open any
+   * further change that a single update could: a reserve of each kind of novel change, and all
+   * changes that are not novel or too rare to divide.
+   */
+  public static IntStream streamDeferred(
+      int minMovers, int[] candidates, IntFunction<Change> changes, IntPredicate isReliable) {
+    int size = minMovers == 1 ? 0 : computeSize(minMovers);
+    return Arrays.stream(candidates)
+        .boxed()
+        .collect(Collectors.groupingBy(changes::apply))
+        .entrySet()
+        .stream()
+        .flatMap(
+            alike ->
+                alike.getKey().isNovel() && alike.getValue().size() >= 2 * size
+                    ? alike.getValue().stream()
+                        .sorted(Comparator.comparing(agent -> !isReliable.test(agent)))
+                        .limit(size)
+                    : alike.getValue().stream())
+        .mapToInt(Integer::intValue);
+  }
+
+  private static int computeSize(int minMovers) {
+    return minMovers + (int) Math.ceil(SPARE_SHARE * minMovers);
   }
 }

@@ -48,7 +48,10 @@ public final class Root {
     /** A roll call before gate closure. The last ones collect the replies of its update. */
     AWAITING_GATE,
 
-    /** A roll call that awaits every connected member, and the replies of all that wait. */
+    /**
+     * A roll call for the replies of all members that wait. It awaits every connected member,
+     * unless it is one of an {@link UpdateOverlap}.
+     */
     PREPARING_UPDATE,
     UPDATING,
     SEARCHING,
@@ -84,12 +87,17 @@ public final class Root {
   private final StartPolicy start;
   private final Gate gate;
   private final UpdatePolicy updates;
+  private final UpdateOverlap overlap;
   private final ResumptionPolicy resumption;
   private final IterationClock clock;
   private final WithheldRounds withheld = new WithheldRounds();
   private RoundCondition condition;
   private State state = State.LOADING;
   private Search search;
+
+  /** Whether the order is the last update of an overlap. */
+  private boolean endsOverlap;
+
   private boolean hasRounds;
   private boolean isGateClosed;
   private Optional<RoundNotice> notice = Optional.empty();
@@ -102,6 +110,7 @@ public final class Root {
     gate = new Gate(spec);
     condition = new RoundCondition(spec, withheld, baseline);
     updates = new UpdatePolicy(spec);
+    overlap = new UpdateOverlap(spec);
     resumption = new ResumptionPolicy(spec);
     clock = new IterationClock(spec.getCloseAtMillis() - spec.getStartAtMillis());
     search = new Search(spec, baseline, rounding);
@@ -136,12 +145,15 @@ public final class Root {
     List<SealedContent.Proposal> approved =
         outcome.map(sums -> sums.report().proposals()).orElse(List.of());
     notice = Optional.empty();
+    boolean hadOverlap = overlap.isOpen();
     applyOutcome(task, outcome, approved);
     State next;
     if (!hasRounds) {
       next = notice.isPresent() ? State.LOADING : start.selectState(task);
     } else if (!isGateClosed) {
       next = isGateDue(task) ? State.PREPARING_UPDATE : State.AWAITING_GATE;
+    } else if (hadOverlap) {
+      next = selectOverlapState(task);
     } else if (state == State.UPDATING && !approved.isEmpty()) {
       // The member counts precede the update, and the next move or roll call renews them.
       next =
@@ -158,8 +170,12 @@ public final class Root {
                 Timeouts.IDLE_INTERVAL_NANOS, Math.max(FIRST_PAUSE_NANOS, pauseNanos * 5 / 4))
             : 0;
     transitionTo(next);
-    if (state == State.PREPARING_UPDATE) {
+    endsOverlap = hadOverlap && !overlap.isOpen() && state == State.UPDATING;
+    if (state == State.PREPARING_UPDATE && !overlap.isOpen()) {
       updates.recordStart(task);
+      if (spec.request().findBase().isEmpty() && canMove()) {
+        overlap.open(task);
+      }
     }
     if (state == State.SEARCHING) {
       search.recordSlowHomes(task.memberCounts());
@@ -208,6 +224,9 @@ public final class Root {
     if (hasRounds) {
       search.recordMemberCounts(task.memberCounts());
     }
+    if (overlap.isOpen()) {
+      overlap.recordIteration(task, state == State.PREPARING_UPDATE);
+    }
     switch (state) {
       case LOADING -> {
         RoleTask.Baseline baseline = task.baseline().orElseThrow();
@@ -230,10 +249,13 @@ public final class Root {
       }
       case PREPARING_UPDATE -> isGateClosed = true;
       case UPDATING -> {
-        updates.recordAttempt(
-            task,
-            approved.isEmpty() ? 0 : outcome.orElseThrow().report().memberCount(),
-            search.getIterationCount());
+        if (!overlap.isOpen()) {
+          updates.recordAttempt(
+              task,
+              approved.isEmpty() ? 0 : outcome.orElseThrow().report().memberCount(),
+              search.getIterationCount(),
+              endsOverlap);
+        }
         if (!approved.isEmpty()) {
           search.applyUpdate(approved);
         }
@@ -244,6 +266,28 @@ public final class Root {
               loop::recordMissingOutcome);
       case WAITING, WARMING_UP, AWAITING_GATE, IDLE, FINISHED -> {}
     }
+  }
+
+  private State selectOverlapState(RoleTask.Decide task) {
+    MemberCounts counts = task.memberCounts();
+    if (!overlap.isOpen()) {
+      return counts.updateCount() > 0 ? State.UPDATING : selectSearchState(task);
+    }
+    if (state == State.PREPARING_UPDATE && overlap.claimPartialUpdate(counts)) {
+      return State.UPDATING;
+    }
+    return canMove() && overlap.permitsMove(task, search.getLoop().getSlowHomeRule())
+        ? State.SEARCHING
+        : State.PREPARING_UPDATE;
+  }
+
+  /** Returns whether the search has a next move, and does not await every home in each. */
+  private boolean canMove() {
+    SearchLoop loop = search.getLoop();
+    return spec.request().getKind().hasSearch()
+        && loop.isSearching()
+        && !loop.isSynchronous()
+        && clock.hasTimeForUpdate();
   }
 
   private boolean isGateDue(RoleTask.Decide task) {
@@ -358,6 +402,7 @@ public final class Root {
             Timeouts.MAX_LATENCY_NANOS,
             TimeUnit.MILLISECONDS.toNanos(Math.max(1, task.millisUntilFinal())) / 4);
     long waitNanos = loop.isSynchronous() ? fullWaitNanos : 0;
+    long updateWaitNanos = overlap.isOpen() ? 0 : fullWaitNanos;
     boolean isClosing =
         state == State.IDLE && untilCloseNanos > 0 && untilCloseNanos < CLOSING_NANOS;
     // A relay repeats a poll only once per second unless it is awaited, and so would miss a return.
@@ -391,8 +436,8 @@ public final class Root {
       case AWAITING_GATE ->
           createOrder(
               gate.isNear(task) ? IterationKind.UPDATE_ROLL_CALL : IterationKind.ROLL_CALL, 0);
-      case PREPARING_UPDATE -> createOrder(IterationKind.UPDATE_ROLL_CALL, fullWaitNanos);
-      case UPDATING -> createOrder(IterationKind.UPDATE, fullWaitNanos);
+      case PREPARING_UPDATE -> createOrder(IterationKind.UPDATE_ROLL_CALL, updateWaitNanos);
+      case UPDATING -> createOrder(IterationKind.UPDATE, updateWaitNanos);
       case SEARCHING ->
           createOrder(
               IterationKind.MOVE, loop.getSlowHomeRule() == SlowHomeRule.AWAIT ? fullWaitNanos : 0);
@@ -419,6 +464,7 @@ public final class Root {
             // A late reply rules out a bound, and near the close any move may be the last.
             kind == IterationKind.MOVE
                 && (loop.getSlowHomeRule() == SlowHomeRule.IGNORE || !clock.hasTimeForUpdate()),
-            state == State.SEARCHING && !loop.isSynchronous()));
+            state == State.SEARCHING && !loop.isSynchronous(),
+            overlap.isOpen() || endsOverlap));
   }
 }

@@ -195,6 +195,7 @@ final class Search {
   }
 
   void applyMoves(Collector.Outcome outcome, long millisUntilFinal) {
+    lastRoundMillis = lastRoundMillis == 0 ? millisUntilFinal : lastRoundMillis;
     String phase = loop.describePhase();
     SealedContent.Report report = outcome.report();
     hasPolledOtherTotals |= !rounds.isAtBest();

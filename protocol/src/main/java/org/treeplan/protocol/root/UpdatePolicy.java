@@ -78,11 +78,15 @@ final class UpdatePolicy {
   }
 
   /** {@code memberCount} is 0 if the attempt has opened nothing. */
-  void recordAttempt(RoleTask.Decide task, int memberCount, int iterationCount) {
+  void recordAttempt(
+      RoleTask.Decide task, int memberCount, int iterationCount, boolean endsOverlap) {
     endMillis = task.millisUntilFinal();
     durationMillis = Math.max(0, startMillis - endMillis);
     if (memberCount > 0) {
-      hasOmittedMembers = task.memberCounts().updateCount() > memberCount;
+      hasOmittedMembers =
+          endsOverlap
+              ? task.memberCounts().pendingCount() > 0
+              : task.memberCounts().updateCount() > memberCount;
       openedCount++;
       lastMemberCount = memberCount;
       failedCount = 0;

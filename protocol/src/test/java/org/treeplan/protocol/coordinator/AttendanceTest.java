@@ -60,6 +60,7 @@ class AttendanceTest {
             List.of(),
             new int[] {0},
             false,
+            new int[0],
             new int[0]));
   }
 }

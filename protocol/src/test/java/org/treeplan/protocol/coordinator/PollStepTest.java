@@ -65,7 +65,16 @@ class PollStepTest {
     step.receiveReply(
         gateway,
         new Message.RelayReply(
-            run.spec.key(), 1, 0, List.of(), List.of(), List.of(), new int[0], false, new int[0]));
+            run.spec.key(),
+            1,
+            0,
+            List.of(),
+            List.of(),
+            List.of(),
+            new int[0],
+            false,
+            new int[0],
+            new int[0]));
   }
 
   private IterationContext createContext() {

@@ -72,6 +72,15 @@ final class TestCoordinator {
     run.attendance.recordReply(
         GATEWAY,
         new Message.RelayReply(
-            spec.key(), 1, 0, List.of(), answers, announcements, new int[0], false, new int[0]));
+            spec.key(),
+            1,
+            0,
+            List.of(),
+            answers,
+            announcements,
+            new int[0],
+            false,
+            new int[0],
+            new int[0]));
   }
 }

@@ -3,6 +3,7 @@ package org.treeplan.protocol.root;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -88,13 +89,49 @@ class RootTest {
   }
 
   @Test
-  void aNewRootAwaitsEveryHomeAndOpensTheirUpdateBeforeItSearches() {
+  void aNewRootOpensTheUpdateBeforeItSearchesIfEveryHomeHasReplied() {
     Order rollCall =
         root.decide(createLoadTask(true, PARTLY_JOINED), Optional.empty()).order().orElseThrow();
 
     assertThat(rollCall.kind()).isEqualTo(IterationKind.UPDATE_ROLL_CALL);
-    assertThat(rollCall.waitNanos()).isEqualTo(Timeouts.MAX_LATENCY_NANOS);
-    assertThat(decideKind(createTask(REVISED, 0))).isEqualTo(IterationKind.UPDATE);
+    Order update = root.decide(createTask(REVISED, 0), Optional.empty()).order().orElseThrow();
+    assertThat(update.kind()).isEqualTo(IterationKind.UPDATE);
+    assertThat(update.waitNanos()).isEqualTo(Timeouts.MAX_LATENCY_NANOS);
+  }
+
+  /** One home stays pending, and each iteration takes 250 ms. */
+  @Test
+  void searchesWithoutARoundWhileItAwaitsAPendingHomeForALimitedTime() {
+    MemberCounts counts =
+        new MemberCounts(AGENT_COUNT, AGENT_COUNT, 98, 0, 2, 2, 0, 0, 0, 0, false)
+            .withPendingCount(1);
+    root.decide(createLoadTask(true, PARTLY_JOINED), Optional.empty());
+    List<IterationKind> kinds = new ArrayList<>();
+
+    while (!kinds.contains(IterationKind.UPDATE)) {
+      RoleResult.Decision decision =
+          decideAt(MILLIS_UNTIL_FINAL - 250L * (kinds.size() + 1), counts, List.of());
+      assertThat(decision.round()).isEmpty();
+      kinds.add(decision.order().orElseThrow().kind());
+    }
+
+    assertThat(kinds).startsWith(IterationKind.MOVE).contains(IterationKind.UPDATE_ROLL_CALL);
+    assertThat(250L * kinds.size()).isBetween(16_000L, 16_500L);
+  }
+
+  @Test
+  void opensThePreparedRepliesOfManyWaitingHomesWithoutAwaitingAnybody() {
+    root.decide(createLoadTask(true, PARTLY_JOINED), Optional.empty());
+
+    var counts = new MemberCounts(AGENT_COUNT, AGENT_COUNT, 0, 0, 200, 200, 0, 0, 0, 0, false);
+
+    Order update =
+        root.decide(createTask(counts.withPendingCount(1), 0), Optional.empty())
+            .order()
+            .orElseThrow();
+
+    assertThat(update.kind()).isEqualTo(IterationKind.UPDATE);
+    assertThat(update.waitNanos()).isZero();
   }
 
   @ParameterizedTest

@@ -37,16 +37,16 @@ class UpdatePolicyTest {
 
   @Test
   void theGateAwaitsAnotherUpdateOnlyForTheHomesThatOneHasOmitted() {
-    policy.recordAttempt(createTask(90, 400), 50, 0);
+    policy.recordAttempt(createTask(90, 400), 50, 0, false);
     assertThat(policy.isRequiredAtGate(createTask(40, 399))).isTrue();
 
-    policy.recordAttempt(createTask(40, 398), 40, 1);
+    policy.recordAttempt(createTask(40, 398), 40, 1, false);
     assertThat(policy.isRequiredAtGate(createTask(40, 397))).isFalse();
   }
 
   @Test
   void onlyThreeTimesAsManyHomesOutweighAnUpdate() {
-    policy.recordAttempt(createTask(5, 400), 5, 0);
+    policy.recordAttempt(createTask(5, 400), 5, 0, false);
 
     assertThat(policy.outweighsLastUpdate(createTask(14, 399))).isFalse();
     assertThat(policy.outweighsLastUpdate(createTask(15, 399))).isTrue();
@@ -57,7 +57,7 @@ class UpdatePolicyTest {
     for (int seconds : new int[] {180, 164}) {
       assertThat(policy.isRequiredAtGate(createTask(50, seconds))).isTrue();
       policy.recordStart(createTask(50, seconds));
-      policy.recordAttempt(createTask(50, seconds - 16), 40, 0);
+      policy.recordAttempt(createTask(50, seconds - 16), 40, 0, false);
     }
 
     assertThat(policy.isRequiredAtGate(createTask(50, 148))).isFalse();
@@ -70,7 +70,7 @@ class UpdatePolicyTest {
     RoleTask.Decide task = createTask(50, 400);
     for (int attempt = 0; attempt < 8; attempt++) {
       assertThat(policy.isRequiredAtGate(task)).isTrue();
-      policy.recordAttempt(task, 0, 0);
+      policy.recordAttempt(task, 0, 0, false);
       assertThat(policy.isBackingOff(task)).isTrue();
     }
 
@@ -85,7 +85,7 @@ class UpdatePolicyTest {
     for (int seconds = 400; seconds > 0; seconds--) {
       RoleTask.Decide task = createTask(updateCount, seconds);
       if (policy.isRequired(task, 400 - seconds, isStopped, false)) {
-        policy.recordAttempt(task, updateCount, 400 - seconds);
+        policy.recordAttempt(task, updateCount, 400 - seconds, false);
         times.add(seconds);
       }
     }

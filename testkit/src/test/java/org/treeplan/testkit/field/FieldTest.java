@@ -13,7 +13,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.cli.generate.HomeGenerator;
 import org.treeplan.core.grid.Grid;
 import org.treeplan.core.plan.PlanSet;
@@ -81,7 +80,6 @@ class FieldTest {
   }
 
   @Test
-  @ExpectedToFail(value = "the last few homes wait", withExceptions = AssertionError.class)
   void aRunWithHomesThatKeepFailingEndsWithinOnePercent() {
     assertThat(executeWithRepeatedFailures().get("gap_percent").doubleValue()).isLessThan(1);
   }

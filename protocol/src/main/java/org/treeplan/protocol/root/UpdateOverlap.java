@@ -1,0 +1,108 @@
+package org.treeplan.protocol.root;
+
+import java.util.concurrent.TimeUnit;
+import org.treeplan.core.search.SlowHomeRule;
+import org.treeplan.protocol.message.MemberCounts;
+import org.treeplan.protocol.message.RoleTask;
+import org.treeplan.protocol.run.RunSpec;
+import org.treeplan.protocol.timing.Timeouts;
+
+/**
+ * Collects the replies to an update while the search goes on. Roll calls that await nobody
+ * alternate with moves, until no member is pending. No round is proposed meanwhile, because it
+ * would void those replies. Times are in milliseconds until the run closes.
+ *
+ * <pre>
+ * roll call -> ((moves | partial update) -> roll call)* -> update
+ * </pre>
+ */
+final class UpdateOverlap {
+  /** The prices of a search without a larger share of the roster would be of little use. */
+  private static final double MAX_WAITING_SHARE = 0.1;
+
+  /** A move that awaits the slow homes is not repeated, so it may lack only this share. */
+  private static final double MAX_UNSWEPT_SHARE = 0.005;
+
+  /** A partial update needs this multiple of the pending members, and of {@code min_movers}. */
+  private static final int PARTIAL_FACTOR = 4;
+
+  /** Between two roll calls, the search runs for this multiple of the duration of one. */
+  private static final int SEARCH_TIME_FACTOR = 5;
+
+  private static final long MIN_SEARCH_MILLIS = 750;
+
+  /** Each partial update may lose a tenth of its cohorts. */
+  private static final int MAX_PARTIAL_COUNT = 3;
+
+  /** A slow member must reply again if one of its holders is replaced. */
+  private static final long MAX_DURATION_MILLIS =
+      TimeUnit.NANOSECONDS.toMillis(2 * Timeouts.MAX_LATENCY_NANOS);
+
+  private final int agentCount;
+  private final int minMovers;
+  private boolean isOpen;
+  private boolean hasRollCall;
+  private int remainingPartialCount;
+  private long previousMillis;
+  private long nextRollCallMillis;
+  private long deadlineMillis;
+
+  UpdateOverlap(RunSpec spec) {
+    agentCount = spec.roster().getAgentCount();
+    minMovers = spec.request().tree().minMovers();
+  }
+
+  /** Starts with a roll call, which is the next order. */
+  void open(RoleTask.Decide task) {
+    isOpen = true;
+    hasRollCall = false;
+    remainingPartialCount = MAX_PARTIAL_COUNT;
+    previousMillis = task.millisUntilFinal();
+  }
+
+  boolean isOpen() {
+    return isOpen;
+  }
+
+  /** Takes the outcome of an iteration. The last roll call closes the overlap. */
+  void recordIteration(RoleTask.Decide task, boolean isRollCall) {
+    long nowMillis = task.millisUntilFinal();
+    if (isRollCall) {
+      if (!hasRollCall) {
+        hasRollCall = true;
+        deadlineMillis = nowMillis - Math.min(MAX_DURATION_MILLIS, nowMillis / 4);
+      }
+      nextRollCallMillis =
+          Math.max(
+              deadlineMillis,
+              nowMillis
+                  - Math.max(MIN_SEARCH_MILLIS, SEARCH_TIME_FACTOR * (previousMillis - nowMillis)));
+      isOpen = task.memberCounts().pendingCount() > 0 && nowMillis > deadlineMillis;
+    }
+    previousMillis = nowMillis;
+  }
+
+  /** Returns whether so many members have replied that the search should not go on without them. */
+  boolean claimPartialUpdate(MemberCounts counts) {
+    int preparedCount = counts.updateCount() - counts.pendingCount();
+    boolean isDue =
+        remainingPartialCount > 0
+            && preparedCount > PARTIAL_FACTOR * Math.max(minMovers, counts.pendingCount())
+            && counts.updateCount() + counts.pendingCount() > MAX_UNSWEPT_SHARE * agentCount;
+    if (isDue) {
+      remainingPartialCount--;
+      // The members of lost cohorts are asked again at once.
+      nextRollCallMillis = previousMillis;
+    }
+    return isDue;
+  }
+
+  /** Returns whether the next iteration can be a move instead of a roll call. */
+  boolean permitsMove(RoleTask.Decide task, SlowHomeRule rule) {
+    MemberCounts counts = task.memberCounts();
+    return task.millisUntilFinal() > nextRollCallMillis
+        && (rule == SlowHomeRule.AWAIT
+            ? counts.updateCount() + counts.pendingCount() <= MAX_UNSWEPT_SHARE * agentCount
+            : counts.updateCount() <= MAX_WAITING_SHARE * agentCount);
+  }
+}
