@@ -53,7 +53,7 @@ public final class GatewayNode implements Gateway {
     queries = new QueryGrouper(scheduler, network, presence);
     announcer =
         new RunListAnnouncer(
-            scheduler, network, presence, this::getCurrentRunList, this::selectReplica);
+            scheduler, network, presence, queries, this::getCurrentRunList, this::selectReplica);
   }
 
   @Override
@@ -163,8 +163,7 @@ public final class GatewayNode implements Gateway {
   }
 
   private void deliverReply(int replica, Message.Caller caller, Reply reply, boolean isPaced) {
-    queries.recordResponse(caller);
-    if (announcer.receiveReply(caller, reply) || !presence.hasHost(caller.host())) {
+    if (!queries.recordResponse(caller, reply) || announcer.receiveReply(replica, caller, reply) || !presence.hasHost(caller.host())) {
       return;
     }
     Message response = new Message.Forwarded(replica, new Call.LedgerResponse(caller.id(), reply));

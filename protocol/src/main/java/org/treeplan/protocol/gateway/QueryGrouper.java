@@ -1,5 +1,7 @@
 package org.treeplan.protocol.gateway;
 
+import org.treeplan.protocol.runtime.RefusedException;
+import org.treeplan.protocol.message.Reply;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,12 +19,18 @@ import org.treeplan.protocol.timing.Timeouts;
  * Passes the hosts' requests to the replicas, and merges equal queries into one, so that a
  * replica's work and traffic per home are a few values. A group is sent after all of its queries
  * have arrived, so its reply is as recent as their own would be (journal/1561-grouped-queries.md).
+ *
+ * <p>A query for a last round is due before the cutoff and needs no read barrier. If its replica is
+ * slow, the gateway resends it to each other one in turn (journal/3020-tail-of-the-final-round.md).
  */
 final class QueryGrouper {
   private static final long DELAY_NANOS_PER_HOST = 10_000;
   private static final long MAX_DELAY_NANOS = 20_000_000;
 
   private static final int MAX_UNANSWERED_COUNT = 1 << 17;
+
+  /** A working replica reads the last round of 200,000 homes in less than this. */
+  private static final long RESEND_NANOS = 1_000_000_000;
 
   private record Key(int replica, Query query) {}
 
@@ -74,8 +82,30 @@ final class QueryGrouper {
                     new Call.LedgerRequest(entry.getKey().id(), entry.getValue().key().query())));
   }
 
-  void recordResponse(Message.Caller caller) {
+  /** Sends the {@code query} of the ascending {@code callers} at once, as one group. */
+  void sendQueries(int replica, Query query, List<Message.Caller> callers) {
+    var key = new Key(replica, query);
+    if (isResent(query)) {
+      callers.forEach(caller -> recordQuery(caller, key));
+    }
+    sendGroup(key, callers, network.getReplicas().size() - 1);
+  }
+
+  /** Returns false if {@code reply} is a refusal that another replica may still replace. */
+  boolean recordResponse(Message.Caller caller, Reply reply) {
+    SentQuery sent = unanswered.get(caller);
+    if (sent != null
+        && isResent(sent.key().query())
+        && reply instanceof Reply.Refused refused
+        && refused.reason() == RefusedException.Reason.UNAVAILABLE) {
+      return false;
+    }
     unanswered.remove(caller);
+    return true;
+  }
+
+  private static boolean isResent(Query query) {
+    return query instanceof Query.GetTokens tokens && tokens.closedRun().isPresent();
   }
 
   private void recordQuery(Message.Caller caller, Key key) {
@@ -119,6 +149,23 @@ final class QueryGrouper {
         ids.entrySet().stream()
             .map(entry -> new Message.Caller(entry.getKey(), entry.getValue()))
             .toList();
+    sendGroup(key, callers, network.getReplicas().size() - 1);
+  }
+
+  private void sendGroup(Key key, List<Message.Caller> callers, int resendCount) {
     network.send(key.replica(), new Message.GroupQuery(key.query(), callers));
+    if (resendCount > 0 && isResent(key.query())) {
+      scheduler.schedule(
+RESEND_NANOS,          () -> resendGroup(key, callers, resendCount - 1));
+    }
+  }
+
+  private void resendGroup(Key key, List<Message.Caller> callers, int resendCount) {
+    List<Message.Caller> remaining = callers.stream().filter(unanswered::containsKey).toList();
+    if (!remaining.isEmpty()) {
+      List<Integer> replicas = network.getReplicas();
+      int next = replicas.get((replicas.indexOf(key.replica()) + 1) % replicas.size());
+      sendGroup(new Key(next, key.query()), remaining, resendCount);
+    }
   }
 }

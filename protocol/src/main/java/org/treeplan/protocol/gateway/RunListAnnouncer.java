@@ -1,5 +1,6 @@
 package org.treeplan.protocol.gateway;
 
+import java.util.OptionalInt;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -25,6 +26,7 @@ final class RunListAnnouncer {
   private final Scheduler scheduler;
   private final Network<Message> network;
   private final PresenceReporter presence;
+  private final QueryGrouper queries;
   private final Supplier<Message.RunList> currentList;
   private final IntUnaryOperator selectReplica;
 
@@ -41,16 +43,21 @@ final class RunListAnnouncer {
 
   private int lastRequestedHost;
 
+  /** A replica that has answered a batch instead of a slow one. It gets the remaining batches. */
+  private OptionalInt fallbackReplica = OptionalInt.empty();
+
   /** {@code selectReplica} maps any number to a reachable replica. */
   RunListAnnouncer(
       Scheduler scheduler,
       Network<Message> network,
       PresenceReporter presence,
+      QueryGrouper queries,
       Supplier<Message.RunList> currentList,
       IntUnaryOperator selectReplica) {
     this.scheduler = scheduler;
     this.network = network;
     this.presence = presence;
+    this.queries = queries;
     this.currentList = currentList;
     this.selectReplica = selectReplica;
     timers = new CancellableScheduler(scheduler);
@@ -66,6 +73,7 @@ final class RunListAnnouncer {
     }
     query = nextQuery.get();
     requestId++;
+    fallbackReplica = OptionalInt.empty();
     presence.streamHosts().forEach(pendingHosts::set);
     requestBatch();
   }
@@ -84,13 +92,16 @@ final class RunListAnnouncer {
   }
 
   /** Returns false if {@code reply} answers a request of the host itself. */
-  boolean receiveReply(Message.Caller caller, Reply reply) {
+  boolean receiveReply(int sender, Message.Caller caller, Reply reply) {
     Query prefetched = query;
     int host = caller.host();
     if (prefetched == null || caller.id() != requestId || !pendingHosts.get(host)) {
-      return false;
+      return caller.id() == requestId;
     }
     pendingHosts.clear(host);
+    if (sender != replica) {
+      fallbackReplica = OptionalInt.of(sender);
+    }
     if (reply instanceof Reply.Refused) {
       sendList(host);
     } else {
@@ -120,8 +131,8 @@ final class RunListAnnouncer {
       return;
     }
     lastRequestedHost = callers.get(callers.size() - 1).host();
-    replica = selectReplica.applyAsInt(lastRequestedHost);
-    network.send(replica, new Message.GroupQuery(query, callers));
+    replica = selectReplica.applyAsInt(fallbackReplica.orElse(lastRequestedHost));
+    queries.sendQueries(replica, query, callers);
     timers.cancel();
     timers = new CancellableScheduler(scheduler);
     timers.schedule(

@@ -103,7 +103,7 @@ public final class HostNode implements HostQueries {
 
     uplink =
         new Uplink(
-            scheduler, environment.network(), host, identities.size() > 1, this::storePolledTokens);
+            scheduler, environment.network(), host, identities.size() > 1, this::onDetached);
     ledger =
         new LedgerClient(
             scheduler,
@@ -186,6 +186,10 @@ public final class HostNode implements HostQueries {
       isRevoked = value;
       environment.rounds().storeRevocation(value);
     }
+  }
+
+  private void onDetached() {
+    synchronizer.onDetached();
   }
 
   /** Stores what the agents have learned from polls. Must be called on the scheduler. */

@@ -79,6 +79,13 @@ final class RoundSynchronizer {
   private final Map<Long, RunState> states = new HashMap<>();
   private List<Message.RunSummary> listedRuns = List.of();
   private boolean isFetching;
+
+  /** The ledger's reply to the latest fetch. Cancelling it ends that fetch, unless it is done. */
+  private CompletableFuture<?> pendingReply = CompletableFuture.allOf();
+
+  /** Whether the latest fetch asks for a last round, through the current gateway. */
+  private boolean awaitsLastRound;
+
   private boolean isScheduled;
   private boolean hasRunList;
   private boolean hasCheckedSecrets;
@@ -128,7 +135,23 @@ final class RoundSynchronizer {
     hasRunList = true;
     states.keySet().retainAll(listKeys());
     storeFinalRounds();
+    cancelObsoleteFetch();
     synchronizeDueRun();
+  }
+
+  /** Call it when the host leaves its gateway, which loses the pending queries. */
+  void onDetached() {
+    awaitsLastRound = false;
+    storePolledTokens();
+  }
+
+  /** A last round must not wait for the retries of another query, which take up to 9 s each. */
+  private void cancelObsoleteFetch() {
+    if (listedRuns.stream()
+        .filter(run -> run.isClosed() && isDue(run, getState(run.run())))
+        .anyMatch(run -> !awaitsLastRound || ledger.hasPrefetchedReply(run.createTokenQuery()))) {
+      pendingReply.cancel(false);
+    }
   }
 
   void storePolledTokens() {
@@ -159,9 +182,12 @@ final class RoundSynchronizer {
 
   /** Stores the round that stands for the ISO {@code date}, and reads its backups. */
   CompletableFuture<KnownRound> fetchResult(String date) {
-    return fetchTokens(
+    return ledger
+        .fetch(
             new Query.GetTokens(
-                new Query.RoundSelector(date, true, Optional.empty()), Optional.empty()))
+                new Query.RoundSelector(date, true, Optional.empty()), Optional.empty()),
+            Reply.Tokens.class)
+        .thenCompose(this::loadPlans)
         .thenCompose(
             reply -> {
               KnownRound round = KnownRound.create(reply, ledgerTimeMillis.getAsLong());
@@ -207,11 +233,8 @@ final class RoundSynchronizer {
     return fetched.thenCompose(result -> store.runAfterUpdates(() -> {}));
   }
 
-  private CompletableFuture<Reply.Tokens> fetchTokens(Query.GetTokens query) {
-    return ledger
-        .fetch(query, Reply.Tokens.class)
-        .thenCompose(
-            reply -> plans.loadDate(reply.request().date(), scheduler).thenApply(loaded -> reply));
+  private CompletableFuture<Reply.Tokens> loadPlans(Reply.Tokens reply) {
+    return plans.loadDate(reply.request().date(), scheduler).thenApply(loaded -> reply);
   }
 
   /** A closed run cannot change, so its final entry needs no further query. */
@@ -299,12 +322,17 @@ final class RoundSynchronizer {
       state.closedNanos = OptionalLong.of(scheduler.getNanoTime());
     }
 
+    CompletableFuture<Reply.Tokens> tokens =
+        ledger.fetch(run.createTokenQuery(), Reply.Tokens.class);
+    pendingReply = tokens;
+    awaitsLastRound = run.isClosed();
     var unused =
-        fetchTokens(run.createTokenQuery())
+        tokens
+            .thenCompose(this::loadPlans)
             .thenCompose(round -> storeFetchedRound(round, state, run.agentCount()))
             .whenComplete(
                 (reply, failure) -> {
-                  if (failure != null) {
+                  if (failure != null && !tokens.isCancelled()) {
                     handleFailure(run, state, failure);
                   }
                   finishFetch();

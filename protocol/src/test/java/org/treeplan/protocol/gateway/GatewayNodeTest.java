@@ -96,6 +96,44 @@ class GatewayNodeTest {
         .containsExactly(0, 1);
   }
 
+  /** Only replica -3 works, while the others replay their logs or have no quorum. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deliversTheFinalRoundWithinThreeSecondsDespiteSlowReplicas(boolean isRefusing) {
+    network.replicas = List.of(-1, -2, -3);
+    int hostCount = 4 * Query.MAX_LOOKUP_COUNT;
+    gateway.receiveFromReplica(-3, new Message.RunList(List.of(), 0, 0, 0, 0, 200_000));
+    IntStream.range(0, hostCount)
+        .forEach(host -> gateway.receiveFromHost(host, new Message.Watch(true)));
+    var run = new Message.RunSummary(1, "run", RunPhase.FINAL, 1, false, true, Optional.of(1));
+    gateway.receiveFromReplica(-3, new Message.RunList(List.of(run), 1, 0, 0, 0, 200_000));
+    // This host connects later, and so sends the query itself.
+    gateway.receiveFromHost(
+        hostCount, new Message.Forwarded(-1, new Call.LedgerRequest(7, run.createTokenQuery())));
+
+    int[] answeredCounts = new int[3];
+    for (int step = 0; step < 30; step++) {
+      scheduler.runFor(Duration.ofMillis(100));
+      for (int index = isRefusing ? 0 : 2; index < 3; index++) {
+        List<Message.GroupQuery> groups = network.listMessages(-1 - index, Message.GroupQuery.class);
+        Reply reply =
+            index == 2
+                ? new Reply.Done()
+                : new Reply.Refused(RefusedException.Reason.UNAVAILABLE, "");
+        while (answeredCounts[index] < groups.size()) {
+          answerGroup(-1 - index, groups.get(answeredCounts[index]++), reply);
+        }
+      }
+    }
+
+    for (int host = 0; host < hostCount; host += Query.MAX_LOOKUP_COUNT / 2) {
+      assertThat(network.listMessages(host, Message.class))
+          .hasExactlyElementsOfTypes(Message.RunList.class, Message.RunUpdate.class);
+    }
+    assertThat(network.listMessages(hostCount, Message.Forwarded.class))
+        .containsExactly(new Message.Forwarded(-3, new Call.LedgerResponse(7, new Reply.Done())));
+  }
+
   @Test
   void announcesAChangeOfTheReplicasToIdleHosts() {
     gateway.receiveFromReplica(RecordingNetwork.REPLICA, LIST);
@@ -152,15 +190,15 @@ class GatewayNodeTest {
   private void answerLastGroup(Reply reply) {
     network.listMessages(RecordingNetwork.REPLICA, Message.GroupQuery.class).stream()
         .reduce((earlier, later) -> later)
-        .map(
-            group ->
-                group.callers().stream()
-                    .map(caller -> new Message.Recipient(caller, 0, new int[0]))
-                    .toList())
-        .ifPresent(
-            recipients ->
-                gateway.receiveFromReplica(
-                    RecordingNetwork.REPLICA, new Message.GroupReply(reply, recipients)));
+        .ifPresent(group -> answerGroup(RecordingNetwork.REPLICA, group, reply));
+  }
+
+  private void answerGroup(int replica, Message.GroupQuery group, Reply reply) {
+    List<Message.Recipient> recipients =
+        group.callers().stream()
+            .map(caller -> new Message.Recipient(caller, 0, new int[0]))
+            .toList();
+    gateway.receiveFromReplica(replica, new Message.GroupReply(reply, recipients));
   }
 
   private static Message.RunList createList(RunPhase phase, Optional<Integer> settledRound) {

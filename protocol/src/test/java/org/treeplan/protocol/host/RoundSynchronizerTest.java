@@ -287,6 +287,34 @@ class RoundSynchronizerTest {
     assertThat(readBackup().homeState()).containsExactly(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"settled round", "previous gateway", "prefetched reply"})
+  void theFinalRoundDoesNotWaitForTheRetryOfALostQuery(String scenario) {
+    hasRun = false;
+    startHost();
+    ledger.setQueueingNanos(Duration.ofSeconds(8).toNanos(), () -> true);
+    isLedgerUp = false;
+    boolean isClosed = !scenario.equals("settled round");
+    synchronizer.receiveRunList(createRunList(RunPhase.OPTIMIZING, isClosed, 0));
+    scheduler.runFor(Duration.ofSeconds(1));
+    isLedgerUp = true;
+
+    Message.RunList list = createRunList(RunPhase.FINAL, true, 0);
+    Query query = list.runs().get(0).createTokenQuery();
+    if (scenario.equals("previous gateway")) {
+      synchronizer.onDetached();
+    }
+    if (scenario.equals("prefetched reply")) {
+      ledger.runWithPrefetchedReply(
+          query, createReply(query), () -> synchronizer.receiveRunList(list));
+    } else {
+      synchronizer.receiveRunList(list);
+    }
+    scheduler.runFor(Duration.ofMillis(100));
+    assertThat(store.getRounds(REQUEST.date()).findInForce(0).filter(KnownRound::isFinal))
+        .isPresent();
+  }
+
   @Test
   void aHomeAtItsProfileBacksUpItsState() {
     token = Token.STANDARD_PROFILE;
@@ -369,13 +397,18 @@ class RoundSynchronizerTest {
   }
 
   private void sendRunList(long restoredAtMillis) {
+    synchronizer.receiveRunList(
+        hasRun
+            ? createRunList(RunPhase.FINAL, true, restoredAtMillis)
+            : new Message.RunList(List.of(), 1, getLedgerMillis(), 0, 0, 1, restoredAtMillis));
+    scheduler.runFor(Duration.ofSeconds(1));
+  }
+
+  private Message.RunList createRunList(RunPhase phase, boolean isClosed, long restoredAtMillis) {
     var run =
         new Message.RunSummary(
-            1, REQUEST.date() + "-1", RunPhase.FINAL, agentCount, false, true, Optional.of(1));
-    synchronizer.receiveRunList(
-        new Message.RunList(
-            hasRun ? List.of(run) : List.of(), 1, getLedgerMillis(), 0, 0, 1, restoredAtMillis));
-    scheduler.runFor(Duration.ofSeconds(1));
+            1, REQUEST.date() + "-1", phase, agentCount, false, isClosed, Optional.of(1));
+    return new Message.RunList(List.of(run), 1, getLedgerMillis(), 0, 0, 1, restoredAtMillis);
   }
 
   private void answerRequest(Call.LedgerRequest call, int process) {
