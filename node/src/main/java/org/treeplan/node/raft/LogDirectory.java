@@ -1,5 +1,6 @@
 package org.treeplan.node.raft;
 
+import java.util.Set;
 import java.io.BufferedInputStream;
 import java.io.File;
 import java.io.IOException;
@@ -245,9 +246,14 @@ record LogDirectory(Path root) {
    * @throws CorruptLogException if synced data is damaged; no file is changed then
    */
   LogPosition verifyAndTrim() throws IOException {
+    return verifyAndTrim(Set.of());
+  }
+
+  /** Like {@link #verifyAndTrim()}, for a copy with links to the trimmed {@code verifiedFiles}. */
+  LogPosition verifyAndTrim(Set<Path> verifiedFiles) throws IOException {
     List<Path> files = listDataFiles().stream().map(root::resolve).toList();
     Map<Path, Long> retainedLengths = new HashMap<>();
-    LogPosition last = verifyFiles(files, retainedLengths);
+    LogPosition last = verifyFiles(files, verifiedFiles, retainedLengths);
     for (Path file : files) {
       Long length = retainedLengths.get(file);
       if (length == null) {
@@ -264,7 +270,7 @@ record LogDirectory(Path root) {
 
   /** Returns the last position, or throws as {@link #verifyAndTrim} does. Changes no file. */
   LogPosition verifyChecksums() throws IOException {
-    return verifyFiles(listDataFiles().stream().map(root::resolve).toList(), new HashMap<>());
+    return verifyFiles(listDataFiles().stream().map(root::resolve).toList(), Set.of(), new HashMap<>());
   }
 
   /**
@@ -329,13 +335,13 @@ record LogDirectory(Path root) {
     return getSegmentDirectory().resolve("raft-meta");
   }
 
-  private LogPosition verifyFiles(List<Path> files, Map<Path, Long> retainedLengths)
+  private LogPosition verifyFiles(List<Path> files, Set<Path> verifiedFiles, Map<Path, Long> retainedLengths)
       throws IOException {
     HistoryFile history = getHistoryFile();
     if (!history.readHistory().equals(History.ORIGINAL)) {
       retainedLengths.put(history.path(), Files.size(history.path()));
     }
-    return verifySegments(files, verifySnapshot(files, retainedLengths), retainedLengths);
+    return verifySegments(files, verifiedFiles, verifySnapshot(files, verifiedFiles, retainedLengths), retainedLengths);
   }
 
   private static Optional<File> findSnapshot(List<Path> files) {
@@ -345,25 +351,28 @@ record LogDirectory(Path root) {
         .max(Comparator.comparing(SimpleStateMachineStorage::getTermIndexFromSnapshotFile));
   }
 
-  private static LogPosition verifySnapshot(List<Path> files, Map<Path, Long> retainedLengths)
+  private static LogPosition verifySnapshot(List<Path> files, Set<Path> verifiedFiles, Map<Path, Long> retainedLengths)
       throws IOException {
     File snapshot = findSnapshot(files).orElse(null);
     if (snapshot == null) {
       return LogPosition.EMPTY;
     }
+    File digest = MD5FileUtil.getDigestFileForFile(snapshot);
     try {
-      MD5FileUtil.verifySavedMD5(snapshot, SnapshotDigest.computeDigest(snapshot.toPath()));
+      if (!verifiedFiles.containsAll(List.of(snapshot.toPath(), digest.toPath()))) {
+        MD5FileUtil.verifySavedMD5(snapshot, SnapshotDigest.computeDigest(snapshot.toPath()));
+      }
     } catch (IOException e) {
       throw new CorruptLogException(snapshot + " failed verification: " + e.getMessage());
     }
-    for (File file : List.of(snapshot, MD5FileUtil.getDigestFileForFile(snapshot))) {
+    for (File file : List.of(snapshot, digest)) {
       retainedLengths.put(file.toPath(), file.length());
     }
     return LogPosition.of(SimpleStateMachineStorage.getTermIndexFromSnapshotFile(snapshot));
   }
 
   private static LogPosition verifySegments(
-      List<Path> files, LogPosition snapshot, Map<Path, Long> retainedLengths) throws IOException {
+      List<Path> files, Set<Path> verifiedFiles, LogPosition snapshot, Map<Path, Long> retainedLengths) throws IOException {
     List<SegmentFile> segments =
         files.stream()
             .flatMap(file -> SegmentFile.parseName(file).stream())
@@ -375,6 +384,14 @@ record LogDirectory(Path root) {
       long overlap = last.index() + 1 - segment.startIndex();
       if (overlap < 0 || (overlap > 0 && !last.equals(snapshot))) {
         throw new CorruptLogException(segment.path() + " does not follow entry " + last.index());
+      }
+      // The next segment is closed, so it has an entry and provides the last term.
+      if (overlap == 0
+          && verifiedFiles.contains(segment.path())
+          && segments.indexOf(segment) + 2 < segments.size()) {
+        retainedLengths.put(segment.path(), Files.size(segment.path()));
+        last = new LogPosition(last.term(), segment.endIndex().orElseThrow());
+        continue;
       }
       SegmentFile.Prefix prefix = segment.readPrefix();
       List<LogPosition> positions = prefix.listPositions();

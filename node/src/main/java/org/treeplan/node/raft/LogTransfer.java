@@ -1,9 +1,10 @@
 package org.treeplan.node.raft;
 
+import java.util.HashSet;
+import java.util.Set;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
@@ -19,7 +20,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
-import java.util.zip.CheckedInputStream;
 import org.apache.ratis.thirdparty.io.grpc.StatusRuntimeException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -139,7 +139,7 @@ final class LogTransfer {
     }
     LogDirectory staging = storage.getStaging();
     LogPosition last =
-        receiveFiles(client, replica, new DownloadRequest("", localFiles), local, staging);
+        receiveFiles(client, replica, new DownloadRequest("", localFiles), local, storage.isLogVerified(), staging);
     if (!staging.getHistoryFile().readHistory().equals(target.history())) {
       throw new CorruptLogException("the copy belongs to another restore");
     }
@@ -157,6 +157,7 @@ final class LogTransfer {
         replica,
         new DownloadRequest(target.getSnapshotDirectory().toFile().getName(), List.of()),
         target,
+        /* isLocalVerified= */ false,
         target);
   }
 
@@ -165,9 +166,11 @@ final class LogTransfer {
       int replica,
       DownloadRequest request,
       LogDirectory local,
+      boolean isLocalVerified,
       LogDirectory target)
       throws IOException {
     target.createEmpty();
+    Set<Path> linkedFiles = new HashSet<>();
     client.download(
         replica,
         request,
@@ -176,16 +179,38 @@ final class LogTransfer {
           if (chunk.data().isPresent()) {
             Files.write(
                 file, chunk.data().get(), StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+          } else if (isLocalVerified && linkFile(local.resolveDataFile(chunk.name()), file)) {
+            linkedFiles.add(file);
           } else {
             Files.copy(local.resolveDataFile(chunk.name()), file);
           }
         });
-    return target.verifyAndTrim();
+    return target.verifyAndTrim(linkedFiles);
+  }
+
+  /**
+   * Returns false for the open segment, which will be written, and on a file system without hard
+   * links.
+   */
+  private static boolean linkFile(Path source, Path link) {
+    if (SegmentFile.parseName(source).filter(segment -> segment.endIndex().isEmpty()).isPresent()) {
+      return false;
+    }
+    try {
+      Files.createLink(link, source);
+      return true;
+    } catch (IOException | UnsupportedOperationException e) {
+      LOG.debug("Cannot link {}; copying it instead", source, e);
+      return false;
+    }
   }
 
   private static FileDigest computeDigest(String name, FileChannel channel) throws IOException {
-    var input = new CheckedInputStream(Channels.newInputStream(channel), new CRC32C());
-    long length = input.transferTo(OutputStream.nullOutputStream());
-    return new FileDigest(name, length, input.getChecksum().getValue());
+    var checksum = new CRC32C();
+    ByteBuffer buffer = ByteBuffer.allocate(CHUNK_BYTES);
+    while (channel.read(buffer.clear()) >= 0) {
+      checksum.update(buffer.flip());
+    }
+    return new FileDigest(name, channel.position(), checksum.getValue());
   }
 }

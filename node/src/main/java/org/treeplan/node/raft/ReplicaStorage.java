@@ -46,6 +46,7 @@ final class ReplicaStorage implements Closeable {
   private final LogDirectory staging;
   private final Path verifiedDirectory;
   private volatile LogDirectory log;
+  private volatile boolean isLogVerified;
 
   private ReplicaStorage(Path dataDirectory, UUID groupId) throws IOException {
     lock = DirectoryLock.acquire(dataDirectory);
@@ -126,6 +127,7 @@ final class ReplicaStorage implements Closeable {
     }
     try {
       LogPosition last = log.verifyAndTrim();
+      isLogVerified = true;
       return log.readSummary(Math.max(term.orElse(0), last.term()), last);
     } catch (CorruptLogException e) {
       LOG.warn(
@@ -133,6 +135,11 @@ final class ReplicaStorage implements Closeable {
           e.getMessage());
       return LogSummary.createUnusable(LogCondition.CORRUPT, term.orElse(0));
     }
+  }
+
+  /** Returns whether {@link #inspectLog} has found every file intact. */
+  boolean isLogVerified() {
+    return isLogVerified;
   }
 
   /** Atomically replaces the log with the staging directory, which is verified and synced. */

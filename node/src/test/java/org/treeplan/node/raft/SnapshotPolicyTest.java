@@ -24,6 +24,16 @@ class SnapshotPolicyTest {
     assertThat(policy.isSnapshotDue(0, MIB)).isFalse();
   }
 
+  @Test
+  void theSteadyBackupsOfManyHomesDoNotPostponeASnapshot() {
+    var policy = new SnapshotPolicy();
+    long logBytes = 0;
+    while (!policy.isSnapshotDue(logBytes, 1600 * MIB)) {
+      logBytes += MIB / 4;
+    }
+    assertThat(logBytes).isEqualTo(400 * MIB);
+  }
+
   private static long findDueMebibytes(long snapshotBytes) {
     var policy = new SnapshotPolicy();
     return LongStream.range(1, 1000)
