@@ -1,5 +1,6 @@
 package org.treeplan.node.http;
 
+import org.treeplan.protocol.ledger.PageFault;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.time.Duration;
@@ -105,9 +106,10 @@ public final class QueryScheduler {
       Object lock, Supplier<Optional<T>> step, CompletableFuture<T> result) {
     Optional<T> value;
     try {
+      value = PageFault.runQuery(() -> {
       synchronized (lock) {
-        value = step.get();
-      }
+        return step.get();
+      }});
     } catch (RuntimeException | Error e) {
       result.completeExceptionally(new CompletionException(e));
       return true;

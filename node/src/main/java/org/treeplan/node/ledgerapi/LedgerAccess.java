@@ -1,8 +1,9 @@
 package org.treeplan.node.ledgerapi;
 
+import java.util.ArrayDeque;
+import java.util.Queue;
 import io.javalin.http.Context;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -54,17 +55,19 @@ public final class LedgerAccess {
     List<T> items = new ArrayList<>();
     var reader =
         new Function<LedgerState, Optional<List<T>>>() {
-          private @Nullable Iterator<K> keys;
+          private @Nullable Queue<K> keys;
 
           @Override
           public Optional<List<T>> apply(LedgerState state) {
             if (keys == null) {
-              keys = listKeys.apply(state).iterator();
+              keys = new ArrayDeque<>(listKeys.apply(state));
             }
-            if (keys.hasNext()) {
-              readItem.apply(keys.next(), state).ifPresent(items::add);
+            if (!keys.isEmpty()) {
+              // A page fault repeats the step.
+              readItem.apply(keys.element(), state).ifPresent(items::add);
+              keys.remove();
             }
-            return keys.hasNext() ? Optional.empty() : Optional.of(items);
+            return keys.isEmpty() ? Optional.of(items) : Optional.empty();
           }
         };
     return readInSteps(context, role, reader);

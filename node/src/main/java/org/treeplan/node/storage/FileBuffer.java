@@ -1,5 +1,8 @@
 package org.treeplan.node.storage;
 
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Executor;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
@@ -9,6 +12,10 @@ import org.treeplan.protocol.ledger.AppendBuffer;
 
 /** An {@link AppendBuffer} in an unlinked file, which the kernel frees even after a crash. */
 public final class FileBuffer implements AppendBuffer {
+  /** For the tasks that read and write buffers in the background. */
+  public static final Executor EXECUTOR =
+      Executors.newCachedThreadPool(new DefaultThreadFactory("treeplan-pager", true));
+
   /** Not a channel, which an interrupt of any reader would close. */
   private final RandomAccessFile file;
 

@@ -41,6 +41,22 @@ class RecoveryTest {
     cluster.close();
   }
 
+  @ClusterTest
+  void replicaThatIsBehindKeepsItsIdenticalFilesInsteadOfCopyingThem() throws Exception {
+    int leader = cluster.awaitLeader();
+    int follower = (leader + 1) % 3;
+    Path snapshot = cluster.createSnapshot(follower);
+    cluster.commitCommands(leader, 40, 900_000);
+    cluster.assertConfirmedCommands();
+    cluster.stopReplica(follower);
+    Object inode = Files.getAttribute(snapshot, "unix:ino");
+    cluster.commitCommands(leader);
+    cluster.stopReplicas();
+    cluster.startReplicas();
+    cluster.assertConfirmedCommands();
+    assertThat(Files.getAttribute(snapshot, "unix:ino")).isEqualTo(inode);
+  }
+
   /** Plain Ratis loses the write: 0 and 1 commit, 0 stops, and the old 1 and 2 elect a leader. */
   @ClusterTest
   void rolledBackReplicaCannotEraseAConfirmedWrite() throws Exception {

@@ -33,7 +33,7 @@ import org.treeplan.protocol.runtime.ReplicatedLog;
 final class BlockStore {
   static final long NO_BLOCK = 0;
 
-  /** Bounds the time for which the compaction of one segment blocks the ledger. */
+  /** Bounds the time for which the compaction of one segment blocks the readers. */
   private static final long SEGMENT_BYTES = 128 << 20;
 
   /** Deleted blocks may take this much of a segment, plus as much as the other ones. */
@@ -74,6 +74,7 @@ final class BlockStore {
   private final List<Segment> segments = new ArrayList<>();
 
   private long lastId;
+  private volatile long liveByteCount;
 
   BlockStore(Supplier<AppendBuffer> bufferFactory) {
     this.bufferFactory = bufferFactory;
@@ -119,10 +120,20 @@ final class BlockStore {
         segment.buffer.close();
       }
     }
+    updateLiveByteCount();
   }
 
-  synchronized long getLiveByteCount() {
-    return segments.stream().mapToLong(segment -> segment.liveByteCount).sum();
+  synchronized long getLastId() {
+    return lastId;
+  }
+
+  /** Does not wait for a write. */
+  long getLiveByteCount() {
+    return liveByteCount;
+  }
+
+  private void updateLiveByteCount() {
+    liveByteCount = segments.stream().mapToLong(segment -> segment.liveByteCount).sum();
   }
 
   /** Writing the result throws if a block is corrupt, so damage replaces no intact snapshot. */
@@ -167,6 +178,7 @@ final class BlockStore {
     segments.forEach(segment -> segment.buffer.close());
     segments.clear();
     blocksById.clear();
+    updateLiveByteCount();
   }
 
   /** A reader outside the ledger's lock can hold the id of a block that retention has replaced. */
@@ -194,6 +206,7 @@ final class BlockStore {
             computeChecksum(deflated)));
     segment.byteCount += deflated.length;
     segment.liveByteCount += deflated.length;
+    updateLiveByteCount();
   }
 
   private static long computeChecksum(byte[] bytes) {

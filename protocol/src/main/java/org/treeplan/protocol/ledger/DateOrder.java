@@ -49,7 +49,7 @@ record DateOrder(RunCatalog runs, int firstEnrolledHost) {
   }
 
   private boolean canChangeLookahead(RunRecord run) {
-    RunSpec spec = run.getSpec();
+    RunSpec spec = run.getResidentSpec();
     return run.getPhase().isActive()
         && !spec.request().freezesLookahead()
         && (run.getState() == RunState.JOINING || spec.request().includesLookahead())

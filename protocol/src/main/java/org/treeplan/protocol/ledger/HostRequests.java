@@ -47,7 +47,7 @@ final class HostRequests {
   private static final int MAX_NAME_LENGTH = 256;
 
   /**
-   * About five times what loading takes, so that no host can keep the coordinator from the lock.
+   * About five times what loading takes, so that no host can keep the disk busy.
    */
   private static final long PAUSE_NANOS_PER_LOADED_BYTE = 25;
 
@@ -151,8 +151,14 @@ final class HostRequests {
 
   private <T> CompletableFuture<T> readState(Query query, Supplier<T> reader) {
     return query instanceof Query.Linearizable && !isClosedLocally(query)
-        ? barrier.awaitLatestState().thenApply(unused -> reader.get())
+        ? readLatest(reader)
         : readLocalFirst(reader);
+  }
+
+  private <T> CompletableFuture<T> readLatest(Supplier<T> reader) {
+    return barrier
+        .awaitLatestState()
+        .thenCompose(unused -> PageFault.submitQuery(reader, environment.scheduler()));
   }
 
   /** A barrier would wait for the backups that the first homes send once they have the round. */
@@ -214,9 +220,9 @@ final class HostRequests {
   /** A refusal may be due to a stale local state, so it counts only after a read barrier. */
   private <T> CompletableFuture<T> readLocalFirst(Supplier<T> reader) {
     try {
-      return CompletableFuture.completedFuture(reader.get());
+      return PageFault.submitQuery(reader, environment.scheduler());
     } catch (RefusedException e) {
-      return barrier.awaitLatestState().thenApply(unused -> reader.get());
+      return readLatest(reader);
     }
   }
 

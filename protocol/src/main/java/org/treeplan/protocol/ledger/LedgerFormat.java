@@ -7,7 +7,6 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Supplier;
 import org.treeplan.protocol.grid.GridDefinition;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.Reply;
@@ -113,16 +112,14 @@ public final class LedgerFormat {
     };
   }
 
-  static Loaded readSnapshot(InputStream stream, Supplier<AppendBuffer> bufferFactory)
+  static Loaded readSnapshot(InputStream stream, BackupCatalog backups, RunPager pager)
       throws IOException {
     DataInputStream input = new DataInputStream(stream);
 
     requireVersion(input.readByte());
     Head head = readHead(input);
     Registry registry = new Registry(head.registry());
-    var backups = new BackupCatalog(bufferFactory);
     backups.readTables(input);
-    var pager = new RunPager(new BlockStore(bufferFactory));
     List<RunRecord> runs = new ArrayList<>();
     for (int remaining = input.readInt(); remaining > 0; remaining--) {
       runs.add(new RunRecord(readBlock(input, RUN), registry, pager));

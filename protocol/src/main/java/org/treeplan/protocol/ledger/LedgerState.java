@@ -1,5 +1,6 @@
 package org.treeplan.protocol.ledger;
 
+import java.util.concurrent.Executor;
 import static org.treeplan.protocol.runtime.RefusedException.Reason.CONFLICT;
 
 import java.io.IOException;
@@ -68,6 +69,9 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
 
   private final Supplier<AppendBuffer> bufferFactory;
 
+  /** Moves finished runs to and from disk. Its tasks may wait for each other. */
+  private final Executor diskExecutor;
+
   /** Gives the heap for finished runs from the number of agents. */
   private final IntToLongFunction computeBudgetBytes;
 
@@ -87,16 +91,17 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
 
   /** Creates a state without a disk, which pages out every run that is not in use. */
   public LedgerState(Registry initialRegistry, int firstEnrolledHost) {
-    this(initialRegistry, firstEnrolledHost, HeapBuffer::new, agentCount -> 0);
+    this(initialRegistry, firstEnrolledHost, HeapBuffer::new, Runnable::run, agentCount -> 0);
   }
 
   /** Creates the state before the first command. All replicas start from equal registries. */
   public LedgerState(
-      Registry initialRegistry, int firstEnrolledHost, Supplier<AppendBuffer> bufferFactory) {
+      Registry initialRegistry, int firstEnrolledHost, Supplier<AppendBuffer> bufferFactory, Executor diskExecutor) {
     this(
         initialRegistry,
         firstEnrolledHost,
         bufferFactory,
+        diskExecutor,
         agentCount -> Math.max(MIN_BUDGET_BYTES, BUDGET_BYTES_PER_AGENT * agentCount));
   }
 
@@ -104,7 +109,9 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
       Registry initialRegistry,
       int firstEnrolledHost,
       Supplier<AppendBuffer> bufferFactory,
+      Executor diskExecutor,
       IntToLongFunction computeBudgetBytes) {
+    this.diskExecutor = diskExecutor;
     this.computeBudgetBytes = computeBudgetBytes;
     this.firstEnrolledHost = firstEnrolledHost;
     this.bufferFactory = bufferFactory;
@@ -115,6 +122,7 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
   @Override
   public byte[] apply(byte[] command, long leaderTimeMillis) {
     Command decoded = LedgerFormat.decodeCommand(command);
+    readRuns(RunCatalog::getBlocks).awaitCapacity();
     Reply reply;
     try {
       reply = applyCommand(decoded, leaderTimeMillis);
@@ -150,7 +158,7 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
     runs.clear();
     runs = new RunCatalog(createBackupCatalog(), createPager(), false, 0);
     registry = new Registry();
-    replaceContent(LedgerFormat.readSnapshot(input, bufferFactory));
+    replaceContent(LedgerFormat.readSnapshot(input, createBackupCatalog(), createPager()));
   }
 
   @Override
@@ -163,7 +171,7 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
   }
 
   RunPager createPager() {
-    return new RunPager(new BlockStore(bufferFactory));
+    return new RunPager(new BlockStore(bufferFactory), diskExecutor);
   }
 
   synchronized void replaceContent(LedgerFormat.Loaded snapshot) {

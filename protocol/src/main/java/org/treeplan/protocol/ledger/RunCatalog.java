@@ -187,7 +187,7 @@ final class RunCatalog {
     return List.copyOf(historiesByKey.values());
   }
 
-  BlockStore getBlocks() {
+  BlockWriter getBlocks() {
     return pager.getBlocks();
   }
 
@@ -410,18 +410,10 @@ final class RunCatalog {
           retainedHistoryKeys.add(run.getHistoryKey());
         }
       } else if (baseKeys.contains(spec.key()) || !deleteIfReplacedRolling(run)) {
-        boolean wasPagedOut = run.findPage().isPresent();
-        run.discardEarlierRounds();
-        if (ageMillis > SELECTION_RETENTION_MILLIS
-            && run.hasSelections()
-            && !amendedKeys.contains(spec.key())) {
-          run.storeAttendanceCounts();
-          run.discardSelections();
-        }
-        // All runs of a date expire at once.
-        if (wasPagedOut && run.estimateBytes() > 0) {
-          pageOutRun(run);
-        }
+        boolean keepsSelections =
+            run.hasSelections()
+                && (ageMillis <= SELECTION_RETENTION_MILLIS || amendedKeys.contains(spec.key()));
+        run.discardDetails(keepsSelections, () -> findSimilarPage(run, keepsSelections, false));
       }
     }
     historiesByKey.keySet().retainAll(retainedHistoryKeys);
@@ -479,11 +471,11 @@ final class RunCatalog {
       }
 
       if (runBytes > 0) {
-        pageOutRun(run);
+        run.pageOut(findSimilarPage(run, run.hasSelections(), run.hasEarlierRounds()));
         pagedCount++;
       }
       if (stored != null && historyBytes > 0) {
-        long blockId = getBlocks().writeBlock(HISTORY.encode(stored.history), BlockStore.NO_BLOCK);
+        long blockId = getBlocks().submitWrite(1, store -> store.writeBlock(HISTORY.encode(stored.history), BlockStore.NO_BLOCK));
         addHistory(
             new StoredHistory(
                 stored.key, SeenHistory.createEmpty(Poll.INCOMPLETE_HISTORY), blockId));
@@ -492,16 +484,16 @@ final class RunCatalog {
   }
 
   /** A page keeps its base on disk, so that must have nothing that expires earlier. */
-  private void pageOutRun(RunRecord run) {
-    run.pageOut(
+  private Optional<RunPager.Page> findSimilarPage(RunRecord run, boolean hasSelections, boolean hasEarlierRounds) {
+    return
         streamByDate(run.getRequest().date())
             .filter(other -> other.getPhase() == RunPhase.FINAL)
             .flatMap(other -> other.findPage().stream())
             .filter(
                 page ->
-                    page.hasSelections() == run.hasSelections()
-                        && page.hasEarlierRounds() == run.hasEarlierRounds())
-            .max(Comparator.comparingLong(page -> page.blockIds()[0])));
+                    page.hasSelections() == hasSelections
+                        && page.hasEarlierRounds() == hasEarlierRounds)
+            .max(Comparator.comparingLong(page -> page.blockIds()[0]));
   }
 
   private void deleteUnusedBlocks() {

@@ -1,5 +1,7 @@
 package org.treeplan.protocol.ledger;
 
+import java.util.function.Supplier;
+import java.util.concurrent.Executor;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -52,23 +54,38 @@ final class RunPager {
   private static final Codec<RunGrid> GRID = Codec.createStrict(RunGrid.class);
   private static final Codec<ZoneTotals> TOTALS = Codec.createStrict(ZoneTotals.class);
 
-  private final BlockStore blocks;
+  private final BlockWriter blocks;
+  private final Executor diskExecutor;
+
+  /** Admits one load at a time, which bounds their heap. */
+  private final Object loadLock = new Object();
+
   private final LruCache<Page, RunRecord> loadedRuns = new LruCache<>(CACHED_RUN_COUNT);
 
-  RunPager(BlockStore blocks) {
-    this.blocks = blocks;
+  RunPager(BlockStore store, Executor diskExecutor) {
+    blocks = new BlockWriter(store, diskExecutor);
+    this.diskExecutor = diskExecutor;
   }
 
-  BlockStore getBlocks() {
+  BlockWriter getBlocks() {
     return blocks;
   }
 
-  /** Returns the {@link Page#blockIds} of {@code content}, whose tokens must have no tags. */
-  long[] writeContent(Content content, Optional<Page> similar) {
+  /**
+   * Returns the {@link Page#blockIds} of a content with {@code roundCount} rounds, whose tokens have
+   * no tags. It is created and written in the background.
+   */
+  long[] writeContent(Supplier<Content> createContent, int roundCount, Optional<Page> similar) {
+    int blockCount = TOTALS_INDEX + 1 + roundCount;
+    long firstId =
+        blocks.submitWrite(blockCount, store -> writeBlocks(store, createContent.get(), similar));
+    return LongStream.range(firstId, firstId + blockCount).toArray();
+  }
+
+  private static void writeBlocks(BlockStore store, Content content, Optional<Page> similar) {
     long[] similarIds = similar.map(Page::blockIds).orElse(new long[TOTALS_INDEX + 1]);
-    LongStream.Builder ids = LongStream.builder();
-    ids.add(blocks.writeBlock(GRID.encode(content.grid), similarIds[GRID_INDEX]));
-    ids.add(blocks.writeBlock(encodeTokens(content.tokens), similarIds[TOKENS_INDEX]));
+    store.writeBlock(GRID.encode(content.grid), similarIds[GRID_INDEX]);
+    store.writeBlock(encodeTokens(content.tokens), similarIds[TOKENS_INDEX]);
     var remainder =
         new Content(
             RunGrid.NONE,
@@ -79,19 +96,17 @@ final class RunPager {
             content.addedAgents,
             content.statements,
             content.assessment);
-    ids.add(blocks.writeBlock(CONTENT.encode(remainder), BlockStore.NO_BLOCK));
+    store.writeBlock(CONTENT.encode(remainder), BlockStore.NO_BLOCK);
     List<ZoneTotals> totals = new ArrayList<>(List.of(content.inheritedTotals));
     content.rounds.listRounds().forEach(round -> totals.add(round.zoneTotals()));
     long similarId = similarIds[similarIds.length - 1];
     for (ZoneTotals part : totals) {
       if (part.words().length == 0) {
-        ids.add(BlockStore.NO_BLOCK);
+        store.writeBlock(TOTALS.encode(part), BlockStore.NO_BLOCK);
       } else {
-        similarId = blocks.writeBlock(TOTALS.encode(part), similarId);
-        ids.add(similarId);
+        similarId = store.writeBlock(TOTALS.encode(part), similarId);
       }
     }
-    return ids.build().toArray();
   }
 
   Content readContent(Page page) {
@@ -108,9 +123,23 @@ final class RunPager {
         remainder.assessment);
   }
 
-  /** Returns a cached run, which {@code createRun} builds from the content of {@code page}. */
-  synchronized RunRecord loadRun(Page page, Function<Content, RunRecord> createRun) {
-    return loadedRuns.computeIfAbsent(page, unused -> createRun.apply(readContent(page)));
+  synchronized Optional<RunRecord> findLoadedRun(Page page) {
+    return loadedRuns.find(page);
+  }
+
+  /**
+   * Caches the run that {@code createRun} builds from the content of {@code page}.
+   *
+   * @throws PageFault in a query
+   */
+  RunRecord loadRun(Page page, Function<Content, RunRecord> createRun) {
+    PageFault.throwIfInQuery(page, () -> loadRun(page, createRun), diskExecutor);
+    synchronized (loadLock) {
+      RunRecord run = findLoadedRun(page).orElseGet(() -> createRun.apply(readContent(page)));
+      synchronized (this) {
+        return loadedRuns.computeIfAbsent(page, unused -> run);
+      }
+    }
   }
 
   synchronized boolean isLoaded(Page page) {
@@ -118,7 +147,7 @@ final class RunPager {
   }
 
   private ZoneTotals readTotals(long id) {
-    return id == BlockStore.NO_BLOCK ? ZoneTotals.NONE : TOTALS.decode(blocks.readBlock(id));
+    return TOTALS.decode(blocks.readBlock(id));
   }
 
   /** The rows stay aligned with those of an earlier run when the roster grows. */

@@ -240,19 +240,14 @@ final class RunRecord {
    * Moves this finished run to disk, as a difference from {@code similar} where that is smaller.
    */
   void pageOut(Optional<RunPager.Page> similar) {
-    var content =
-        new RunPager.Content(
-            spec.runGrid(),
-            tokens,
-            inheritedTotals,
-            rounds,
-            attendance,
-            profiles.getAddedAgents(),
-            revisedAgents,
-            assessment);
+    RunPager.Content content = getContent();
+    if (hasSelections()) {
+      // The selections will expire without being loaded.
+      storeAttendanceCounts();
+    }
     var stored =
         new RunPager.Page(
-            pager.writeContent(content, similar),
+            pager.writeContent(() -> content, rounds.entries().size(), similar),
             estimateBytes(),
             hasSelections(),
             hasEarlierRounds());
@@ -271,6 +266,51 @@ final class RunRecord {
             new RevisedAgents(),
             Optional.empty()));
     page = Optional.of(stored);
+  }
+
+  /**
+   * Discards the earlier rounds of this finished run, and its selections unless it {@code
+   * keepsSelections}. A page is replaced in the background, like that of {@link #pageOut}.
+   */
+  void discardDetails(boolean keepsSelections, Supplier<Optional<RunPager.Page>> findSimilar) {
+    boolean discardsSelections = hasSelections() && !keepsSelections;
+    if (page.isEmpty()) {
+      discardEarlierRounds();
+      if (discardsSelections) {
+        storeAttendanceCounts();
+        discardSelections();
+      }
+    } else if (discardsSelections || hasEarlierRounds()) {
+      var copy = new RunRecord(createSnapshot(), profiles, pager);
+      Supplier<RunPager.Content> createContent =
+          () -> {
+            copy.pageIn();
+            copy.discardDetails(keepsSelections, Optional::empty);
+            return copy.getContent();
+          };
+      page =
+          Optional.of(
+              new RunPager.Page(
+                  pager.writeContent(createContent, rounds.entries().size(), findSimilar.get()),
+                  page.get().byteCount(),
+                  hasSelections() && keepsSelections,
+                  false));
+      if (discardsSelections) {
+        discardResidentSelections();
+      }
+    }
+  }
+
+  private RunPager.Content getContent() {
+    return new RunPager.Content(
+        spec.runGrid(),
+        tokens,
+        inheritedTotals,
+        rounds,
+        attendance,
+        profiles.getAddedAgents(),
+        revisedAgents,
+        assessment);
   }
 
   void pageIn() {
@@ -297,10 +337,14 @@ final class RunRecord {
   }
 
   private RunRecord loadPage(RunPager.Page stored) {
+    Optional<RunRecord> loaded = pager.findLoadedRun(stored);
+    if (loaded.isPresent()) {
+      return loaded.get();
+    }
+    var copy = new RunRecord(createSnapshot(), profiles, pager);
     return pager.loadRun(
         stored,
         content -> {
-          var copy = new RunRecord(createSnapshot(), profiles, pager);
           copy.setContent(content);
           return copy;
         });
@@ -990,8 +1034,7 @@ final class RunRecord {
   /**
    * Keeps the figures and warnings of this final run for the time after {@link #discardSelections}.
    */
-  void storeAttendanceCounts() {
-    pageIn();
+  private void storeAttendanceCounts() {
     RunAttendance view = getAttendance();
     if (view.countAgents(AgentStatus.SELECTED) < view.getSize()
         || (getKind().countsReadings() && hasSelections())) {
@@ -1001,6 +1044,10 @@ final class RunRecord {
 
   void discardSelections() {
     pageIn();
+    discardResidentSelections();
+  }
+
+  private void discardResidentSelections() {
     revisedAgents = new RevisedAgents();
     tokens = TokenTable.create(0);
     claim = new Claim(claim.epoch(), -1, 0);

@@ -1,5 +1,6 @@
 package org.treeplan.protocol.runtime;
 
+import java.util.Optional;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Function;
@@ -26,6 +27,11 @@ public final class LruCache<K, V> {
     }
     newest = Map.entry(key, value);
     return value;
+  }
+
+  /** Counts as a use of the entry. */
+  public Optional<V> find(K key) {
+    return Optional.ofNullable(entries.get(key)).map(value -> computeIfAbsent(key, unused -> value));
   }
 
   public boolean containsKey(K key) {

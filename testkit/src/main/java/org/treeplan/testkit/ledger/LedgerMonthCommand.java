@@ -52,7 +52,7 @@ public final class LedgerMonthCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     try (ExitCleanup cleanup = new ExitCleanup()) {
       Path directory = cleanup.createTemporaryDirectory();
-      var state = new LedgerState(new Registry(), 0, () -> new FileBuffer(directory));
+      var state = new LedgerState(new Registry(), 0, () -> new FileBuffer(directory), FileBuffer.EXECUTOR);
       var days =
           new SyntheticDays(
               state, new SyntheticDays.Workload(homeCount, nodeCount, backupBytes, removalCount));

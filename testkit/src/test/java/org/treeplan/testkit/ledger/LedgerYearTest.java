@@ -1,5 +1,8 @@
 package org.treeplan.testkit.ledger;
 
+import org.treeplan.protocol.ledger.PageFault;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.Executor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayInputStream;
@@ -33,13 +36,14 @@ class LedgerYearTest {
       long key, int curves, List<Integer> rounds, int tokens, long historyId, int history) {}
 
   private final Map<String, Content> contentsById = new HashMap<>();
-  private long readCount;
+  private final AtomicLong readCount = new AtomicLong();
+  private Runnable accessListener = () -> {};
 
   @TempDir private Path directory;
 
   @Test
   void keepsEverythingForItsPeriodInABoundedHeap() throws IOException {
-    LedgerState state = createState();
+    LedgerState state = createState(Runnable::run);
     var days = new SyntheticDays(state, new SyntheticDays.Workload(500, NODE_COUNT, 100, 1));
     applyDates(days, state, 65);
     long earlierBytes = measureResidentBytes(state);
@@ -54,10 +58,32 @@ class LedgerYearTest {
     assertRoutineQueriesReadNoDisk(state);
     assertRetainedContent(state);
     byte[] snapshot = encodeSnapshot(state);
-    LedgerState restored = createState();
+    LedgerState restored = createState(Runnable::run);
     restored.readSnapshot(new ByteArrayInputStream(snapshot));
     assertRetainedContent(restored);
     assertThat(Arrays.mismatch(encodeSnapshot(restored), snapshot)).isEqualTo(-1);
+  }
+
+  @Test
+  void pagesWithoutTheLockAndStillDeterministically() throws IOException {
+    LedgerState state = createState(FileBuffer.EXECUTOR);
+    LedgerState expected = createState(Runnable::run);
+    var lockedAccessCount = new AtomicLong();
+    accessListener = () -> lockedAccessCount.addAndGet(Thread.holdsLock(state) ? 1 : 0);
+    for (LedgerState each : List.of(state, expected)) {
+      var days = new SyntheticDays(each, new SyntheticDays.Workload(500, NODE_COUNT, 100, 1));
+      for (int day = 0; day < 40; day++) {
+        days.applyDate(false, AMENDMENT_COUNT, spec -> {});
+      }
+    }
+    assertThat(Arrays.mismatch(encodeSnapshot(state), encodeSnapshot(expected))).isEqualTo(-1);
+
+    long initialCount = readCount.get();
+    for (RunStatus run : state.listRuns()) {
+      assertThat(PageFault.runQuery(() -> state.getRounds(run.id()))).isNotEmpty();
+    }
+    assertThat(readCount).hasValueGreaterThan(initialCount);
+    assertThat(lockedAccessCount).hasValue(0);
   }
 
   private void applyDates(SyntheticDays days, LedgerState state, int count) {
@@ -112,7 +138,7 @@ class LedgerYearTest {
 
   /** These are the reads of the schedulers, the metrics and the savings of a period. */
   private void assertRoutineQueriesReadNoDisk(LedgerState state) {
-    long initialCount = readCount;
+    long initialCount = readCount.get();
     for (RunStatus run : state.listRuns()) {
       state.listResults(List.of(run.request().date()));
       state.listDeliveryRuns(run.request().date());
@@ -122,7 +148,7 @@ class LedgerYearTest {
       assertThat(state.getSummedStart(run.id()).zoneTotals()).hasSize(1);
       assertThat(state.getFirstTotal(run.id())).hasSameSizeAs(run.latestTotal().orElseThrow());
     }
-    assertThat(readCount).isEqualTo(initialCount);
+    assertThat(readCount).hasValue(initialCount);
   }
 
   /** A snapshot has all that is in the heap, and the bulk that is not. */
@@ -136,8 +162,8 @@ class LedgerYearTest {
     return output.toByteArray();
   }
 
-  private LedgerState createState() {
-    return new LedgerState(new Registry(), 0, this::createCountingBuffer, agentCount -> 64 << 10);
+  private LedgerState createState(Executor diskExecutor) {
+    return new LedgerState(new Registry(), 0, this::createCountingBuffer, diskExecutor, agentCount -> 64 << 10);
   }
 
   private AppendBuffer createCountingBuffer() {
@@ -145,12 +171,14 @@ class LedgerYearTest {
     return new AppendBuffer() {
       @Override
       public void append(byte[] bytes) {
+        accessListener.run();
         file.append(bytes);
       }
 
       @Override
       public byte[] read(long offset, int length) {
-        readCount++;
+        readCount.incrementAndGet();
+        accessListener.run();
         return file.read(offset, length);
       }
 
