@@ -1,6 +1,5 @@
 package org.treeplan.node.http;
 
-import org.treeplan.protocol.ledger.PageFault;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.time.Duration;
@@ -15,6 +14,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import org.treeplan.protocol.ledger.PageFault;
 import org.treeplan.protocol.runtime.RefusedException;
 
 /**
@@ -106,10 +106,13 @@ public final class QueryScheduler {
       Object lock, Supplier<Optional<T>> step, CompletableFuture<T> result) {
     Optional<T> value;
     try {
-      value = PageFault.runQuery(() -> {
-      synchronized (lock) {
-        return step.get();
-      }});
+      value =
+          PageFault.runQuery(
+              () -> {
+                synchronized (lock) {
+                  return step.get();
+                }
+              });
     } catch (RuntimeException | Error e) {
       result.completeExceptionally(new CompletionException(e));
       return true;

@@ -1,11 +1,11 @@
 package org.treeplan.node.ledgerapi;
 
-import java.util.ArrayDeque;
-import java.util.Queue;
 import io.javalin.http.Context;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;

@@ -57,7 +57,8 @@ public final class LedgerProcess {
         Credentials.readForPeer(directory, Certificates.getReplicaPeer(config.replicaIndex()));
     authority = CertificateAuthority.read(directory);
     Registry registry = InitialRegistry.read(directory).createRegistry();
-    state = new LedgerState(registry, registry.getHostCount(), this::createBuffer, FileBuffer.EXECUTOR);
+    state =
+        new LedgerState(registry, registry.getHostCount(), this::createBuffer, FileBuffer.EXECUTOR);
   }
 
   private FileBuffer createBuffer() {

@@ -1,6 +1,5 @@
 package org.treeplan.node.raft;
 
-import java.util.Set;
 import java.io.BufferedInputStream;
 import java.io.File;
 import java.io.IOException;
@@ -18,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -270,7 +270,8 @@ record LogDirectory(Path root) {
 
   /** Returns the last position, or throws as {@link #verifyAndTrim} does. Changes no file. */
   LogPosition verifyChecksums() throws IOException {
-    return verifyFiles(listDataFiles().stream().map(root::resolve).toList(), Set.of(), new HashMap<>());
+    return verifyFiles(
+        listDataFiles().stream().map(root::resolve).toList(), Set.of(), new HashMap<>());
   }
 
   /**
@@ -335,13 +336,18 @@ record LogDirectory(Path root) {
     return getSegmentDirectory().resolve("raft-meta");
   }
 
-  private LogPosition verifyFiles(List<Path> files, Set<Path> verifiedFiles, Map<Path, Long> retainedLengths)
+  private LogPosition verifyFiles(
+      List<Path> files, Set<Path> verifiedFiles, Map<Path, Long> retainedLengths)
       throws IOException {
     HistoryFile history = getHistoryFile();
     if (!history.readHistory().equals(History.ORIGINAL)) {
       retainedLengths.put(history.path(), Files.size(history.path()));
     }
-    return verifySegments(files, verifiedFiles, verifySnapshot(files, verifiedFiles, retainedLengths), retainedLengths);
+    return verifySegments(
+        files,
+        verifiedFiles,
+        verifySnapshot(files, verifiedFiles, retainedLengths),
+        retainedLengths);
   }
 
   private static Optional<File> findSnapshot(List<Path> files) {
@@ -351,7 +357,8 @@ record LogDirectory(Path root) {
         .max(Comparator.comparing(SimpleStateMachineStorage::getTermIndexFromSnapshotFile));
   }
 
-  private static LogPosition verifySnapshot(List<Path> files, Set<Path> verifiedFiles, Map<Path, Long> retainedLengths)
+  private static LogPosition verifySnapshot(
+      List<Path> files, Set<Path> verifiedFiles, Map<Path, Long> retainedLengths)
       throws IOException {
     File snapshot = findSnapshot(files).orElse(null);
     if (snapshot == null) {
@@ -372,7 +379,11 @@ record LogDirectory(Path root) {
   }
 
   private static LogPosition verifySegments(
-      List<Path> files, Set<Path> verifiedFiles, LogPosition snapshot, Map<Path, Long> retainedLengths) throws IOException {
+      List<Path> files,
+      Set<Path> verifiedFiles,
+      LogPosition snapshot,
+      Map<Path, Long> retainedLengths)
+      throws IOException {
     List<SegmentFile> segments =
         files.stream()
             .flatMap(file -> SegmentFile.parseName(file).stream())

@@ -1,7 +1,5 @@
 package org.treeplan.node.raft;
 
-import java.util.HashSet;
-import java.util.Set;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -14,10 +12,12 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 import org.apache.ratis.thirdparty.io.grpc.StatusRuntimeException;
@@ -139,7 +139,13 @@ final class LogTransfer {
     }
     LogDirectory staging = storage.getStaging();
     LogPosition last =
-        receiveFiles(client, replica, new DownloadRequest("", localFiles), local, storage.isLogVerified(), staging);
+        receiveFiles(
+            client,
+            replica,
+            new DownloadRequest("", localFiles),
+            local,
+            storage.isLogVerified(),
+            staging);
     if (!staging.getHistoryFile().readHistory().equals(target.history())) {
       throw new CorruptLogException("the copy belongs to another restore");
     }

@@ -10,7 +10,10 @@ final class SnapshotPolicy {
   private static final long BUSY_LIMIT_BYTES = 256 << 20;
   private static final long IDLE_BYTES_PER_SECOND = 32 << 10;
 
-  /** Many homes revise their plans all day, so a log that takes this long to reach the size of a snapshot is idle too. */
+  /**
+   * Many homes revise their plans all day, so a log that takes this long to reach the size of a
+   * snapshot is idle too.
+   */
   private static final long IDLE_GROWTH_SECONDS = 600;
 
   private static final int MIN_IDLE_SECONDS = 10;

@@ -1,13 +1,13 @@
 package org.treeplan.node.storage;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Executor;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import org.treeplan.protocol.ledger.AppendBuffer;
 
 /** An {@link AppendBuffer} in an unlinked file, which the kernel frees even after a crash. */

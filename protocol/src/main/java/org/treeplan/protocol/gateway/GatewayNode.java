@@ -163,7 +163,9 @@ public final class GatewayNode implements Gateway {
   }
 
   private void deliverReply(int replica, Message.Caller caller, Reply reply, boolean isPaced) {
-    if (!queries.recordResponse(caller, reply) || announcer.receiveReply(replica, caller, reply) || !presence.hasHost(caller.host())) {
+    if (!queries.recordResponse(caller, reply)
+        || announcer.receiveReply(replica, caller, reply)
+        || !presence.hasHost(caller.host())) {
       return;
     }
     Message response = new Message.Forwarded(replica, new Call.LedgerResponse(caller.id(), reply));

@@ -1,7 +1,5 @@
 package org.treeplan.protocol.gateway;
 
-import org.treeplan.protocol.runtime.RefusedException;
-import org.treeplan.protocol.message.Reply;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -11,7 +9,9 @@ import java.util.TreeMap;
 import org.treeplan.protocol.message.Call;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.Query;
+import org.treeplan.protocol.message.Reply;
 import org.treeplan.protocol.runtime.Network;
+import org.treeplan.protocol.runtime.RefusedException;
 import org.treeplan.protocol.runtime.Scheduler;
 import org.treeplan.protocol.timing.Timeouts;
 
@@ -155,8 +155,7 @@ final class QueryGrouper {
   private void sendGroup(Key key, List<Message.Caller> callers, int resendCount) {
     network.send(key.replica(), new Message.GroupQuery(key.query(), callers));
     if (resendCount > 0 && isResent(key.query())) {
-      scheduler.schedule(
-RESEND_NANOS,          () -> resendGroup(key, callers, resendCount - 1));
+      scheduler.schedule(RESEND_NANOS, () -> resendGroup(key, callers, resendCount - 1));
     }
   }
 

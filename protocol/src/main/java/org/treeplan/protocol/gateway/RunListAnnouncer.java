@@ -1,10 +1,10 @@
 package org.treeplan.protocol.gateway;
 
-import java.util.OptionalInt;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;

@@ -102,8 +102,7 @@ public final class HostNode implements HostQueries {
     scheduler = environment.scheduler();
 
     uplink =
-        new Uplink(
-            scheduler, environment.network(), host, identities.size() > 1, this::onDetached);
+        new Uplink(scheduler, environment.network(), host, identities.size() > 1, this::onDetached);
     ledger =
         new LedgerClient(
             scheduler,

@@ -46,9 +46,7 @@ final class HostRequests {
       BackupContent.MAX_HOME_STATE_BYTES + 3 * Integer.BYTES * PlanSet.MAX_SLOT_COUNT;
   private static final int MAX_NAME_LENGTH = 256;
 
-  /**
-   * About five times what loading takes, so that no host can keep the disk busy.
-   */
+  /** About five times what loading takes, so that no host can keep the disk busy. */
   private static final long PAUSE_NANOS_PER_LOADED_BYTE = 25;
 
   private record RunIndex(Roster compactRoster, ZoneIndex zones) {}

@@ -1,6 +1,5 @@
 package org.treeplan.protocol.ledger;
 
-import java.util.concurrent.Executor;
 import static org.treeplan.protocol.runtime.RefusedException.Reason.CONFLICT;
 
 import java.io.IOException;
@@ -15,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
@@ -96,7 +96,10 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
 
   /** Creates the state before the first command. All replicas start from equal registries. */
   public LedgerState(
-      Registry initialRegistry, int firstEnrolledHost, Supplier<AppendBuffer> bufferFactory, Executor diskExecutor) {
+      Registry initialRegistry,
+      int firstEnrolledHost,
+      Supplier<AppendBuffer> bufferFactory,
+      Executor diskExecutor) {
     this(
         initialRegistry,
         firstEnrolledHost,

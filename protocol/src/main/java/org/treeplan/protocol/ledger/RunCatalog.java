@@ -475,7 +475,11 @@ final class RunCatalog {
         pagedCount++;
       }
       if (stored != null && historyBytes > 0) {
-        long blockId = getBlocks().submitWrite(1, store -> store.writeBlock(HISTORY.encode(stored.history), BlockStore.NO_BLOCK));
+        long blockId =
+            getBlocks()
+                .submitWrite(
+                    1,
+                    store -> store.writeBlock(HISTORY.encode(stored.history), BlockStore.NO_BLOCK));
         addHistory(
             new StoredHistory(
                 stored.key, SeenHistory.createEmpty(Poll.INCOMPLETE_HISTORY), blockId));
@@ -484,16 +488,16 @@ final class RunCatalog {
   }
 
   /** A page keeps its base on disk, so that must have nothing that expires earlier. */
-  private Optional<RunPager.Page> findSimilarPage(RunRecord run, boolean hasSelections, boolean hasEarlierRounds) {
-    return
-        streamByDate(run.getRequest().date())
-            .filter(other -> other.getPhase() == RunPhase.FINAL)
-            .flatMap(other -> other.findPage().stream())
-            .filter(
-                page ->
-                    page.hasSelections() == hasSelections
-                        && page.hasEarlierRounds() == hasEarlierRounds)
-            .max(Comparator.comparingLong(page -> page.blockIds()[0]));
+  private Optional<RunPager.Page> findSimilarPage(
+      RunRecord run, boolean hasSelections, boolean hasEarlierRounds) {
+    return streamByDate(run.getRequest().date())
+        .filter(other -> other.getPhase() == RunPhase.FINAL)
+        .flatMap(other -> other.findPage().stream())
+        .filter(
+            page ->
+                page.hasSelections() == hasSelections
+                    && page.hasEarlierRounds() == hasEarlierRounds)
+        .max(Comparator.comparingLong(page -> page.blockIds()[0]));
   }
 
   private void deleteUnusedBlocks() {

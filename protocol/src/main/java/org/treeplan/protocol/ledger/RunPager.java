@@ -1,12 +1,12 @@
 package org.treeplan.protocol.ledger;
 
-import java.util.function.Supplier;
-import java.util.concurrent.Executor;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.treeplan.protocol.attendance.AttendanceTable;
 import org.treeplan.protocol.run.Assessment;
@@ -72,8 +72,8 @@ final class RunPager {
   }
 
   /**
-   * Returns the {@link Page#blockIds} of a content with {@code roundCount} rounds, whose tokens have
-   * no tags. It is created and written in the background.
+   * Returns the {@link Page#blockIds} of a content with {@code roundCount} rounds, whose tokens
+   * have no tags. It is created and written in the background.
    */
   long[] writeContent(Supplier<Content> createContent, int roundCount, Optional<Page> similar) {
     int blockCount = TOTALS_INDEX + 1 + roundCount;

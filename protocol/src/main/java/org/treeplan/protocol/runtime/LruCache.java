@@ -1,8 +1,8 @@
 package org.treeplan.protocol.runtime;
 
-import java.util.Optional;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +31,8 @@ public final class LruCache<K, V> {
 
   /** Counts as a use of the entry. */
   public Optional<V> find(K key) {
-    return Optional.ofNullable(entries.get(key)).map(value -> computeIfAbsent(key, unused -> value));
+    return Optional.ofNullable(entries.get(key))
+        .map(value -> computeIfAbsent(key, unused -> value));
   }
 
   public boolean containsKey(K key) {

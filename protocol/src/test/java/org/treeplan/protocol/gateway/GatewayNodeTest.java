@@ -115,7 +115,8 @@ class GatewayNodeTest {
     for (int step = 0; step < 30; step++) {
       scheduler.runFor(Duration.ofMillis(100));
       for (int index = isRefusing ? 0 : 2; index < 3; index++) {
-        List<Message.GroupQuery> groups = network.listMessages(-1 - index, Message.GroupQuery.class);
+        List<Message.GroupQuery> groups =
+            network.listMessages(-1 - index, Message.GroupQuery.class);
         Reply reply =
             index == 2
                 ? new Reply.Done()

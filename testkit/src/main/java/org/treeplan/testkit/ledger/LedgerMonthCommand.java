@@ -5,11 +5,14 @@ import java.io.OutputStream;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryMXBean;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.treeplan.cli.local.ExitCleanup;
 import org.treeplan.node.storage.FileBuffer;
 import org.treeplan.protocol.ledger.LedgerState;
 import org.treeplan.protocol.registry.Registry;
+import org.treeplan.protocol.run.RunStatus;
 import picocli.CommandLine;
 import picocli.CommandLine.Option;
 
@@ -52,7 +55,8 @@ public final class LedgerMonthCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     try (ExitCleanup cleanup = new ExitCleanup()) {
       Path directory = cleanup.createTemporaryDirectory();
-      var state = new LedgerState(new Registry(), 0, () -> new FileBuffer(directory), FileBuffer.EXECUTOR);
+      var state =
+          new LedgerState(new Registry(), 0, () -> new FileBuffer(directory), FileBuffer.EXECUTOR);
       var days =
           new SyntheticDays(
               state, new SyntheticDays.Workload(homeCount, nodeCount, backupBytes, removalCount));
@@ -91,13 +95,32 @@ public final class LedgerMonthCommand implements Callable<Integer> {
     long snapshotMillis = (System.nanoTime() - startNanos) / 1_000_000;
     MemoryMXBean memory = ManagementFactory.getMemoryMXBean();
     memory.gc();
+    List<RunStatus> runs = state.listRuns();
     System.out.printf(
-        "day=%d heap_mb=%d snapshot_mb=%d files_mb=%d encoding_ms=%d runs=%d%n",
+        "day=%d heap_mb=%d snapshot_mb=%d files_mb=%d encoding_ms=%d runs=%d newest_query_us=%d oldest_query_us=%d%n",
         day,
         memory.getHeapMemoryUsage().getUsed() / 1_000_000,
         snapshotBytes[0] / 1_000_000,
         state.getBulkBytes() / 1_000_000,
         snapshotMillis,
-        state.listRuns().size());
+        runs.size(),
+        runs.isEmpty() ? 0 : measureQueryMicros(state, runs.get(runs.size() - 1), 101),
+        runs.isEmpty() ? 0 : measureQueryMicros(state, runs.get(0), 1));
+  }
+
+  /** Returns the median time of the reads behind the page of {@code run}. */
+  private static long measureQueryMicros(LedgerState state, RunStatus run, int sampleCount) {
+    long[] nanos = new long[sampleCount];
+    for (int index = 0; index < sampleCount; index++) {
+      long startNanos = System.nanoTime();
+      state.findUnconfirmedRun();
+      state.listRuns(run.request().date());
+      state.getRun(run.id()).listShortfalls();
+      state.getRounds(run.id());
+      state.listAttendanceHistory(run.id());
+      nanos[index] = System.nanoTime() - startNanos;
+    }
+    Arrays.sort(nanos);
+    return nanos[sampleCount / 2] / 1000;
   }
 }

@@ -1,8 +1,5 @@
 package org.treeplan.testkit.ledger;
 
-import org.treeplan.protocol.ledger.PageFault;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.Executor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayInputStream;
@@ -15,11 +12,14 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.treeplan.node.storage.FileBuffer;
 import org.treeplan.protocol.ledger.AppendBuffer;
 import org.treeplan.protocol.ledger.LedgerState;
+import org.treeplan.protocol.ledger.PageFault;
 import org.treeplan.protocol.registry.Registry;
 import org.treeplan.protocol.run.Round;
 import org.treeplan.protocol.run.RunKind;
@@ -163,7 +163,8 @@ class LedgerYearTest {
   }
 
   private LedgerState createState(Executor diskExecutor) {
-    return new LedgerState(new Registry(), 0, this::createCountingBuffer, diskExecutor, agentCount -> 64 << 10);
+    return new LedgerState(
+        new Registry(), 0, this::createCountingBuffer, diskExecutor, agentCount -> 64 << 10);
   }
 
   private AppendBuffer createCountingBuffer() {
