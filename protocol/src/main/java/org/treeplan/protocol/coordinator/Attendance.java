@@ -50,6 +50,9 @@ final class Attendance {
   private final BitSet silentAgents = new BitSet();
   private final BitSet promptAgents = new BitSet();
 
+  /** The members that this coordinator has polled, unless their latest poll was cancelled. */
+  private final BitSet measuredAgents = new BitSet();
+
   /** The members whose status is current, so that a roll call can skip them. */
   private final BitSet settledAgents = new BitSet();
 
@@ -112,11 +115,20 @@ final class Attendance {
     pollingGateways[agent] = gateway;
     unsettleAgent(agent);
     promptAgents.clear(agent);
+    measuredAgents.set(agent);
     if (!silentAgents.get(agent)) {
       silentAgents.set(agent);
       silentSinceNanos[agent] = nowNanos;
     }
     return !isFaulty(agent) || readmit(agent);
+  }
+
+  /** A poll that began at {@code startNanos} and lost its gateway says nothing about a member. */
+  void cancelPoll(int agent, long startNanos) {
+    measuredAgents.clear(agent);
+    if (silentSinceNanos[agent] == startNanos) {
+      silentAgents.clear(agent);
+    }
   }
 
   void recordReply(int gateway, Message.RelayReply reply) {
@@ -372,9 +384,16 @@ final class Attendance {
             returned.cardinality(),
             changedCount,
             lateReplyCount,
-            subtract(active, promptAgents).cardinality(),
+            estimateSlowCount(active),
             run.routes.hasRecentOutage());
     return lastCounts;
+  }
+
+  /** Extrapolates from the measured members, which are a small sample after a change of leader. */
+  private int estimateSlowCount(BitSet active) {
+    BitSet measured = intersect(active, measuredAgents);
+    long slowCount = subtract(measured, promptAgents).cardinality();
+    return (int) (slowCount * active.cardinality() / Math.max(1, measured.cardinality()));
   }
 
   /** Returns {@link MemberCounts#hasSlowHomes} as of the last iteration. */
@@ -437,8 +456,12 @@ final class Attendance {
 
   boolean isReachable(int agent, long nowNanos) {
     return run.getGateway(agent) != Routes.NONE
-        && (!silentAgents.get(agent)
-            || nowNanos - silentSinceNanos[agent] < Timeouts.MAX_LATENCY_NANOS);
+        && getSilenceNanos(agent, nowNanos) < Timeouts.MAX_LATENCY_NANOS;
+  }
+
+  /** Returns the time since the first poll of {@code agent} that followed its last answer, or 0. */
+  long getSilenceNanos(int agent, long nowNanos) {
+    return silentAgents.get(agent) ? nowNanos - silentSinceNanos[agent] : 0;
   }
 
   private static BitSet intersect(BitSet first, BitSet second) {

@@ -144,10 +144,12 @@ final class Epoch {
                   .withChangedCount(run.attendance.countUncommittedChanges()),
               Optional.empty());
         };
-    if (head.baseline().state() == RunState.OPTIMIZING && !run.hasPolled) {
+    if (run.hasPolled || head.baseline().state() == RunState.INHERITING) {
+      sendBaseline.run();
+    } else if (hasRounds) {
       pollRoleCandidates(sendBaseline);
     } else {
-      sendBaseline.run();
+      pollRoster(sendBaseline);
     }
   }
 
@@ -166,8 +168,19 @@ final class Epoch {
    * first move, which may poll only a sample; those of the members come with their replies.
    */
   private void pollRoleCandidates(Runnable onFinished) {
-    Order order = Order.createRollCall(Optional.empty(), 0);
+    // A holder without a key is replaced, so the poll goes on while answers keep arriving.
+    Order order = Order.createRollCall(Optional.empty(), Timeouts.RESEND_NANOS);
     startIteration(order, layout.selectRoleCandidates()::get, durationNanos -> onFinished.run());
+  }
+
+  /** Before anyone has answered, the root could only order this roll call. */
+  private void pollRoster(Runnable onFinished) {
+    long untilStartMillis =
+        run.spec.getStartAtMillis() - run.environment.wallClockMillis().getAsLong();
+    long waitNanos = TimeUnit.MILLISECONDS.toNanos(Math.max(0, untilStartMillis)) / 4;
+    startIteration(
+        Order.createRollCall(Optional.empty(), Math.min(Timeouts.MAX_LATENCY_NANOS, waitNanos)),
+        durationNanos -> onFinished.run());
   }
 
   /** A deposed leader can still get an epoch granted, after which the relays ignore this one. */

@@ -61,6 +61,7 @@ final class Layout {
 
   private final CoordinatedRun run;
   private final int number;
+  private final long createdNanos;
   private final Topology topology;
   private final int[][] members;
   private final int[] memberIndexes;
@@ -80,7 +81,8 @@ final class Layout {
     this.run = run;
     number = state.number();
     openingCount = state.openingCount();
-    sufficientNanos = run.scheduler.getNanoTime();
+    createdNanos = run.scheduler.getNanoTime();
+    sufficientNanos = createdNanos;
     topology = new Topology(placement, run.zones, run.spec.request().tree(), number);
     members =
         IntStream.range(0, getTree().getCohortCount())
@@ -239,6 +241,9 @@ final class Layout {
     List<Party> holderSet = new ArrayList<>();
     for (Seat seat : seats.get(cohort)) {
       seat.isProvisional = seat.isProvisional && !run.attendance.isPrompt(seat.agent);
+      if (needsThem && seat.agent != VACANT) {
+        recordAbsence(seat.agent);
+      }
       if (seat.agent == VACANT
           || seat.isDisputed
           || needsReplacement(cohort, seat.agent)
@@ -260,21 +265,32 @@ final class Layout {
         seat.deliveredKeyIds = new int[members[cohort].length];
         Arrays.stream(members[cohort]).forEach(verifiedAgents::clear);
       }
-      // A holder of members that have not joined gets few tasks, so its answers as a member count
-      // too.
-      if (needsThem
-          && (keyId == 0
-              || run.getGateway(seat.agent) == Routes.NONE
-              || (!run.attendance.isPrompt(seat.agent)
-                  && run.hasVerdict(seat.agent, FailureDetector::isSuspected)))) {
-        run.getDetector(CoordinatedRun.Step.CHECK)
-            .recordMiss(seat.agent, run.scheduler.getNanoTime());
-      }
       if (keyId != 0) {
         holderSet.add(run.attendance.getParty(seat.agent));
       }
     }
     return holderSet.size() == seats.get(cohort).size() ? holderSet : List.of();
+  }
+
+  /**
+   * A holder gets few tasks if its cohort is rarely polled, so its silence as a member counts too.
+   * A holder that has answered neither a poll nor a task has missed since the earlier of them.
+   */
+  private void recordAbsence(int holder) {
+    long nowNanos = run.scheduler.getNanoTime();
+    FailureDetector detector = run.getDetector(CoordinatedRun.Step.CHECK);
+    if (run.attendance.getKeyId(holder) == 0) {
+      // It is an earlier coordinator's choice, and has never answered this one.
+      detector.recordSilence(holder, nowNanos - createdNanos);
+    } else if (run.hasVerdict(holder, FailureDetector::isSilent)
+        && run.attendance.getSilenceNanos(holder, nowNanos) > 0) {
+      detector.recordSilence(holder, run.attendance.getSilenceNanos(holder, nowNanos));
+    }
+    if (run.getGateway(holder) == Routes.NONE
+        || (!run.attendance.isPrompt(holder)
+            && run.hasVerdict(holder, FailureDetector::isSuspected))) {
+      detector.recordMiss(holder, nowNanos);
+    }
   }
 
   /** Returns the best candidate as of the latest poll. A collector is chosen anew each time. */

@@ -237,7 +237,9 @@ final class PollStep {
             && context.scheduler().getNanoTime() - startNanos > 2 * replyNanos.get(medianIndex);
     for (int gateway : List.copyOf(pendingByGateway.keySet())) {
       if (!run.routes.hasHosts(gateway) || (isOverdue && run.routes.isSilent(gateway))) {
-        pendingByGateway.remove(gateway);
+        Objects.requireNonNull(pendingByGateway.remove(gateway)).cohorts().stream()
+            .flatMapToInt(cohort -> Arrays.stream(cohort.agents()))
+            .forEach(agent -> run.attendance.cancelPoll(agent, startNanos));
         LOG.info(
             "Run {} polls on without gateway {}, which is silent or has no hosts",
             run.spec.id(),

@@ -48,6 +48,14 @@ public final class FailureDetector {
     misses.lastNanos = sentNanos;
   }
 
+  /** Records that {@code agent} has answered no request for the last {@code silenceNanos}. */
+  public void recordSilence(int agent, long silenceNanos) {
+    long nowNanos = nanoClock.getAsLong();
+    recordMiss(agent, nowNanos);
+    Misses misses = findMisses(agent).orElseThrow();
+    misses.firstNanos = nowNanos - Math.max(silenceNanos, nowNanos - misses.firstNanos);
+  }
+
   public void recordLateAnswer(int agent, long sentNanos) {
     findMisses(agent)
         .filter(misses -> sentNanos - misses.firstNanos >= 0)

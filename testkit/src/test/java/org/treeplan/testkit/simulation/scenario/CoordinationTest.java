@@ -126,22 +126,46 @@ class CoordinationTest {
             }
           }
         });
-    StepObserver steps = new StepObserver();
-    simulation.addObserver(steps);
-    steps.addTrigger(
-        1,
-        step ->
-            step.type() == RoleTask.Decide.class && cluster.getLatestRun().getRounds().size() > 1,
-        step ->
-            simulation
-                .getEvents()
-                .schedule(
-                    0, () -> simulation.getLog().findLeader().orElseThrow().killFor(2 * SECOND)));
+    killLeaderDuringSearch();
 
     executeRun(/* cohortSize= */ 100);
 
     assertThat(moveEpochs).hasSizeGreaterThan(1);
     assertThat(movesWithoutHolders).isEmpty();
+  }
+
+  @Test
+  void aNewLeaderDoesNotReportUnpolledHomesAsSlow() {
+    List<Integer> slowCounts = new ArrayList<>();
+    observeTasks(
+        task -> {
+          if (task instanceof RoleTask.Decide decide
+              && decide.baseline().isPresent()
+              && cluster.getLatestRun().getRounds().size() > 1) {
+            slowCounts.add(decide.memberCounts().slowCount());
+          }
+        });
+    killLeaderDuringSearch();
+
+    executeRun(/* cohortSize= */ 100);
+
+    assertThat(slowCounts).isNotEmpty().allMatch(count -> count < AGENT_COUNT / 10);
+  }
+
+  @Test
+  void theFirstRollCallPrecedesTheFirstDecision() {
+    List<Class<?>> stepTypes = new ArrayList<>();
+    observeMessages(
+        message -> {
+          if (message instanceof Message.RelayPoll
+              || findResult(message).filter(RoleResult.Decision.class::isInstance).isPresent()) {
+            stepTypes.add(message.getClass());
+          }
+        });
+
+    executeRun(/* cohortSize= */ 100);
+
+    assertThat(stepTypes).first().isEqualTo(Message.RelayPoll.class);
   }
 
   @Test
@@ -235,6 +259,20 @@ class CoordinationTest {
 
     assertThat(firstNanosByStep[1] - firstNanosByStep[0]).isLessThan(SECOND / 2);
     assertThat(cluster.getLatestRun().getRounds().get(0).round().standardProfileCount()).isZero();
+  }
+
+  private void killLeaderDuringSearch() {
+    StepObserver steps = new StepObserver();
+    simulation.addObserver(steps);
+    steps.addTrigger(
+        1,
+        step ->
+            step.type() == RoleTask.Decide.class && cluster.getLatestRun().getRounds().size() > 1,
+        step ->
+            simulation
+                .getEvents()
+                .schedule(
+                    0, () -> simulation.getLog().findLeader().orElseThrow().killFor(2 * SECOND)));
   }
 
   private long getNanos() {
