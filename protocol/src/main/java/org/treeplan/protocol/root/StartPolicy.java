@@ -11,6 +11,9 @@ final class StartPolicy {
   /** The first sets up keys, and the others replace slow and faulty roles. None delays a start. */
   private static final int DRY_RUN_COUNT = 3;
 
+  /** What an awaited poll and its sums take per agent: 7 to 9 s for 1,000,000. */
+  private static final long ITERATION_NANOS_PER_AGENT = 8_000;
+
   private final RunSpec spec;
   private final int agentCount;
   private int dryRunCount;
@@ -18,23 +21,24 @@ final class StartPolicy {
   /** When the previous decision ordered a dry run, the time until the start; otherwise 0. */
   private long dryRunMillisUntilStart;
 
-  /** The next dry run must not delay the start. It takes at least about half as long. */
-  private long lastDryRunMillis;
+  /** The least time that the next dry run takes. It must not delay the start. */
+  private long nextDryRunMillis;
 
   StartPolicy(RunSpec spec) {
     this.spec = spec;
     agentCount = spec.roster().getAgentCount();
+    nextDryRunMillis = TimeUnit.NANOSECONDS.toMillis(ITERATION_NANOS_PER_AGENT * agentCount);
   }
 
   Root.State selectState(RoleTask.Decide task) {
     MemberCounts memberCounts = task.memberCounts();
     boolean canStart = spec.canStart(task.millisUntilStart(), memberCounts.waitingCount());
     if (dryRunMillisUntilStart > 0) {
-      lastDryRunMillis = Math.max(0, dryRunMillisUntilStart - task.millisUntilStart());
+      nextDryRunMillis = Math.max(0, dryRunMillisUntilStart - task.millisUntilStart()) / 2;
       dryRunMillisUntilStart = 0;
     }
     if (dryRunCount < DRY_RUN_COUNT
-        && task.millisUntilStart() > lastDryRunMillis / 2
+        && task.millisUntilStart() > nextDryRunMillis
         && !canStart
         && task.millisUntilStart() <= Timeouts.WARM_UP_MILLIS
         && isMajority(memberCounts.presentCount())) {
@@ -54,10 +58,13 @@ final class StartPolicy {
     return -task.millisUntilStart() >= task.millisUntilFinal();
   }
 
-  /** Slow homes are awaited at the start. If round 0 is overdue, they join afterwards instead. */
+  /**
+   * Slow homes are awaited at the start. If round 0 is overdue, they join afterwards instead. A few
+   * missing homes cost another attempt, so the wait is never shorter than one.
+   */
   static long getJoinWaitNanos(RoleTask.Decide task) {
     return Math.max(
-        2 * Timeouts.REPOLL_NANOS,
+        2 * Timeouts.REPOLL_NANOS + ITERATION_NANOS_PER_AGENT * task.memberCounts().presentCount(),
         Timeouts.MAX_LATENCY_NANOS + TimeUnit.MILLISECONDS.toNanos(task.millisUntilStart()));
   }
 
