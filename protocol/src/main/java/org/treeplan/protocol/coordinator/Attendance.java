@@ -49,6 +49,7 @@ final class Attendance {
   private final long[] silentSinceNanos;
   private final BitSet silentAgents = new BitSet();
   private final BitSet promptAgents = new BitSet();
+  private final BitSet requestingAgents = new BitSet();
 
   /** The members that this coordinator has polled, unless their latest poll was cancelled. */
   private final BitSet measuredAgents = new BitSet();
@@ -116,6 +117,7 @@ final class Attendance {
     unsettleAgent(agent);
     promptAgents.clear(agent);
     measuredAgents.set(agent);
+    requestingAgents.clear(agent);
     if (!silentAgents.get(agent)) {
       silentAgents.set(agent);
       silentSinceNanos[agent] = nowNanos;
@@ -170,6 +172,12 @@ final class Attendance {
       silentAgents.clear(agent);
     }
     Arrays.stream(reply.requestingAgents()).forEach(this::unsettleAgent);
+    Arrays.stream(reply.requestingAgents()).forEach(requestingAgents::set);
+  }
+
+  /** Returns how many members that do not wait have asked for a poll since their last one began. */
+  int countRequesting() {
+    return subtract(requestingAgents, selectAgents(MemberStatus::canUpdate)).cardinality();
   }
 
   private void unsettleAgent(int agent) {

@@ -365,7 +365,11 @@ final class Epoch {
   private void executeOrder(Order order) {
     lastSignal = order.signal();
     Runnable start = () -> startIteration(order, this::finishIteration);
-    if (hasRounds) {
+    if (order.kind() == IterationKind.UPDATE_ROLL_CALL
+        && order.waitNanos() > 0
+        && !order.overlapsUpdate()) {
+      startIteration(order, durationNanos -> pollRequestingMembers(order, durationNanos));
+    } else if (hasRounds) {
       start.run();
     } else {
       preparation.prepareIteration(
@@ -378,6 +382,18 @@ final class Epoch {
               start.run();
             }
           });
+    }
+  }
+
+  /** A few members whose revision was announced during a roll call could have no later update. */
+  private void pollRequestingMembers(Order rollCall, long durationNanos) {
+    int count = run.attendance.countRequesting();
+    if (count > 0 && count < run.spec.request().tree().minMovers()) {
+      startIteration(
+          rollCall.withWait(Math.min(rollCall.waitNanos(), Timeouts.REPOLL_NANOS)),
+          extraNanos -> finishIteration(durationNanos + extraNanos));
+    } else {
+      finishIteration(durationNanos);
     }
   }
 

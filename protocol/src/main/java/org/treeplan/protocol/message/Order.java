@@ -44,4 +44,18 @@ public record Order(
         false,
         false);
   }
+
+  public Order withWait(long newWaitNanos) {
+    return new Order(
+        kind,
+        signal,
+        newWaitNanos,
+        delayNanos,
+        redraws,
+        zoneSignals,
+        skippedCohorts,
+        voidsLateReplies,
+        awaitsOnlySlowHomes,
+        overlapsUpdate);
+  }
 }

@@ -3,7 +3,9 @@ package org.treeplan.testkit.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.HashSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
@@ -94,9 +96,13 @@ class MutationTest {
                     }));
   }
 
-  /** The leader changes while a round is delayed, and the log then ignores the round's epoch. */
+  /**
+   * The leader changes while a round is delayed, and the log then ignores the round's epoch. That
+   * round keeps the last one's tokens, since the checksums would refuse any other.
+   */
   @Test
   void detectsMissingEpochFence() {
+    Set<Long> recordedIds = new HashSet<>();
     assertDetected(
         Invariant.FENCED,
         cluster ->
@@ -105,8 +111,15 @@ class MutationTest {
                     new ForwardingLog(log) {
                       @Override
                       public CompletableFuture<byte[]> append(byte[] command) {
-                        if (!(LedgerFormat.decodeCommand(command)
-                            instanceof Command.CommitRound commit)) {
+                        Command decoded = LedgerFormat.decodeCommand(command);
+                        if (decoded instanceof Command.RecordTokens tokens) {
+                          recordedIds.add(tokens.id());
+                          return tokens.epoch() == 1
+                              ? log.append(command)
+                              : new CompletableFuture<>();
+                        }
+                        if (!(decoded instanceof Command.CommitRound commit)
+                            || recordedIds.contains(commit.id())) {
                           return log.append(command);
                         }
                         Simulation simulation = cluster.getSimulation();
