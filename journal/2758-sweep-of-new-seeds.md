@@ -1,4 +1,4 @@
-# 2758: 15 of 5,100 new seeds fail (open)
+# 2758: 15 of 5,100 new seeds fail
 
 On 4b507f70: 1,500 seeds each of `RANDOM`, `RANDOM_GRID` and `RANDOM_ENROLLED`, and 600 of `RANDOM_DATE`, from 8101000 on. None had a wrong total, a lost round or a stale read. None is traced to the product or the checker; `ScenarioTest` has an expected failure of each kind.
 
@@ -10,3 +10,5 @@ On 4b507f70: 1,500 seeds each of `RANDOM`, `RANDOM_GRID` and `RANDOM_ENROLLED`, 
 | A second run has no round | `RANDOM_ENROLLED` 8113209, 8114227, 8115033 |
 | An update is never opened | `RANDOM_ENROLLED` 8115247 |
 | An update that lowers the cost is left out | `RANDOM_DATE` 8119012 |
+
+They are traced in [3050](3050-lost-total-counted-as-a-fresh-run.md) to [3053](3053-exempt-night-in-two-sums.md). Only the first kind is still open.
