@@ -77,6 +77,9 @@ final class Layout {
   /** When {@link #lacksCandidates} was last false. */
   private long sufficientNanos;
 
+  /** Those that could take a role before the latest iteration, if the layout is unrestricted. */
+  private int[] availableAgents = {};
+
   Layout(CoordinatedRun run, RoleDraw placement, Message.LayoutState state) {
     this.run = run;
     number = state.number();
@@ -148,8 +151,8 @@ final class Layout {
   BitSet selectRoleCandidates() {
     BitSet agents = new BitSet(memberIndexes.length);
     for (int cohort = 0; cohort < members.length; cohort++) {
-      topology.streamCandidates(Role.HOLDER, cohort).forEach(agents::set);
-      topology.streamCandidates(Role.COLLECTOR, cohort).forEach(agents::set);
+      streamCandidates(Role.HOLDER, cohort).forEach(agents::set);
+      streamCandidates(Role.COLLECTOR, cohort).forEach(agents::set);
     }
     return agents;
   }
@@ -195,7 +198,18 @@ final class Layout {
     while (widens && next.lacksCandidates()) {
       next = next.draw(placement, Topology.WIDENING_STEP);
     }
-    return !widens && (redraws || needsRedraw()) ? draw(placement, 1) : next;
+    next = !widens && (redraws || needsRedraw()) ? draw(placement, 1) : next;
+    if (next.topology.isUnrestricted()) {
+      next.availableAgents =
+          run.getConnectedAgents().stream().filter(run.attendance::canTakeRole).toArray();
+    }
+    return next;
+  }
+
+  private IntStream streamCandidates(Role role, int cohort) {
+    return topology.isUnrestricted()
+        ? topology.streamCandidates(role, cohort, availableAgents)
+        : topology.streamCandidates(role, cohort);
   }
 
   private Layout draw(RoleDraw placement, int numberStep) {
@@ -209,8 +223,7 @@ final class Layout {
         && IntStream.range(0, members.length)
             .anyMatch(
                 cohort ->
-                    topology
-                            .streamCandidates(Role.HOLDER, cohort)
+                    streamCandidates(Role.HOLDER, cohort)
                             .filter(run.attendance::canTakeRole)
                             .limit(holderCount)
                             .count()
@@ -299,8 +312,7 @@ final class Layout {
   }
 
   Optional<Party> chooseCollector(int cohort, IntPredicate filter) {
-    int agent =
-        findFittest(topology.streamCandidates(Role.COLLECTOR, cohort).filter(filter), UNFIT);
+    int agent = findFittest(streamCandidates(Role.COLLECTOR, cohort).filter(filter), UNFIT);
     return agent == VACANT ? Optional.empty() : Optional.of(run.attendance.getParty(agent));
   }
 
@@ -340,8 +352,7 @@ final class Layout {
             .collect(Collectors.toSet());
     int agent =
         findFittest(
-            topology
-                .streamCandidates(Role.HOLDER, cohort)
+            streamCandidates(Role.HOLDER, cohort)
                 .filter(
                     candidate ->
                         candidate != seat.agent && !occupiedHosts.contains(run.getHost(candidate))),

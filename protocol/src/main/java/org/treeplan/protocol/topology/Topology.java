@@ -22,6 +22,7 @@ public final class Topology {
    */
   public static final int WIDENING_STEP = 1 << 27;
 
+  /** After one more, every eligible agent is a candidate, since longer lists are slow to scan. */
   private static final int MAX_WIDENING_COUNT = 8;
 
   /**
@@ -48,6 +49,7 @@ public final class Topology {
 
   private final RoleDraw roles;
   private final int candidateCount;
+  private final boolean isUnrestricted;
 
   /** Draws layout number {@code layout}. */
   public Topology(RoleDraw placement, ZoneIndex zones, TreeSettings settings, int layout) {
@@ -55,6 +57,7 @@ public final class Topology {
     this.zones = zones;
     candidateCount =
         CANDIDATE_COUNT << Math.max(0, Math.min(MAX_WIDENING_COUNT, layout / WIDENING_STEP));
+    isUnrestricted = layout / WIDENING_STEP > MAX_WIDENING_COUNT;
     cohorts = new ZoneCohorts(zones, settings);
     int fanout = settings.fanout();
     // No collector can merge the pools of different zones, so a further level only forwards them.
@@ -135,20 +138,39 @@ public final class Topology {
         .toArray();
   }
 
-  /** Returns, in order of precedence, the only agents that may take {@code role} in a cohort. */
+  /**
+   * Returns, in order of precedence, the only agents that may take {@code role} in a cohort, unless
+   * this layout {@link #isUnrestricted}.
+   */
   public IntStream streamCandidates(Role role, int cohort) {
     return IntStream.range(0, candidateCount)
         .map(candidate -> roles.getCandidate(role, cohort, candidate));
   }
 
+  /** Draws the candidates of an unrestricted layout among the {@code available} agents. */
+  public IntStream streamCandidates(Role role, int cohort, int[] available) {
+    var order = new Permutation(available.length, roles.computeSeed(role, cohort));
+    return IntStream.range(0, available.length)
+        .map(rank -> available[order.apply(rank)])
+        .filter(roles::isEligible)
+        .limit(CANDIDATE_COUNT);
+  }
+
+  /** Returns whether every eligible agent may take any role. */
+  public boolean isUnrestricted() {
+    return isUnrestricted;
+  }
+
   /** Returns whether a further {@link #WIDENING_STEP} would add hosts to the candidates. */
   public boolean canWiden() {
-    return candidateCount < Math.min(roles.hostCount(), CANDIDATE_COUNT << MAX_WIDENING_COUNT);
+    return !isUnrestricted && candidateCount < roles.hostCount();
   }
 
   public boolean isCandidate(Role role, int cohort, int agent) {
     return cohort >= 0
         && cohort < tree.getCohortCount()
-        && streamCandidates(role, cohort).anyMatch(candidate -> candidate == agent);
+        && (isUnrestricted
+            ? roles.isEligible(agent)
+            : streamCandidates(role, cohort).anyMatch(candidate -> candidate == agent));
   }
 }
