@@ -59,6 +59,11 @@ record RunAdmission(
         replaced.flatMap(RunRecord::findDeposit).isEmpty(),
         "the run for %s is committing its first round; repeat the request in a few seconds",
         request.date());
+    CONFLICT.require(
+        runs.streamByDate(request.date(), RunKind.DELIVERY)
+            .noneMatch(run -> run.getPhase().isActive() && run.findDeposit().isPresent()),
+        "a delivery run of %s is committing readings; repeat the request in a few seconds",
+        request.date());
     INVALID.require(
         request.cutoffMillis() > nowMillis,
         "cutoff %s is not after the ledger's time, %s",

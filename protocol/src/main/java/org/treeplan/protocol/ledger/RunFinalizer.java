@@ -83,12 +83,15 @@ final class RunFinalizer {
         : Optional.empty();
   }
 
-  /** A run that can still be final before its cutoff keeps half of the margin for that. */
+  /**
+   * A run that can still be final before its cutoff keeps half of the remaining margin for that.
+   */
   private static long computeDepositDeadline(RunSpec spec, long nowMillis) {
     long cutoffMillis = spec.request().cutoffMillis();
     long deadlineMillis = nowMillis + DEPOSIT_TIMEOUT_MILLIS;
     return nowMillis < cutoffMillis
-        ? Math.min(deadlineMillis, (spec.getFinalizeAtMillis() + cutoffMillis) / 2)
+        ? Math.min(
+            deadlineMillis, (Math.max(nowMillis, spec.getFinalizeAtMillis()) + cutoffMillis) / 2)
         : deadlineMillis;
   }
 

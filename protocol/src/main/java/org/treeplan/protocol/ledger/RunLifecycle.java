@@ -43,13 +43,14 @@ final class RunLifecycle {
   }
 
   /**
-   * Freezes the lookahead of the date before that of {@code next}. While {@code next} is
-   * unfinished, it awaits a run with a pending deposit, which {@link #endIfOvertaken} ends.
+   * Freezes the lookahead of the date before that of {@code next}. A run with a pending deposit
+   * continues until {@link #endIfOvertaken}. Until then {@code next} has no poll, so even its
+   * result counts on no night of that run.
    */
   void freezePreviousDate(RunRecord next) {
     next.markPreviousDateFrozen();
     admission.getDateOrder().listUnfrozenRuns(next).stream()
-        .filter(run -> run.findDeposit().isEmpty() || !next.getPhase().isActive())
+        .filter(run -> run.findDeposit().isEmpty())
         .forEach(this::endOvertakenRun);
   }
 

@@ -9,6 +9,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.plan.Freeze;
 import org.treeplan.protocol.message.Command;
+import org.treeplan.protocol.run.RunKind;
+import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunSpec;
 
@@ -99,6 +101,37 @@ class DateOrderTest {
   }
 
   @Test
+  void keepsADepositWhenTheNextDateBecomesFinalWithoutARoot() {
+    ledger.completeFirstRun(ledger.createLongRequest(DATE), 9, 9, 9, 9, 9);
+    RunRecord next = ledger.openRun(ledger.createRequest(NEXT_DATE));
+    ledger.windowMillis = 600_000;
+    RunRecord run = ledger.openRun(ledger.createLongRequest(DATE));
+    Command.CommitRound deposited = ledger.prepareDeposit(run, 1, 1, 1, 1, 1);
+
+    ledger.finalizeRun(next);
+    ledger.execute(deposited);
+
+    assertThat(ledger.getRun(run.getSpec().id()).getSpec().key()).isEqualTo(run.getSpec().key());
+    assertThat(ledger.getRun(run.getSpec().id()).isClosed()).isTrue();
+  }
+
+  @Test
+  void anAmendmentEndsADeliveryRunOnlyAfterItsDeposit() {
+    RunRequest request = ledger.createLongRequest(DATE);
+    ledger.completeFirstRun(request, 9, 9, 9, 9, 9);
+    ledger.nowMillis = request.getSlotStartMillis(request.getDaySlotCount());
+    ledger.execute(new Command.OpenDelivery(1, DATE, ledger.nowMillis + 600_000));
+    Command.CommitRound deposited = ledger.prepareDeposit(getDeliveryRun(), 1, 1, 1, 1);
+    var amendment = new Command.OpenRun(ledger.createLongRequest(DATE));
+
+    ledger.assertRefused(amendment, "is committing readings");
+    ledger.execute(deposited);
+    ledger.execute(amendment);
+
+    assertThat(getDeliveryRun().getPhase()).isEqualTo(RunPhase.FINAL);
+  }
+
+  @Test
   void closesARunWithoutTimeToOpenAgain() {
     RunSpec spec = ledger.openRun(ledger.createLongRequest(DATE)).getSpec();
     ledger.nowMillis = spec.getCloseAtMillis();
@@ -146,6 +179,11 @@ class DateOrderTest {
 
     assertThat(ledger.state.isPreviousDateFrozen(startNextDate())).isTrue();
     assertThat(ledger.getRun(run.getSpec().id()).isClosed()).isFalse();
+  }
+
+  private RunRecord getDeliveryRun() {
+    return ledger.state.readRuns(
+        runs -> runs.streamByDate(DATE, RunKind.DELIVERY).findAny().orElseThrow());
   }
 
   private long startNextDate() {

@@ -26,7 +26,7 @@ class PendingDepositTest {
   private final PrivacyAudit audit = PrivacyAudit.observeCluster(date.cluster);
 
   @ParameterizedTest
-  @CsvSource({"true, -5900", "true, 1000", "true, 600000", "false, 1000"})
+  @CsvSource({"true, -5900", "true, -1500", "true, 1000", "true, 600000", "false, 1000"})
   void commitsTheRoundAfterALedgerOutage(boolean isUpdate, long returnOffsetMillis) {
     RunRequest request = isUpdate ? prepareAmendment() : date.createRequest(PEAK, 50, true);
     new DepositFaults(date.cluster, request).addLedgerOutage(returnOffsetMillis);
@@ -43,12 +43,22 @@ class PendingDepositTest {
   }
 
   @Test
+  void commitsTheRoundIfTheLedgerReturnsJustBeforeTheCutoff() {
+    assertCountedAfterOutage(-2_500);
+  }
+
+  /** The election takes 750 ms, and the commit would take another 230 ms. */
+  @Test
   @ExpectedToFail(
       value = "the cutoff takes precedence over a deposit",
       withExceptions = AssertionError.class)
-  void commitsTheRoundIfTheLedgerReturnsJustBeforeTheCutoff() {
+  void commitsTheRoundIfTheLedgerReturnsASecondBeforeTheCutoff() {
+    assertCountedAfterOutage(-1_000);
+  }
+
+  private void assertCountedAfterOutage(long returnOffsetMillis) {
     RunRequest request = prepareAmendment();
-    new DepositFaults(date.cluster, request).addLedgerOutage(-2_500);
+    new DepositFaults(date.cluster, request).addLedgerOutage(returnOffsetMillis);
 
     date.executeRun(request);
     date.executeRun(PEAK);

@@ -91,12 +91,11 @@ public final class LedgerChecker implements Observer {
     pendingIdsByRun.clear();
   }
 
-  /** No planning run ends, or is opened again, with a deposit that nobody has given up. */
+  /** No run ends, or is opened again, with a deposit that nobody has given up. */
   private void checkDeposits(Command command) {
     if (command instanceof Command.RecordTokens record
         && record.deposit().isPresent()
-        && !depositedRounds.contains(new RoundId(record.run(), record.id()))
-        && rounds.getRun(record.run()).getRequest().getKind().selectsPlans()) {
+        && !depositedRounds.contains(new RoundId(record.run(), record.id()))) {
       pendingIdsByRun.put(record.run(), record.id());
     } else if (command instanceof Command.CommitRound commit) {
       pendingIdsByRun.remove(commit.run(), commit.id());
