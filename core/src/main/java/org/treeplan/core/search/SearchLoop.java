@@ -143,6 +143,12 @@ public final class SearchLoop {
         && phases.isEstimatedWithinGap(cost.value(), share + phases.getGapBias());
   }
 
+  /** Returns whether {@code totals} undercut {@code others} by {@code share} of the saving. */
+  public boolean gainsShare(List<long[]> totals, List<long[]> others, double share) {
+    return problem.computeCost(others).value() - problem.computeCost(totals).value()
+        >= share * phases.getProgress().computeSaving();
+  }
+
   /** Returns whether the next iteration should run on a newly drawn tree. */
   public boolean needsReshuffle() {
     return policy.needsReshuffle() && !isStopped();

@@ -32,12 +32,18 @@ import org.treeplan.protocol.tree.Collector;
  * The loop that improves the root's working total, and the rounds that follow from it.
  *
  * <p>A plan in a seen total is never novel again, so a private run publishes few totals: the best
- * one at the end of each phase, the first within {@link #GOOD_GAP}, and any that is overdue.
+ * one at the end of each phase, the first within {@link #GOOD_GAP}, a few more while that is in doubt, and any that is overdue.
  */
 final class Search {
   private static final Logger LOG = LoggerFactory.getLogger(Search.class);
   private static final Codec<SearchState> CHECKPOINT_CODEC = Codec.of(SearchState.class);
   private static final double GOOD_GAP = 0.01;
+
+  /** The estimated gap can be this much too low, because it extrapolates the missing regrets. */
+  private static final double MAX_GAP_ERROR = 0.005;
+
+  /** A round that may have missed {@link #GOOD_GAP} is followed by one that gains this share. */
+  private static final double MIN_FOLLOW_UP_GAIN = 0.003;
 
   /**
    * A better total is published once this share of the remaining time has passed without a round.
@@ -321,7 +327,26 @@ final class Search {
     return !spec.request().tree().toOpeningPolicy().isPrivate()
         || loop.hasEndedPhase()
         || (hasBecomeGood && !awaitsLateReplies)
+        || needsFollowUpRound()
         || isOverdue(millisUntilFinal);
+  }
+
+  /**
+   * Returns whether the last round is within {@link #GOOD_GAP} only by an estimate that lacks slow
+   * or waiting homes, and the working total is clearly better. A large roster's phase would end
+   * many polls later.
+   */
+  private boolean needsFollowUpRound() {
+    double activeCount = Math.max(1, memberCounts.activeCount());
+    double gapError =
+        Math.min(MAX_GAP_ERROR, memberCounts.slowCount() / activeCount)
+            + memberCounts.waitingCount() / activeCount;
+    List<long[]> last = rounds.getLast().copyUnfrozenSlots();
+    return loop.hasLargeRoster()
+        && rounds.isAtBest()
+        && loop.isWithinGap(last, GOOD_GAP)
+        && !loop.isWithinGap(last, GOOD_GAP - gapError)
+        && loop.gainsShare(rounds.getWorking().copyUnfrozenSlots(), last, MIN_FOLLOW_UP_GAIN);
   }
 
   private void returnToLastRound() {
