@@ -1,6 +1,7 @@
 package org.treeplan.core.search;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
@@ -86,6 +87,11 @@ final class Annealer {
   /** With a smaller share of the expected replies, a sweep has missed whole cohorts. */
   private static final double MIN_SWEEP_ATTENDANCE = 0.99;
 
+  /** A first sweep that misses a larger share of the cohorts polls only those again. */
+  private static final double MAX_UNSWEPT_SHARE = 0.01;
+
+  private static final int MAX_RETRY_COUNT = 2;
+
   /** The covariance from a step of length 1, relative to that of all homes' choices. */
   private static final double COVARIANCE_PER_STEP = 1.3;
 
@@ -153,7 +159,7 @@ final class Annealer {
   /** The share of the homes that are not slow. */
   private double punctualShare = 1;
 
-  /** The highest attendance of a poll that has not awaited them. */
+  /** The highest attendance in the answering cohorts of a poll that has not awaited them. */
   private double maxAttendance = MIN_ATTENDANCE;
 
   private double slowShare;
@@ -170,6 +176,14 @@ final class Annealer {
 
   /** The step that the next poll answers, unless some homes have not answered the last prices. */
   private Optional<LogitModel.Step> lastStep = Optional.empty();
+
+  /** The outcome so far of a first sweep whose missed cohorts the next poll retries. */
+  private Optional<IterationOutcome> partialSweep = Optional.empty();
+
+  private int retryCount;
+
+  /** The cohorts that have missed the last poll, and so answer more than one step in the next. */
+  private BitSet laggingCohorts = new BitSet();
 
   /** The temperature of {@code saved} is that of an earlier annealing, or 0. */
   Annealer(
@@ -245,8 +259,10 @@ final class Annealer {
   /** Continues from {@code zoneTotals}, which differ from the last ones after an update. */
   void continueAt(List<long[]> zoneTotals) {
     double[][] next = Features.convertTotals(zoneTotals);
-    if (!Arrays.deepEquals(next, features)) {
-      baseFeatures = Features.addRows(baseFeatures, 1, Features.addRows(next, -1, features));
+    double[][] last =
+        partialSweep.map(sweep -> Features.convertTotals(sweep.zoneTotals())).orElse(features);
+    if (!Arrays.deepEquals(next, last)) {
+      baseFeatures = Features.addRows(baseFeatures, 1, Features.addRows(next, -1, last));
       features = next;
       if (hasCooled()) {
         startSweep(isAwaited);
@@ -256,11 +272,24 @@ final class Annealer {
   }
 
   private void forgetStep() {
+    cancelRetry();
     lastStep = Optional.empty();
     sweepGain = Double.POSITIVE_INFINITY;
     hasMissedGain = true;
     inverseFreezeWatts = 0;
     pendingFeatures = new double[zoneSizes.length][slotCount + 1];
+  }
+
+  /** Repeats a whole sweep instead of its missed cohorts, of which none has answered a retry. */
+  void cancelRetry() {
+    partialSweep = Optional.empty();
+    retryCount = 0;
+  }
+
+  BitSet findSkippedCohorts() {
+    return partialSweep
+        .map(sweep -> sample.findOtherCohorts(sample.findMissedCohorts(sweep.proposals())))
+        .orElseGet(sample::findSkippedCohorts);
   }
 
   /** Takes the share of the homes that have not answered their last poll promptly. */
@@ -307,16 +336,39 @@ final class Annealer {
   }
 
   /**
-   * Learns from the answer to the last prices, and takes a step.
+   * Learns from the answer to the last prices, and takes a step, unless they must be sent again.
    *
    * @param addDither returns given watts plus secret noise
    */
   void recordOutcome(
       IterationOutcome outcome, double initialCost, UnaryOperator<double[]> addDither) {
+    IterationOutcome merged = partialSweep.map(sweep -> sweep.addRetry(outcome)).orElse(outcome);
+    if (stage == Stage.SWEEPING
+        && sweepGain == Double.POSITIVE_INFINITY
+        && sample.computeShare(sample.findMissedCohorts(merged.proposals())) > MAX_UNSWEPT_SHARE
+        && retryCount < MAX_RETRY_COUNT) {
+      partialSweep = Optional.of(merged);
+      retryCount++;
+    } else {
+      cancelRetry();
+      updatePrices(merged, initialCost, addDither);
+    }
+  }
+
+  private void updatePrices(
+      IterationOutcome outcome, double initialCost, UnaryOperator<double[]> addDither) {
     double attendance =
         Math.max(MIN_ATTENDANCE, outcome.computeAttendance(sample.computePolledShare()));
+    BitSet missedCohorts = sample.findMissedCohorts(outcome.proposals());
     if (!isAwaited) {
-      maxAttendance = Math.max(maxAttendance, attendance);
+      // A zone without a proposal may have replied with too few movers.
+      double missedShare =
+          IterationOutcome.groupByZone(outcome.proposals()).size() == zoneSizes.length
+              ? sample.computeShare(missedCohorts)
+              : 0;
+      maxAttendance =
+          Math.max(
+              maxAttendance, outcome.computeAttendance(sample.computePolledShare() - missedShare));
       punctualShare = Math.max(maxAttendance, 1 - slowShare);
     }
     double expectedAttendance = isAwaited ? 1 : punctualShare;
@@ -336,9 +388,11 @@ final class Annealer {
       updateHessian(
           ProposalSpread.measure(
               outcome.proposals(),
+              laggingCohorts,
               Vectors.createVector(offered.length, zone -> sample.getZoneShare(zone) * attendance)),
           Features.addRows(pendingFeatures, -1, offered));
     }
+    laggingCohorts = missedCohorts;
     double[][] expected = Features.addRows(features, 1, offered);
     features = Features.convertTotals(outcome.zoneTotals());
     pendingFeatures = Features.addRows(expected, -1, features);
@@ -351,7 +405,7 @@ final class Annealer {
     }
     for (int zone = 0; zone < expected.length && !hasCooled(); zone++) {
       expected[zone] =
-          Vectors.interpolate(baseFeatures[zone], expected[zone], 1 / getMovingShare(zone));
+          Vectors.interpolate(baseFeatures[zone], expected[zone], 1 / getSampledShare(zone));
     }
     double[] total = Features.sumRows(expected);
     double[] watts = addDither.apply(Features.copyWatts(total));
@@ -454,7 +508,7 @@ final class Annealer {
     if (!sample.isComplete() || punctualShare < 1) {
       clock -= redrawnShare;
       redrawnShare = 0;
-      startSweep(/* awaitsSlowHomes= */ 1 - punctualShare > MAX_IGNORED_SHARE);
+      startSweep(/* awaitsSlowHomes= */ hasManySlowHomes());
     }
   }
 
@@ -534,6 +588,15 @@ final class Annealer {
   private double computeComfortPrice(double[] total, double saving) {
     return localCostPricer.computeComfortPrice(
         Features.getLocalCost(total), finalScale * COMFORT_SHARE * saving);
+  }
+
+  private boolean hasManySlowHomes() {
+    return 1 - punctualShare > MAX_IGNORED_SHARE;
+  }
+
+  /** Returns the sample's share of the homes of {@code zone} that the first sweep will move. */
+  private double getSampledShare(int zone) {
+    return hasManySlowHomes() ? getMovingShare(zone) : sample.getZoneShare(zone);
   }
 
   /** Returns the share of the homes of {@code zone} that answer a poll that is not awaited. */

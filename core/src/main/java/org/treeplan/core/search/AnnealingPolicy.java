@@ -64,7 +64,7 @@ record AnnealingPolicy(
   }
 
   private final class AnnealingStep implements SignalPolicy.Step {
-    private final CohortSample sample = annealer.getSample();
+    private final BitSet skippedCohorts = annealer.findSkippedCohorts();
     private final boolean hasCooled = annealer.hasCooled();
     private final boolean isAwaited = annealer.isAwaited();
     private final boolean isCold = annealer.isCold();
@@ -94,7 +94,11 @@ record AnnealingPolicy(
               .mapToObj(zone -> ZoneSignal.createUnpriced(rule, problem.zoneMinMovers()[zone]))
               .toList();
       poll =
-          new Poll(signal, zoneSignals, sample.findSkippedCohorts(), sample.computePolledShare());
+          new Poll(
+              signal,
+              zoneSignals,
+              skippedCohorts,
+              1 - annealer.getSample().computeShare(skippedCohorts));
     }
 
     @Override
@@ -132,6 +136,7 @@ record AnnealingPolicy(
     @Override
     public OptionalDouble recordOutcome(IterationOutcome outcome) {
       if (outcome.replyCount() == 0) {
+        annealer.cancelRetry();
         return OptionalDouble.empty();
       }
       response.recordProposals(outcome, /* needsMovers= */ false);
@@ -141,7 +146,7 @@ record AnnealingPolicy(
       if (annealer.getStage() != Annealer.Stage.CORRECTING) {
         estimator.replacePrices(annealer.getPoint().prices());
       }
-      return sample.isComplete() ? parts.estimateBound(zoneTotals) : OptionalDouble.empty();
+      return skippedCohorts.isEmpty() ? parts.estimateBound(zoneTotals) : OptionalDouble.empty();
     }
 
     @Override

@@ -2,6 +2,7 @@ package org.treeplan.core.search;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 
 /**
  * The cohorts that an iteration polls: the first ones of each zone, and at least one. A cohort is a
@@ -37,7 +38,26 @@ record CohortSample(int[] zoneCohortCounts, double share) {
 
   /** Returns the share of all cohorts that are polled. */
   double computePolledShare() {
-    return 1 - (double) findSkippedCohorts().cardinality() / Arrays.stream(zoneCohortCounts).sum();
+    return 1 - computeShare(findSkippedCohorts());
+  }
+
+  /** Returns the share of all cohorts that {@code cohorts} are. */
+  double computeShare(BitSet cohorts) {
+    return (double) cohorts.cardinality() / Arrays.stream(zoneCohortCounts).sum();
+  }
+
+  /** Returns the polled cohorts that are in none of {@code proposals}. */
+  BitSet findMissedCohorts(List<IterationOutcome.Proposal> proposals) {
+    BitSet missed = findOtherCohorts(findSkippedCohorts());
+    proposals.forEach(proposal -> missed.andNot(proposal.cohorts()));
+    return missed;
+  }
+
+  /** Returns all cohorts but {@code cohorts}. */
+  BitSet findOtherCohorts(BitSet cohorts) {
+    BitSet others = (BitSet) cohorts.clone();
+    others.flip(0, Arrays.stream(zoneCohortCounts).sum());
+    return others;
   }
 
   BitSet findSkippedCohorts() {

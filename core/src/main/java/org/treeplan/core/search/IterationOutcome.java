@@ -1,9 +1,11 @@
 package org.treeplan.core.search;
 
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.treeplan.core.plan.Aggregate;
 
 /**
@@ -28,8 +30,12 @@ public record IterationOutcome(
     int optOutCount,
     int waitingCount,
     boolean hasLateReplies) {
-  /** The summed change of {@code moverCount} homes of one zone, as an {@link Aggregate}. */
-  public record Proposal(int zone, long[] delta, int moverCount) {}
+  /**
+   * The summed change of {@code moverCount} homes of one zone, as an {@link Aggregate}.
+   *
+   * @param cohorts whose replies it sums
+   */
+  public record Proposal(int zone, long[] delta, int moverCount, BitSet cohorts) {}
 
   /** Returns whether every active agent has answered this iteration's signal. */
   boolean isComplete() {
@@ -44,6 +50,23 @@ public record IterationOutcome(
   /** Returns the share of the polled agents that have replied. */
   double computeAttendance(double polledShare) {
     return Math.min(1, replyCount / Math.max(polledShare * activeAgentCount, 1));
+  }
+
+  /**
+   * Returns the outcome of this poll and of {@code retry}, which has sent the same signal to the
+   * missed cohorts. The statistics stay those of this poll.
+   */
+  IterationOutcome addRetry(IterationOutcome retry) {
+    return new IterationOutcome(
+        retry.zoneTotals,
+        Stream.concat(proposals.stream(), retry.proposals.stream()).toList(),
+        replyCount + retry.replyCount,
+        moverCount + retry.moverCount,
+        statistics,
+        retry.activeAgentCount,
+        retry.optOutCount,
+        retry.waitingCount,
+        hasLateReplies || retry.hasLateReplies);
   }
 
   /** Returns the {@code proposals} of each zone that has any, in ascending order of zone. */

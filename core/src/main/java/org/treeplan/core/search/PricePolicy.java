@@ -162,6 +162,7 @@ final class PricePolicy implements SignalPolicy {
   @Override
   public void requireFullPoll() {
     refinement.requireFullPoll();
+    annealer.cancelRetry();
   }
 
   @Override

@@ -2,6 +2,7 @@ package org.treeplan.core.search;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import org.treeplan.core.optimize.Vectors;
 import org.treeplan.core.plan.Aggregate;
@@ -20,20 +21,29 @@ record ProposalSpread(
   /** A square counts up to this multiple of the geometric mean, so that no large site dominates. */
   private static final double MAX_SQUARE_RATIO = 2;
 
-  /** {@code replyShares} has the share of each zone's homes that have replied. */
-  static ProposalSpread measure(List<Proposal> proposals, double[] replyShares) {
+  /**
+   * Measures the spread of {@code proposals}.
+   *
+   * @param laggingCohorts have answered a longer step than the others, which is no variance
+   * @param replyShares the share of each zone's homes that have replied
+   */
+  static ProposalSpread measure(
+      List<Proposal> proposals, BitSet laggingCohorts, double[] replyShares) {
     List<double[]> deviations = new ArrayList<>();
     double[] moverCounts = new double[replyShares.length];
     double measuredMoverCount = 0;
     int independentCount = 0;
-    for (List<Proposal> group : IterationOutcome.groupByZone(proposals)) {
-      int zone = group.get(0).zone();
+    for (List<Proposal> offered : IterationOutcome.groupByZone(proposals)) {
+      int zone = offered.get(0).zone();
+      List<Proposal> group =
+          offered.stream().filter(each -> !each.cohorts().intersects(laggingCohorts)).toList();
+      double replyShare = replyShares[zone] * Math.max(1, group.size()) / offered.size();
       int moverCount = group.stream().mapToInt(Proposal::moverCount).sum();
-      moverCounts[zone] = moverCount / replyShares[zone];
+      moverCounts[zone] = moverCount / replyShare;
       if (group.size() > 1 && moverCount > 0) {
         double[] sum =
             Features.convertAggregate(Aggregate.sum(group.stream().map(Proposal::delta).toList()));
-        double factor = Math.sqrt(group.size() / (group.size() - 1.0) / replyShares[zone]);
+        double factor = Math.sqrt(group.size() / (group.size() - 1.0) / replyShare);
         for (Proposal proposal : group) {
           double[] deviation = Features.convertAggregate(proposal.delta());
           Vectors.addScaled(deviation, -(double) proposal.moverCount() / moverCount, sum);

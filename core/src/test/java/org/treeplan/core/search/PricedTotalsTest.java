@@ -3,6 +3,7 @@ package org.treeplan.core.search;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -15,7 +16,8 @@ class PricedTotalsTest {
   @BeforeEach
   void recordFirstSum() {
     totals.selectTotal(createWatts());
-    totals.recordProposals(List.of(new IterationOutcome.Proposal(0, createSum(1, 2, 3, 4, 5), 5)));
+    totals.recordProposals(
+        List.of(new IterationOutcome.Proposal(0, createSum(1, 2, 3, 4, 5), 5, new BitSet())));
   }
 
   @Test

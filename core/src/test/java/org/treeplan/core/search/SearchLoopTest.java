@@ -346,7 +346,9 @@ class SearchLoopTest {
   private BitSet approveDeltas(List<long[]> watts) {
     return loop.approveProposals(
         watts.stream()
-            .map(delta -> new IterationOutcome.Proposal(0, createTotals(delta).get(0), 32))
+            .map(
+                delta ->
+                    new IterationOutcome.Proposal(0, createTotals(delta).get(0), 32, new BitSet()))
             .toList());
   }
 

@@ -82,7 +82,10 @@ final class ReportTree {
       node.checksums()
           .add(
               new RoleTask.PoolChecksum(
-                  pool.getNumber(), checksum, CheckedSum.sumSizes(pool.cohorts()).moverCount()));
+                  pool.getNumber(),
+                  checksum,
+                  CheckedSum.sumSizes(pool.cohorts()).moverCount(),
+                  pool.cohorts().stream().mapToInt(checked -> checked.sum().cohort()).toArray()));
     } else {
       ReplyLayout.clearDeltaSection(words);
     }

@@ -147,8 +147,12 @@ public sealed interface RoleTask {
     }
   }
 
-  /** What the tokens of a pool say that the checksum of its delta section is. */
-  record PoolChecksum(int pool, long checksum, int moverCount) {}
+  /**
+   * What the tokens of a pool say that the checksum of its delta section is.
+   *
+   * @param cohorts whose replies the pool sums
+   */
+  record PoolChecksum(int pool, long checksum, int moverCount, int[] cohorts) {}
 
   /**
    * To the root: the outcome of its previous decision. Deadlines are durations, because a home's

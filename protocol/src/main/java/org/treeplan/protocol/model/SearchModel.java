@@ -45,11 +45,12 @@ import org.treeplan.protocol.topology.ZoneIndex;
  * and late replies, but without a network, masks or a ledger. Deterministic for a given tree seed.
  */
 public final class SearchModel {
-  /** A sum of deltas of one zone, and the agents that move in it. */
-  private record Batch(int zone, long[] delta, List<Integer> movers) {
+  /** A sum of deltas of one zone, and the agents that move in it, and the cohorts that replied. */
+  private record Batch(int zone, long[] delta, List<Integer> movers, BitSet cohorts) {
     void add(Batch other) {
       Aggregate.add(delta, other.delta);
       movers.addAll(other.movers);
+      cohorts.or(other.cohorts);
     }
   }
 
@@ -182,6 +183,11 @@ public final class SearchModel {
         (double)
                 IntStream.range(0, plans.size()).map(replyDelays).filter(delay -> delay > 0).count()
             / plans.size();
+  }
+
+  /** Sets the share of slow agents that the search is told, without delaying any reply. */
+  public void setSlowShare(double slowShare) {
+    this.slowShare = slowShare;
   }
 
   /** Adds the remaining agents to the working and committed totals, and resumes the search. */
@@ -393,7 +399,7 @@ public final class SearchModel {
             .map(
                 batch ->
                     new IterationOutcome.Proposal(
-                        batch.zone(), batch.delta(), batch.movers().size()))
+                        batch.zone(), batch.delta(), batch.movers().size(), batch.cohorts()))
             .toList();
     return loop.approveProposals(proposals).stream().mapToObj(atRoot::get).toList();
   }
@@ -443,6 +449,7 @@ public final class SearchModel {
     if (cohortDropRate > 0 && !loop.needsAllReplies() && random.nextDouble() < cohortDropRate) {
       return batch;
     }
+    batch.cohorts().set(cohort);
     for (int agent : cohortMembers.get(cohort)) {
       if (agent >= joinedCount || isAbsent.test(agent) || isDropped()) {
         continue;
@@ -493,7 +500,7 @@ public final class SearchModel {
   }
 
   private Batch createBatch(int zone) {
-    return new Batch(zone, createAggregate(), new ArrayList<>());
+    return new Batch(zone, createAggregate(), new ArrayList<>(), new BitSet());
   }
 
   private long[] createAggregate() {

@@ -32,7 +32,8 @@ import org.treeplan.protocol.tree.Collector;
  * The loop that improves the root's working total, and the rounds that follow from it.
  *
  * <p>A plan in a seen total is never novel again, so a private run publishes few totals: the best
- * one at the end of each phase, the first within {@link #GOOD_GAP}, a few more while that is in doubt, and any that is overdue.
+ * one at the end of each phase, the first within {@link #GOOD_GAP}, a few more while that is in
+ * doubt, and any that is overdue.
  */
 final class Search {
   private static final Logger LOG = LoggerFactory.getLogger(Search.class);

@@ -52,7 +52,7 @@ public final class Collector {
   private final Topology topology;
   private final int deltaWidth;
   private final Map<Integer, Long> checksumsByPool = new HashMap<>();
-  private final Map<Integer, Integer> moverCountsByPool = new HashMap<>();
+  private final Map<Integer, RoleTask.PoolChecksum> poolsByNumber = new HashMap<>();
   private final List<SealedContent.Proposal> proposals = new ArrayList<>();
   private final long[] statistics = new long[ReplyLayout.STATISTICS_WIDTH];
   private int memberCount;
@@ -65,7 +65,7 @@ public final class Collector {
     deltaWidth = ReplyLayout.getDeltaWidth(context.getRequest().getSlotCount());
     for (RoleTask.PoolChecksum pool : task.checksums()) {
       checksumsByPool.put(pool.pool(), pool.checksum());
-      moverCountsByPool.put(pool.pool(), pool.moverCount());
+      poolsByNumber.put(pool.pool(), pool);
     }
   }
 
@@ -224,6 +224,13 @@ public final class Collector {
   }
 
   private IterationOutcome.Proposal describeProposal(SealedContent.Proposal proposal) {
+    List<RoleTask.PoolChecksum> pools =
+        Arrays.stream(proposal.pools()).mapToObj(poolsByNumber::get).toList();
+    BitSet cohorts = new BitSet();
+    pools.stream()
+        .flatMapToInt(pool -> Arrays.stream(pool.cohorts()))
+        .filter(cohort -> cohort >= 0 && cohort < topology.getTree().getCohortCount())
+        .forEach(cohorts::set);
     return new IterationOutcome.Proposal(
         getZone(proposal.pools()[0]),
         context
@@ -231,7 +238,8 @@ public final class Collector {
             .search()
             .objective()
             .dropFrozenSlots(ReplyLayout.getAggregate(proposal.words())),
-        Arrays.stream(proposal.pools()).map(pool -> moverCountsByPool.getOrDefault(pool, 0)).sum());
+        pools.stream().mapToInt(RoleTask.PoolChecksum::moverCount).sum(),
+        cohorts);
   }
 
   private List<int[]> selectGroups(

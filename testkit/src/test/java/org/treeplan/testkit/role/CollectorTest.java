@@ -159,7 +159,7 @@ class CollectorTest {
             Optional.empty(),
             pools,
             reports,
-            List.of(new RoleTask.PoolChecksum(0, checksum, 0)),
+            List.of(new RoleTask.PoolChecksum(0, checksum, 0, new int[] {0})),
             Optional.empty());
     return Collector.collect(
             cohort.getContext(ROOT), task, Optional.empty(), cohort.accusedAgents::add)

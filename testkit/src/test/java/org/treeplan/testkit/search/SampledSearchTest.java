@@ -73,6 +73,39 @@ class SampledSearchTest {
   }
 
   @Test
+  void theFirstSweepPollsOnlyItsMissedCohortsAgainAtTheSamePrices() {
+    SearchModel model = createModel(8, 160, 1);
+    while (!model.getLoop().getSkippedCohorts().isEmpty()) {
+      model.runIteration();
+    }
+    float[] sweptPrices = model.getLoop().getSignal().prices();
+    model.setCohortDropRate(0.1);
+    model.runIteration();
+    float[] retriedPrices = model.getLoop().getSignal().prices();
+    double earlierPollCount = model.getPollsPerAgent();
+    model.setCohortDropRate(0);
+
+    model.runIteration();
+
+    assertThat(retriedPrices).isEqualTo(sweptPrices);
+    assertThat(model.getPollsPerAgent() - earlierPollCount).isBetween(0.05, 0.15);
+    assertThat(model.getLoop().getSignal().prices()).isNotEqualTo(sweptPrices);
+  }
+
+  @Test
+  void missedCohortsDoNotCountAsSlowHomes() {
+    SearchModel model = createModel(8, 160, 1);
+    model.setCohortDropRate(0.2);
+
+    for (int iteration = 0; iteration < 25 && model.getLoop().isSearching(); iteration++) {
+      model.runIteration();
+      // As after a poll that an outage has hit.
+      model.setSlowShare(0.5);
+      assertThat(model.getLoop().getSlowHomeRule()).isEqualTo(SlowHomeRule.IGNORE);
+    }
+  }
+
+  @Test
   void manyCohortsAwaitSlowHomesOnceBeforeTheGapIsOnePercent() {
     assertThat(listRulesUntilOnePercent(createModel(8, 160, 1)))
         .hasSizeLessThan(20)
