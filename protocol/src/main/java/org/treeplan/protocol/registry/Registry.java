@@ -32,7 +32,11 @@ public final class Registry {
     }
   }
 
-  /** The whole state. It shares only immutable data with the registry. */
+  /**
+   * The whole state. It shares only immutable data with the registry.
+   *
+   * @param reenrollableAgents absent in ledger format 7
+   */
   public record Snapshot(
       List<HostEntry> hosts,
       BitSet removedAgents,
@@ -44,7 +48,7 @@ public final class Registry {
       List<GatewayRecord> gateways,
       List<String> reinvitedIds,
       Optional<ReplicaSet> replicas,
-      BitSet reenrollableAgents,
+      Optional<BitSet> reenrollableAgents,
       List<Reenrollments.EnergyChange> energyChanges,
       List<Reenrollments.Removal> removals) {
     /** Replaces the lists that grow with the homes. */
@@ -106,7 +110,7 @@ public final class Registry {
             List.of(),
             List.of(),
             Optional.empty(),
-            new BitSet(),
+            Optional.empty(),
             List.of(),
             List.of()));
   }
@@ -122,10 +126,19 @@ public final class Registry {
     snapshot.hosts().forEach(this::insertHost);
     reenrollments =
         new Reenrollments(
-            snapshot.reenrollableAgents(),
+            snapshot.reenrollableAgents().orElseGet(this::findAgentsWithoutSuccessor),
             this::getAgentId,
             snapshot.energyChanges(),
             snapshot.removals());
+  }
+
+  /** Returns the removed agents whose id is neither erased nor enrolled again. */
+  private BitSet findAgentsWithoutSuccessor() {
+    BitSet numbers = new BitSet();
+    streamErasableAgents()
+        .filter(agent -> !isEnrolled(agent.id()))
+        .forEach(agent -> numbers.set(agent.number()));
+    return numbers;
   }
 
   public Snapshot createSnapshot() {
@@ -140,7 +153,7 @@ public final class Registry {
         gateways.listAll(),
         List.copyOf(reinvitedIds),
         Optional.of(replicas).filter(set -> !set.replicas().isEmpty()),
-        reenrollments.getRemovedAgents(),
+        Optional.of(reenrollments.getRemovedAgents()),
         reenrollments.listChanges(),
         reenrollments.listRemovals());
   }

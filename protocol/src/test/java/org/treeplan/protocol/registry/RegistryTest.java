@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.protocol.registry.ApiCredential.Role;
 import org.treeplan.protocol.registry.RegistryCommand.AddCredential;
 import org.treeplan.protocol.registry.RegistryCommand.AddHost;
@@ -47,6 +48,39 @@ class RegistryTest {
     applyCommands(createRedeem("restored", "key-2", 1));
 
     assertThat(registry.findAgent("a").orElseThrow().fallbackWatts()).isEqualTo(curve);
+  }
+
+  /** The backups of a home's devices are bound to its agent number. */
+  @Test
+  @ExpectedToFail(value = "an agent has one fallback curve for all dates", withExceptions = AssertionError.class)
+  void aRemovedHomeKeepsItsAgentNumberWithAnotherFallbackCurve() {
+    applyCommands(
+        createInvite("first", "a", false),
+        createRedeem("first", "key-1", 1),
+        new RegistryCommand.RemoveHome("a"),
+        createInvite("second", "a", false),
+        createRedeem("second", "key-2", 1, new int[24]));
+
+    assertThat(registry.findAgent("a").orElseThrow().number()).isZero();
+  }
+
+  @Test
+  void aHomeThatFormat7HasRemovedKeepsItsAgentNumber() {
+    applyCommands(
+        createInvite("first", "a", false),
+        createRedeem("first", "key-1", 1),
+        new RegistryCommand.RemoveHome("a"),
+        createInvite("second", "a", false));
+    Registry.Snapshot current = registry.createSnapshot();
+    var stored =
+        new Registry.Snapshot(current.hosts(), current.removedAgents(), current.revokedKeys(),
+            current.pendingInvitations(), current.closedInvitations(), List.of(), List.of(), List.of(), List.of(),
+            Optional.empty(), Optional.empty(), List.of(), List.of());
+    var converted = new Registry(CODEC.decode(CODEC.encode(stored)));
+
+    converted.apply(createRedeem("second", "key-2", 1), 0);
+
+    assertThat(converted.findAgent("a").orElseThrow().number()).isZero();
   }
 
   /** A host can miss both a restore and the next removal. */
