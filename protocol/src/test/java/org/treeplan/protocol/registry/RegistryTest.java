@@ -52,7 +52,9 @@ class RegistryTest {
 
   /** The backups of a home's devices are bound to its agent number. */
   @Test
-  @ExpectedToFail(value = "an agent has one fallback curve for all dates", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "an agent has one fallback curve for all dates",
+      withExceptions = AssertionError.class)
   void aRemovedHomeKeepsItsAgentNumberWithAnotherFallbackCurve() {
     applyCommands(
         createInvite("first", "a", false),
@@ -73,9 +75,20 @@ class RegistryTest {
         createInvite("second", "a", false));
     Registry.Snapshot current = registry.createSnapshot();
     var stored =
-        new Registry.Snapshot(current.hosts(), current.removedAgents(), current.revokedKeys(),
-            current.pendingInvitations(), current.closedInvitations(), List.of(), List.of(), List.of(), List.of(),
-            Optional.empty(), Optional.empty(), List.of(), List.of());
+        new Registry.Snapshot(
+            current.hosts(),
+            current.removedAgents(),
+            current.revokedKeys(),
+            current.pendingInvitations(),
+            current.closedInvitations(),
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of(),
+            Optional.empty(),
+            Optional.empty(),
+            List.of(),
+            List.of());
     var converted = new Registry(CODEC.decode(CODEC.encode(stored)));
 
     converted.apply(createRedeem("second", "key-2", 1), 0);
