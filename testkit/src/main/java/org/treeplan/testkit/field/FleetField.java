@@ -1,9 +1,12 @@
 package org.treeplan.testkit.field;
 
 import java.io.IOException;
+import java.nio.file.Path;
+import org.treeplan.testkit.fleet.FleetHistory;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -48,6 +51,7 @@ final class FleetField {
   private final Map<String, DeviceFault> deviceFaults = new HashMap<>();
   private final List<DeviceFault> pendingDeviceFaults;
   private Set<String> stoppedIds = Set.of();
+  private String runId = "";
   private boolean isGatewayKilled;
   private int failedQueryCount;
 
@@ -70,6 +74,7 @@ final class FleetField {
    */
   Map<String, Number> execute(GridDefinition grid) throws IOException, InterruptedException {
     LocalRun run = openRun();
+    runId = run.fetchStatus().id();
     cluster.callHosts(
         (fleet, client) ->
             client.sendRequest(
@@ -118,6 +123,17 @@ final class FleetField {
     figures.put(
         "scoring_s", Duration.between(status.cutoff().toInstant(), Instant.now()).toSeconds());
     return figures;
+  }
+
+  /** Exempts the offline and faulty homes from the history checker's rule on participation. */
+  void storeAbsentHomes(Path outputDirectory) throws IOException {
+    FleetHistory.storeOfflineHomes(outputDirectory, runId, listFixedIds());
+  }
+
+  private Set<String> listFixedIds() {
+    Set<String> fixedIds = new HashSet<>(faults.getOfflineAgentIds());
+    fixedIds.addAll(deviceFaults.keySet());
+    return fixedIds;
   }
 
   int getFailedQueryCount() {
@@ -215,8 +231,7 @@ final class FleetField {
       throws IOException, InterruptedException {
     List<RoundView> rounds = run.fetchRounds();
     double firstSeconds = toSeconds(Objects.requireNonNull(status.startedAt()).toInstant());
-    Set<String> fixedIds = new HashSet<>(faults.getOfflineAgentIds());
-    fixedIds.addAll(deviceFaults.keySet());
+    Set<String> fixedIds = listFixedIds();
     FieldScore score =
         new FieldScore(submitter.plans(), agent -> fixedIds.contains(agentIds.get(agent)), grid);
     Map<String, Number> figures =
@@ -235,6 +250,7 @@ final class FleetField {
                             instructions.getOrDefault(
                                 agentIds.get(agent),
                                 FieldConditions.getDefaultWatts(submitter.plans().get(agent))))
+                    .map(watts -> Arrays.copyOf(watts, submitter.plans().get(0).getSlotCount()))
                     .toArray(int[][]::new)),
             lastArrivalSeconds);
     figures.putAll(score.summarizePolls(cluster.fetchPollCounts()));

@@ -7,6 +7,10 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import org.treeplan.testkit.fleet.FleetHistory;
+import org.treeplan.testkit.history.Verdict;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -38,6 +42,7 @@ import picocli.CommandLine.Parameters;
     showDefaultValues = true)
 public final class FleetFieldCommand implements Callable<Integer> {
   private static final int REPLICA_COUNT = 3;
+  private static final int SWEPT_ROUND_COUNT = 2;
 
   @Parameters(paramLabel = "DIR", description = "A directory of plan files in kW.")
   private Path planDirectory = Path.of("");
@@ -74,6 +79,16 @@ public final class FleetFieldCommand implements Callable<Integer> {
       description = "Have nine homes in ten revise their plans before gate closure.")
   private boolean hasMassRevision;
 
+  @Option(
+      names = "--device-share",
+      description = "The share of the homes that describe devices instead of submitting plans.")
+  private double deviceShare;
+
+  @Option(
+      names = "--check-history",
+      description = "Let clients query the replicas and the homes, and check their record.")
+  private boolean checksHistory;
+
   @Mixin private GridOption grid = new GridOption();
   @Mixin private FleetOptions fleetOptions = new FleetOptions();
 
@@ -81,7 +96,7 @@ public final class FleetFieldCommand implements Callable<Integer> {
   private @Nullable MachineOptions machines;
 
   @Override
-  public Integer call() throws IOException, InterruptedException {
+  public Integer call() throws IOException, InterruptedException, ExecutionException {
     try (ExitCleanup cleanup = new ExitCleanup()) {
       if (machines == null || machines.isDriver(gatewayCount)) {
         measureRun(cleanup);
@@ -98,7 +113,7 @@ public final class FleetFieldCommand implements Callable<Integer> {
         : Files.createDirectories(dataDirectory);
   }
 
-  private void measureRun(ExitCleanup cleanup) throws IOException, InterruptedException {
+  private void measureRun(ExitCleanup cleanup) throws IOException, InterruptedException, ExecutionException {
     PlanDirectory files = PlanDirectory.validateFiles(planDirectory, PlanFileWriter.WATTS_PER_UNIT);
     List<PlanSet> plans = Workload.readPlanSets(planDirectory);
     FieldConditions drawn = FieldConditions.draw(seed, plans);
@@ -133,19 +148,35 @@ public final class FleetFieldCommand implements Callable<Integer> {
     line.put("workload", String.valueOf(planDirectory.getFileName()));
     line.put("seed", seed);
     long startNanos = System.nanoTime();
+    Path directory = createDataDirectory(cleanup);
     FleetCluster cluster =
         machines == null
-            ? LocalFleetCluster.start(
-                createDataDirectory(cleanup), spec, gatewayCount, fleetOptions, cleanup)
+            ? LocalFleetCluster.start(directory, spec, gatewayCount, fleetOptions, cleanup)
             : machines.connectCluster(spec, gatewayCount);
     line.put("setup_s", TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNanos));
     grid.storeGrid(cluster.getLedgerClient());
     PlanSubmitter submitter =
-        new PlanSubmitter(
-            cluster, agents.stream().map(HostSpec.Agent::id).toList(), plans, spec.day().date());
+        PlanSubmitter.create(
+            cluster, agents.stream().map(HostSpec.Agent::id).toList(), plans, deviceShare, spec.day().date());
+    Optional<FleetHistory> history = Optional.empty();
+    if (checksHistory) {
+      grid.copyForHistoryChecker(directory);
+      history =
+          Optional.of(
+              cleanup.addResource(
+                  FieldHistory.startRecording(submitter, conditions, agents, directory)));
+    }
     FleetField field = new FleetField(submitter, conditions, seed, leadSeconds);
     line.putAll(field.execute(grid.readDefinition()));
     System.out.println(Json.format(line));
+    if (history.isPresent()) {
+      field.storeAbsentHomes(directory);
+      Verdict verdict = history.get().checkHistory(SWEPT_ROUND_COUNT);
+      System.err.println(verdict);
+      if (!verdict.isPassed()) {
+        throw new IOException("the history violates " + verdict.getViolatedProperties());
+      }
+    }
     if (field.getFailedQueryCount() > 0) {
       throw new IOException(
           field.getFailedQueryCount() + " queries of all selections failed, expected none");

@@ -7,7 +7,14 @@ import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import org.treeplan.testkit.fleet.DescribedDevices.GeneratedPlans;
 import java.util.concurrent.TimeUnit;
 import java.util.function.DoubleFunction;
 import java.util.stream.IntStream;
@@ -19,9 +26,16 @@ import org.treeplan.testkit.fleet.FleetCluster;
 /**
  * Submits every home's plans over HTTP, with its own token, at the times of the {@link
  * FieldConditions}.
+ *
+ * @param plans the last plans of each home, without a lookahead
+ * @param generatedPlans by home, the whole plans of those whose hosts write them. They submit none
  */
 record PlanSubmitter(
-    FleetCluster cluster, List<String> agentIds, List<PlanSet> plans, LocalDate date) {
+    FleetCluster cluster,
+    List<String> agentIds,
+    List<PlanSet> plans,
+    Map<Integer, PlanSet> generatedPlans,
+    LocalDate date) {
   private static final int MIN_THREAD_COUNT = 128;
   private static final int HOMES_PER_THREAD = 125;
   private static final Duration RESTART_TIMEOUT = Duration.ofMinutes(1);
@@ -30,6 +44,30 @@ record PlanSubmitter(
   /** {@code index} counts the earlier submissions of the home. */
   private record Submission(double seconds, int agent, int index, boolean isDraft) {}
 
+  /** Describes devices at {@code deviceShare} of the homes, whose plans replace their files'. */
+  static PlanSubmitter create(
+      FleetCluster cluster,
+      List<String> agentIds,
+      List<PlanSet> filePlans,
+      double deviceShare,
+      LocalDate date) {
+    Map<String, Integer> indexesById =
+        IntStream.range(0, agentIds.size())
+            .filter(agent -> new SplittableRandom(agent).nextDouble() < deviceShare)
+            .boxed()
+            .collect(Collectors.toMap(agentIds::get, agent -> agent));
+    Map<Integer, PlanSet> generatedPlans = new HashMap<>();
+    List<PlanSet> plans = new ArrayList<>(filePlans);
+    for (GeneratedPlans home : cluster.describeDevices(indexesById.keySet(), date)) {
+      int agent = Objects.requireNonNull(indexesById.get(home.agentId()));
+      int slotCount = filePlans.get(agent).getSlotCount();
+      PlanSet whole = home.toPlanSet();
+      generatedPlans.put(agent, whole);
+      plans.set(agent, whole.withWatts(index -> Arrays.copyOf(whole.getWatts(index), slotCount)));
+    }
+    return new PlanSubmitter(cluster, agentIds, plans, generatedPlans, date);
+  }
+
   /**
    * Returns when the last submission was confirmed. {@code toInstant} converts the times of {@code
    * conditions}.
@@ -37,6 +75,7 @@ record PlanSubmitter(
   Instant submitAll(FieldConditions conditions, DoubleFunction<Instant> toInstant) {
     List<Submission> submissions = new ArrayList<>();
     IntStream.range(0, plans.size())
+        .filter(agent -> !generatedPlans.containsKey(agent))
         .forEach(
             agent -> {
               FieldConditions.Home home = conditions.homes().get(agent);

@@ -19,6 +19,8 @@
  *       random intervals of up to 10-60 s. Another 2-30% revise until 60-180 s before the final
  *       entry.
  *   <li>With {@code --mass-revision}: Nine homes in ten revise between the start and gate closure.
+ *   <li>With {@code --device-share}: These homes describe a car and a boiler before the run opens.
+ *       Their plans pass midnight, but the figures cover only the day.
  * </ul>
  *
  * <p>The figures are:

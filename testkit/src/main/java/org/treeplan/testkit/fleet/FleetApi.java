@@ -20,6 +20,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.treeplan.cli.local.ConcurrentCalls;
 import org.treeplan.cli.local.PlanOrigin;
 import org.treeplan.node.config.AgentConfig;
 import org.treeplan.node.config.HostConfig;
@@ -130,6 +131,17 @@ final class FleetApi extends ControlApi {
         context -> {
           Import request = Requests.readJson(context, Import.class);
           enqueueRequest(() -> fleet.importPlans(request.origin(), request.dates()));
+        });
+    routes.post(
+        "/v1/fleet/devices",
+        context -> {
+          DescribedDevices.Request request =
+              Requests.readJson(context, DescribedDevices.Request.class);
+          context.json(
+              ConcurrentCalls.mapItems(
+                  request.agentIds(),
+                  Runtime.getRuntime().availableProcessors(),
+                  id -> DescribedDevices.describeDevices(fleet.getFleetHome(id), request.date())));
         });
     routes.get("/v1/fleet/status", context -> context.json(describeStatus()));
     routes.get(

@@ -5,7 +5,9 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +41,7 @@ public abstract class FleetCluster extends ClusterClient {
   /** Their enrollment tokens fit in one request. */
   private static final int HOMES_PER_REQUEST = 500;
 
+  private static final int DESCRIPTIONS_PER_REQUEST = 50;
   private static final int MAX_ENROLLMENT_COUNT = 1536;
   private static final int MAX_ENROLLMENTS_PER_FLEET = 64;
   private static final long STATUS_INTERVAL_MILLIS = 200;
@@ -181,6 +184,36 @@ public abstract class FleetCluster extends ClusterClient {
             "/v1/agents/" + ApiClient.encodeSegment(agentId) + "/plans/" + date,
             Map.of(
                 "plans", IntStream.range(0, plans.getPlanCount()).mapToObj(describePlan).toList()));
+  }
+
+  /** Describes devices at the homes in {@code agentIds}, and returns their plans for {@code date}. */
+  public final List<DescribedDevices.GeneratedPlans> describeDevices(
+      Set<String> agentIds, LocalDate date) {
+    return callHosts(
+            (fleet, client) -> {
+              List<String> ids =
+                  Objects.requireNonNull(fleet.agentIds()).stream()
+                      .filter(agentIds::contains)
+                      .toList();
+              List<DescribedDevices.GeneratedPlans> plans = new ArrayList<>();
+              for (int start = 0; start < ids.size(); start += DESCRIPTIONS_PER_REQUEST) {
+                var request =
+                    new DescribedDevices.Request(
+                        ids.subList(start, Math.min(ids.size(), start + DESCRIPTIONS_PER_REQUEST)),
+                        date);
+                Collections.addAll(
+                    plans,
+                    client.sendJson(
+                        "POST",
+                        "/v1/fleet/devices",
+                        request,
+                        DescribedDevices.GeneratedPlans[].class));
+              }
+              return plans;
+            })
+        .stream()
+        .flatMap(List::stream)
+        .toList();
   }
 
   /** Gives a home a wrong secret, or damages its messages from now on. */

@@ -55,6 +55,16 @@ public final class FleetHistory implements Closeable {
       Function<LocalDate, PlanOrigin> getDatedOrigin,
       Path outputDirectory)
       throws IOException {
+    this(
+        cluster,
+        deployment -> createCatalog(deployment, origin, getDatedOrigin, outputDirectory),
+        outputDirectory);
+  }
+
+  /** Starts the clients for homes with any plans. */
+  public FleetHistory(
+      FleetCluster cluster, Function<Deployment, PlanCatalog> createCatalog, Path outputDirectory)
+      throws IOException {
     this.outputDirectory = outputDirectory;
     manifest = cluster.getManifest();
     historyFile =
@@ -69,19 +79,7 @@ public final class FleetHistory implements Closeable {
     Deployment deployment =
         Deployment.read(
             Files.writeString(outputDirectory.resolve("fleet.json"), Json.format(manifest)));
-    String directory = origin.directory();
-    recorder =
-        new Recorder(
-            deployment,
-            directory == null
-                ? new PlanCatalog(
-                    outputDirectory,
-                    deployment,
-                    id -> toPlans(origin.loadPlans(id)),
-                    (date, id) ->
-                        toPlans(getDatedOrigin.apply(LocalDate.parse(date)).loadPlans(id)))
-                : new PlanCatalog(Path.of(directory), deployment),
-            historyFile);
+    recorder = new Recorder(deployment, createCatalog.apply(deployment), historyFile);
     recorder.startClients(LEDGER_QUERIES_PER_SECOND, FLEET_QUERIES_PER_SECOND);
   }
 
@@ -116,6 +114,21 @@ public final class FleetHistory implements Closeable {
     recorder.close();
   }
 
+  private static PlanCatalog createCatalog(
+      Deployment deployment,
+      PlanOrigin origin,
+      Function<LocalDate, PlanOrigin> getDatedOrigin,
+      Path outputDirectory) {
+    String directory = origin.directory();
+    return directory == null
+        ? new PlanCatalog(
+            outputDirectory,
+            deployment,
+            id -> PlanCatalog.computeDeclaredWattHours(toPlans(origin.loadPlans(id))),
+            (date, id) -> List.of(toPlans(getDatedOrigin.apply(LocalDate.parse(date)).loadPlans(id))))
+        : new PlanCatalog(Path.of(directory), deployment);
+  }
+
   private static Path getOfflineFile(Path outputDirectory, String runId) {
     return outputDirectory.resolve("offline-" + runId + ".txt");
   }
@@ -138,7 +151,7 @@ public final class FleetHistory implements Closeable {
             .count();
   }
 
-  private static List<PlanCatalog.Plan> toPlans(PlanSet plans) {
+  public static List<PlanCatalog.Plan> toPlans(PlanSet plans) {
     return IntStream.range(0, plans.getPlanCount())
         .mapToObj(index -> new PlanCatalog.Plan(plans.getWatts(index), plans.getLocalCost(index)))
         .toList();

@@ -121,6 +121,14 @@ final class FleetHome {
     }
   }
 
+  /** Returns the plans that the running host has last stored for {@code date}. */
+  synchronized PlanSet getLatestPlans(LocalDate date) {
+    return Objects.requireNonNull(store)
+        .findLatest(getHost().getConfig().agents().get(0).number(), date.toString())
+        .orElseThrow()
+        .getPlans();
+  }
+
   /** Restarts the host with a secret that is not the enrolled one. */
   synchronized void replaceSecret() throws IOException {
     Path file = directory.getConfigDirectory().resolve(HostConfig.FILE_NAME);

@@ -26,7 +26,7 @@ public final class PlanCatalog {
   private final Path directory;
   private final Map<String, Optional<NodeReducer>> gridsByRun = new ConcurrentHashMap<>();
   private final Map<String, Deployment.Server> hostsByName;
-  private final BiFunction<String, String, List<Plan>> getDatedPlans;
+  private final BiFunction<String, String, List<List<Plan>>> getDatedVersions;
   private final Map<String, Long> declaredWattHoursByAgent;
   private final Map<List<String>, List<List<Plan>>> versionsByDateAndAgent =
       new ConcurrentHashMap<>();
@@ -42,28 +42,29 @@ public final class PlanCatalog {
     this(
         directory,
         deployment,
-        id -> Objects.requireNonNull(plansByAgent.get(id)),
-        (date, id) -> Objects.requireNonNull(plansByAgent.get(id)));
+        id -> computeDeclaredWattHours(Objects.requireNonNull(plansByAgent.get(id))),
+        (date, id) -> List.of(Objects.requireNonNull(plansByAgent.get(id))));
   }
 
   /**
    * Takes the plans from functions instead of the undated files.
    *
-   * @param getEnrolledPlans by agent id, the plans from which the agent has declared its energy
-   * @param getDatedPlans by date and agent id, for the dates that have no subdirectory
+   * @param getDeclaredWattHours by agent id
+   * @param getDatedVersions by date and agent id, the plan sets in the order of their submission,
+   *     for the dates that have no subdirectory
    */
   public PlanCatalog(
       Path directory,
       Deployment deployment,
-      Function<String, List<Plan>> getEnrolledPlans,
-      BiFunction<String, String, List<Plan>> getDatedPlans) {
+      Function<String, Long> getDeclaredWattHours,
+      BiFunction<String, String, List<List<Plan>>> getDatedVersions) {
     this.directory = directory;
-    this.getDatedPlans = getDatedPlans;
+    this.getDatedVersions = getDatedVersions;
     hostsByName =
         deployment.listHosts().stream()
             .collect(Collectors.toMap(Deployment.Server::name, host -> host));
     declaredWattHoursByAgent =
-        mapAgents(deployment, getEnrolledPlans.andThen(PlanCatalog::computeDeclaredWattHours));
+        mapAgents(deployment, getDeclaredWattHours);
   }
 
   Optional<NodeReducer> findGrid(String runId) {
@@ -92,7 +93,7 @@ public final class PlanCatalog {
                     .filter(Files::exists)
                     .map(PlanCatalog::readPlans)
                     .toList());
-    return dated.isEmpty() ? List.of(getDatedPlans.apply(date, agentId)) : dated;
+    return dated.isEmpty() ? getDatedVersions.apply(date, agentId) : dated;
   }
 
   long getDeclaredWattHours(String agentId) {
@@ -109,7 +110,7 @@ public final class PlanCatalog {
   }
 
   /** Returns the default plan's energy over 24 hours, raised to the next whole kWh. */
-  private static long computeDeclaredWattHours(List<Plan> plans) {
+  public static long computeDeclaredWattHours(List<Plan> plans) {
     int[] watts = plans.get(0).watts();
     return 1000
         * (long)

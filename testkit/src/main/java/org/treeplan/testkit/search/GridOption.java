@@ -2,6 +2,7 @@ package org.treeplan.testkit.search;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -56,6 +57,20 @@ public final class GridOption {
     Optional<GridBody> body = readBody();
     if (body.isPresent()) {
       ledger.sendRequest("PUT", "/v1/grid", body.get());
+    }
+  }
+
+  /** Writes the grid, if there is one, to where the checker of {@code planDirectory} reads it. */
+  public void copyForHistoryChecker(Path planDirectory) throws IOException {
+    if (directory != null) {
+      Path copy = Files.createDirectories(planDirectory.resolve("grid"));
+      for (String name : List.of("grid.csv", "homes.csv")) {
+        Files.copy(directory.resolve(name), copy.resolve(name));
+      }
+      Integer minNodeMovers = readBody().orElseThrow().minNodeMovers();
+      if (minNodeMovers != null) {
+        Files.writeString(copy.resolve("options.csv"), "min_node_movers\n" + minNodeMovers + "\n");
+      }
     }
   }
 
