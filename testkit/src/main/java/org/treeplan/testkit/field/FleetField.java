@@ -2,7 +2,6 @@ package org.treeplan.testkit.field;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import org.treeplan.testkit.fleet.FleetHistory;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -31,6 +30,7 @@ import org.treeplan.node.ledgerapi.RunView;
 import org.treeplan.protocol.grid.GridDefinition;
 import org.treeplan.testkit.benchmark.StandardFaults;
 import org.treeplan.testkit.fleet.FleetCluster;
+import org.treeplan.testkit.fleet.FleetHistory;
 import org.treeplan.testkit.simulation.device.DeviceFault;
 import org.treeplan.testkit.simulation.device.DeviceFault.Defect;
 import org.treeplan.testkit.simulation.device.DeviceFault.Output;

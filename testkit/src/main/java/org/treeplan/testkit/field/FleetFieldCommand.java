@@ -8,10 +8,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ExecutionException;
-import org.treeplan.testkit.fleet.FleetHistory;
-import org.treeplan.testkit.history.Verdict;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -25,9 +23,11 @@ import org.treeplan.node.http.Json;
 import org.treeplan.protocol.run.TreeSettings;
 import org.treeplan.testkit.benchmark.Workload;
 import org.treeplan.testkit.fleet.FleetCluster;
+import org.treeplan.testkit.fleet.FleetHistory;
 import org.treeplan.testkit.fleet.FleetOptions;
 import org.treeplan.testkit.fleet.LocalFleetCluster;
 import org.treeplan.testkit.fleet.MachineOptions;
+import org.treeplan.testkit.history.Verdict;
 import org.treeplan.testkit.search.GridOption;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -113,7 +113,8 @@ public final class FleetFieldCommand implements Callable<Integer> {
         : Files.createDirectories(dataDirectory);
   }
 
-  private void measureRun(ExitCleanup cleanup) throws IOException, InterruptedException, ExecutionException {
+  private void measureRun(ExitCleanup cleanup)
+      throws IOException, InterruptedException, ExecutionException {
     PlanDirectory files = PlanDirectory.validateFiles(planDirectory, PlanFileWriter.WATTS_PER_UNIT);
     List<PlanSet> plans = Workload.readPlanSets(planDirectory);
     FieldConditions drawn = FieldConditions.draw(seed, plans);
@@ -157,7 +158,11 @@ public final class FleetFieldCommand implements Callable<Integer> {
     grid.storeGrid(cluster.getLedgerClient());
     PlanSubmitter submitter =
         PlanSubmitter.create(
-            cluster, agents.stream().map(HostSpec.Agent::id).toList(), plans, deviceShare, spec.day().date());
+            cluster,
+            agents.stream().map(HostSpec.Agent::id).toList(),
+            plans,
+            deviceShare,
+            spec.day().date());
     Optional<FleetHistory> history = Optional.empty();
     if (checksHistory) {
       grid.copyForHistoryChecker(directory);

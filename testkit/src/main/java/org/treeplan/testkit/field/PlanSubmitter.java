@@ -5,22 +5,22 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
-import java.util.stream.Collectors;
-import org.treeplan.testkit.fleet.DescribedDevices.GeneratedPlans;
 import java.util.concurrent.TimeUnit;
 import java.util.function.DoubleFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.treeplan.cli.client.ApiException;
 import org.treeplan.cli.local.ConcurrentCalls;
 import org.treeplan.core.plan.PlanSet;
+import org.treeplan.testkit.fleet.DescribedDevices.GeneratedPlans;
 import org.treeplan.testkit.fleet.FleetCluster;
 
 /**

@@ -186,7 +186,9 @@ public abstract class FleetCluster extends ClusterClient {
                 "plans", IntStream.range(0, plans.getPlanCount()).mapToObj(describePlan).toList()));
   }
 
-  /** Describes devices at the homes in {@code agentIds}, and returns their plans for {@code date}. */
+  /**
+   * Describes devices at the homes in {@code agentIds}, and returns their plans for {@code date}.
+   */
   public final List<DescribedDevices.GeneratedPlans> describeDevices(
       Set<String> agentIds, LocalDate date) {
     return callHosts(

@@ -125,7 +125,8 @@ public final class FleetHistory implements Closeable {
             outputDirectory,
             deployment,
             id -> PlanCatalog.computeDeclaredWattHours(toPlans(origin.loadPlans(id))),
-            (date, id) -> List.of(toPlans(getDatedOrigin.apply(LocalDate.parse(date)).loadPlans(id))))
+            (date, id) ->
+                List.of(toPlans(getDatedOrigin.apply(LocalDate.parse(date)).loadPlans(id))))
         : new PlanCatalog(Path.of(directory), deployment);
   }
 

@@ -73,7 +73,18 @@ record AttendanceChecker(String runId, Verdict verdict) {
         counts.joinedCount(),
         loads.size() - Collections.frequency(loads.values(), CountedLoad.PROFILE));
     int waitingCount = Collections.frequency(statuses.values(), "waiting");
-    compareCount("offset_count", counts.offsetCount(), waitingCount);
+    // An offline or faulty home stays in offset_count if it has said that it waits.
+    long unreachableCount =
+        statuses.entrySet().stream()
+            .filter(agent -> Set.of("offline", "faulty").contains(agent.getValue()))
+            .filter(agent -> loads.get(agent.getKey()) != CountedLoad.LATEST_PLAN)
+            .count();
+    if (counts.offsetCount() < waitingCount
+        || counts.offsetCount() > waitingCount + unreachableCount) {
+      addViolation(
+          "offset_count is %s, expected %s to %s"
+              .formatted(counts.offsetCount(), waitingCount, waitingCount + unreachableCount));
+    }
     verdict.addCount("waiting statuses compared with selections", waitingCount);
   }
 

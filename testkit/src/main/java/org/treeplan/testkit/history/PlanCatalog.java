@@ -63,8 +63,7 @@ public final class PlanCatalog {
     hostsByName =
         deployment.listHosts().stream()
             .collect(Collectors.toMap(Deployment.Server::name, host -> host));
-    declaredWattHoursByAgent =
-        mapAgents(deployment, getDeclaredWattHours);
+    declaredWattHoursByAgent = mapAgents(deployment, getDeclaredWattHours);
   }
 
   Optional<NodeReducer> findGrid(String runId) {

@@ -263,6 +263,9 @@ class HistoryCheckerTest {
   @CsvSource({
     "0, selected, 0, 0, true",
     "0, offline, 0, 0, true",
+    "0, offline, 0, 1, false",
+    ", offline, 0, 1, true",
+    ", offline, 0, 2, false",
     "0, waiting, 1, 1, false",
     "0, selected, 1, 0, false",
     "0, selected, 0, 1, false",
