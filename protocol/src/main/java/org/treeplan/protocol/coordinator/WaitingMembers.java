@@ -122,7 +122,7 @@ final class WaitingMembers {
           change.changedParts(),
           0,
           change.isExposed(),
-          change.exceedsBudget(),
+          change.minRepeaterCount(),
           change.addsLocalCost(),
           change.repeatsSlots());
     }

@@ -1,11 +1,12 @@
 package org.treeplan.protocol.member;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.treeplan.protocol.privacy.Change;
 import org.treeplan.protocol.privacy.UpdateSelection;
+import org.treeplan.protocol.run.TreeSettings;
 
 /**
  * Limits how often a home repeats its changes in one part or slot of a date's plans.
@@ -69,27 +70,16 @@ final class ChangeBudget {
   }
 
   /**
-   * Returns whether all {@code steps} fit the budget of one part that consists of those {@code
-   * changedSlots} that have used more than half of their sets. A toggled load is the same vector
-   * there each time, and a device with a new start time is not. Fewer returns to a value occur by
-   * chance in a forecast, which would make a toggled load independent.
+   * Returns the {@link Change#minRepeaterCount} of an update that needs {@code slotSetCount} sets of
+   * a slot, which is more than the home has. It is the {@code minMovers} under which the home would
+   * have them, up to the default: each total is one equation, however many homes it changes
+   * (journal/3081-slot-budget-by-sum-size.md).
    */
-  static boolean fitsRepeatedSlots(List<SeenPlans.Step> steps, int[] changedSlots, int setCount) {
-    int[] repeatedSlots =
-        Arrays.stream(changedSlots)
-            .filter(slot -> findSlotSet(steps, slot) > setCount / 2)
-            .toArray();
-    ChangeBudget budget = new ChangeBudget(setCount);
-    for (SeenPlans.Step step : steps) {
-      double[] change =
-          Arrays.stream(repeatedSlots)
-              .mapToDouble(slot -> (double) step.next()[slot] - step.previous()[slot])
-              .toArray();
-      if (!budget.addChange(change)) {
-        return false;
-      }
-    }
-    return true;
+  static int computeMinRepeaterCount(int minMovers, int slotSetCount) {
+    int maxSetCount = countSets(Math.max(minMovers, TreeSettings.DEFAULT_MIN_MOVERS), 0, 0);
+    return slotSetCount > maxSetCount
+        ? Change.EXCEEDS_BUDGET
+        : 2 * (slotSetCount - 1);
   }
 
   /** Joins the trees of two values in a disjoint-set forest; false if they are in one tree. */

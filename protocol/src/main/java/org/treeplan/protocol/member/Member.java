@@ -1,6 +1,5 @@
 package org.treeplan.protocol.member;
 
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -198,7 +197,7 @@ public final class Member {
         changedParts,
         novelParts,
         plans.isExposed(),
-        changedParts != 0 && !fitsBudget(parts, next, changedParts & ~novelParts),
+        changedParts == 0 ? 0 : findMinRepeaterCount(parts, next, changedParts & ~novelParts),
         counted == null
             && next.getPlan().localCost() != 0
             && !poll.request()
@@ -246,7 +245,7 @@ public final class Member {
       return maskDelta(poll, base, next, statistics, Change.NONE);
     }
     int novelParts = changedParts & findNovelParts(poll, parts, next, Stream::empty);
-    if (novelParts != changedParts && !fitsBudget(parts, next, changedParts & ~novelParts)) {
+    if (novelParts != changedParts && findMinRepeaterCount(parts, next, changedParts & ~novelParts) > 0) {
       return maskDelta(poll, base, counted, statistics, Change.NONE);
     }
     boolean abstains = novelParts != changedParts && (seed & 1) == 0;
@@ -288,11 +287,11 @@ public final class Member {
   /**
    * Applies the {@link ChangeBudget} to the {@code knownParts}, in which {@code next} is not novel,
    * and to each slot that an update changes. A revision of other slots does not make a slot's
-   * change new.
+   * change new. Returns {@link Change#minRepeaterCount}.
    */
-  private boolean fitsBudget(PlanParts parts, NamedPlan next, int knownParts) {
+  private int findMinRepeaterCount(PlanParts parts, NamedPlan next, int knownParts) {
     if (!requiresPrivacy() || plans.isExposed()) {
-      return true;
+      return 0;
     }
     int minMovers = masker.getMinMovers();
     int lostRunCount = history.countLostRuns();
@@ -300,51 +299,40 @@ public final class Member {
     if (seen.countSteps() < maxSetCount
         || (lostRunCount > 0
             && ChangeBudget.permitsTotal(minMovers, seen.getTotalCount() + lostRunCount))) {
-      return true;
+      return 0;
     }
     if (plans.getCounted() == null
         && knownParts != 0
         && seen.countJoins() >= maxSetCount
         && !hasFirstReadings()) {
-      return false;
+      return Change.EXCEEDS_BUDGET;
     }
-    return next.fitsBudget(
+    return next.getMinRepeaterCount(
         seen,
         knownParts,
         () -> {
           seen.resolvePlans(plans);
           List<SeenPlans.Step> steps = seen.listSteps();
-          int setCount =
-              ChangeBudget.countSets(minMovers, lostRunCount, seen.countSteps() - steps.size());
+          int lostPlanCount = seen.countSteps() - steps.size();
+          int setCount = ChangeBudget.countSets(minMovers, lostRunCount, lostPlanCount);
           SeenPlans.Step step = SeenPlans.Step.create(findPreviousWatts(parts), next.getWatts());
-          return parts.fitsBudget(
-                  knownParts, Stream.concat(steps.stream(), Stream.of(step)).toList(), setCount)
-              && (!plans.getStatus().canUpdate()
-                  || hasFirstReadings()
-                  || fitsSlots(parts, steps, step, knownParts, setCount));
+          List<SeenPlans.Step> allSteps = Stream.concat(steps.stream(), Stream.of(step)).toList();
+          if (!parts.fitsBudget(knownParts, allSteps, setCount)) {
+            return Change.EXCEEDS_BUDGET;
+          }
+          // A move changes the same slots by the same watts after any revision.
+          if (!plans.getStatus().canUpdate() || hasFirstReadings()) {
+            return 0;
+          }
+          int slotSetCount =
+              Math.max(countSlotSets(allSteps, next), knownParts == 0 ? 0 : parts.countSetsToRepeat(steps));
+          if (slotSetCount <= setCount) {
+            return 0;
+          }
+          return setCount == 0
+              ? Change.EXCEEDS_BUDGET
+              : ChangeBudget.computeMinRepeaterCount(minMovers, slotSetCount + lostRunCount + lostPlanCount);
         });
-  }
-
-  /**
-   * A move needs no such check: it changes the same slots by the same watts after any revision. A
-   * novel plan may exceed the budget of a slot if it changes a new combination of repeated slots.
-   */
-  private boolean fitsSlots(
-      PlanParts parts,
-      List<SeenPlans.Step> earlier,
-      SeenPlans.Step step,
-      int knownParts,
-      int setCount) {
-    SeenPlans.Step delta = createDelta(step.next());
-    List<SeenPlans.Step> steps = Stream.concat(earlier.stream(), Stream.of(step)).toList();
-    int[] changedSlots =
-        IntStream.range(0, step.next().length).filter(delta::changesSlot).toArray();
-    boolean fitsEachSlot =
-        Arrays.stream(changedSlots)
-            .allMatch(slot -> ChangeBudget.findSlotSet(steps, slot) <= setCount);
-    return knownParts == 0
-        ? fitsEachSlot || ChangeBudget.fitsRepeatedSlots(steps, changedSlots, setCount)
-        : fitsEachSlot && !parts.hasExhaustedSlot(earlier, setCount);
   }
 
   /**
@@ -357,6 +345,15 @@ public final class Member {
     }
     seen.resolvePlans(plans);
     return !seen.mayHaveReadings();
+  }
+
+  /** Returns the highest set that {@code steps} take in a slot that the change to {@code next} has. */
+  private int countSlotSets(List<SeenPlans.Step> steps, NamedPlan next) {
+    return IntStream.range(0, next.getWatts().length)
+        .filter(createDelta(next.getWatts())::changesSlot)
+        .map(slot -> ChangeBudget.findSlotSet(steps, slot))
+        .max()
+        .orElse(0);
   }
 
   /**

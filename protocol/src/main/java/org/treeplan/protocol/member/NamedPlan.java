@@ -1,6 +1,5 @@
 package org.treeplan.protocol.member;
 
-import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import org.treeplan.protocol.token.LinearChecksum;
 
@@ -11,7 +10,7 @@ final class NamedPlan {
   private final long checksum;
   private int novelParts;
   private int seenVersion = -1;
-  private boolean fitsBudget;
+  private int minRepeaterCount;
   private long budgetVersion = -1;
 
   NamedPlan(CountedPlan plan, TokenKey key) {
@@ -46,13 +45,13 @@ final class NamedPlan {
     return novelParts;
   }
 
-  /** Calls {@code computeFit} only if {@code seen} or {@code parts} differ from the last call's. */
-  boolean fitsBudget(SeenPlans seen, int parts, BooleanSupplier computeFit) {
+  /** Calls {@code computeCount} only if {@code seen} or {@code parts} differ from the last call's. */
+  int getMinRepeaterCount(SeenPlans seen, int parts, IntSupplier computeCount) {
     long version = (long) seen.getVersion() << Integer.SIZE | parts;
     if (budgetVersion != version) {
-      fitsBudget = computeFit.getAsBoolean();
+      minRepeaterCount = computeCount.getAsInt();
       budgetVersion = version;
     }
-    return fitsBudget;
+    return minRepeaterCount;
   }
 }

@@ -133,13 +133,17 @@ record PlanParts(RunSlots slots, int lookaheadEndSlot, boolean repeatsMorning) {
   }
 
   /**
-   * Returns whether the home has repeated the change of an unfrozen slot until its budget ran out.
-   * It would stay there, and so fill a split without hiding those that still change that slot.
+   * Returns the sets that the home needs to repeat the change of each unfrozen slot once more.
+   * Without them it would stay there, and so fill a split without hiding those that still change
+   * that slot.
    */
-  boolean hasExhaustedSlot(List<SeenPlans.Step> steps, int setCount) {
+  int countSetsToRepeat(List<SeenPlans.Step> steps) {
     return IntStream.range(slots.getFreeze().firstSlot(), lookaheadEndSlot)
-        .anyMatch(
-            slot -> ChangeBudget.findSlotSet(steps, slot) >= Math.max(setCount, MIN_EXHAUSTED_SET));
+        .map(slot -> ChangeBudget.findSlotSet(steps, slot))
+        .filter(set -> set >= MIN_EXHAUSTED_SET)
+        .map(set -> set + 1)
+        .max()
+        .orElse(0);
   }
 
   /** Each distinct energy is an unknown of its own, so it gets an axis. */

@@ -32,6 +32,6 @@ public record MaskedReply(
   public static long bindChange(long basis, Change change) {
     return SplitMix.mix(SplitMix.mix(basis, change.changedParts()), change.anonymousParts())
         + (change.isExposed() ? 1 : 0)
-        + (change.exceedsBudget() ? 2 : 0);
+        + 2L * change.minRepeaterCount();
   }
 }

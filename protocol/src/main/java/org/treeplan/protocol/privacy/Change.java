@@ -9,7 +9,8 @@ package org.treeplan.protocol.privacy;
  *     has abstained from a move that is not
  * @param isExposed whether the member is a site that has accepted exposure. It needs no other
  *     homes, and hides none
- * @param exceedsBudget whether the member has repeated its changes too often to make this one
+ * @param minRepeaterCount how many members of the sum must be repeaters, because this one has often
+ *     repeated the change of a slot; 0 for any sum, and {@link #EXCEEDS_BUDGET} for none
  * @param addsLocalCost whether the run weighs local costs, and the member would leave its standard
  *     profile, which has none, for a plan that has one
  * @param repeatsSlots whether an update after round 0 would take several slots back to their values
@@ -20,15 +21,17 @@ public record Change(
     int changedParts,
     int anonymousParts,
     boolean isExposed,
-    boolean exceedsBudget,
+    int minRepeaterCount,
     boolean addsLocalCost,
     boolean repeatsSlots) {
   public static final Change NONE = new Change(0, 0, false);
 
+  public static final int EXCEEDS_BUDGET = Integer.MAX_VALUE;
+
   public static final int ALL_PARTS = (1 << Part.values().length) - 1;
 
   public Change(int changedParts, int anonymousParts, boolean isExposed) {
-    this(changedParts, anonymousParts, isExposed, false, false, false);
+    this(changedParts, anonymousParts, isExposed, 0, false, false);
   }
 
   public static int getBit(Part part) {
@@ -41,6 +44,16 @@ public record Change(
 
   public boolean isAnonymous(Part part) {
     return (anonymousParts & getBit(part)) != 0;
+  }
+
+  /** Returns whether the member has repeated its changes too often to make this one. */
+  public boolean exceedsBudget() {
+    return minRepeaterCount == EXCEEDS_BUDGET;
+  }
+
+  /** Returns whether the member takes slots back to earlier values. */
+  boolean isRepeater() {
+    return !isExposed && (repeatsSlots || minRepeaterCount > 0);
   }
 
   /** Returns whether the next plan hides other homes in every part that it changes. */

@@ -1,7 +1,6 @@
 package org.treeplan.protocol.privacy;
 
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashSet;
@@ -47,22 +46,27 @@ public final class UpdateSelection {
     int[] eligible =
         Arrays.stream(candidates).filter(agent -> !changes.apply(agent).exceedsBudget()).toArray();
     members = eligible;
-    for (List<Part> parts = listUnhiddenParts(members);
-        !parts.isEmpty();
-        parts = listUnhiddenParts(members)) {
-      Part part =
-          Collections.min(
-              parts, Comparator.comparingInt(each -> filterMovers(each, members).length));
-      Optional<int[]> leftOut = drawSplit(part, random);
-      if (leftOut.isPresent()) {
-        members = subtract(members, leftOut.get());
-      } else {
-        // A split hides nothing among homes that all wait, so the others are drawn again.
-        eligible = subtract(eligible, filterMovers(part, eligible));
-        members = eligible;
-        leftOutByPart.clear();
-        keptAsNovel.clear();
+    while (true) {
+      int[] excluded = filterUnhiddenRepeaters(members);
+      if (excluded.length == 0) {
+        Optional<Part> part =
+            listUnhiddenParts(members).stream()
+                .min(Comparator.comparingInt(each -> filterMovers(each, members).length));
+        if (part.isEmpty()) {
+          break;
+        }
+        Optional<int[]> leftOut = drawSplit(part.get(), random);
+        if (leftOut.isPresent()) {
+          members = subtract(members, leftOut.get());
+          continue;
+        }
+        excluded = filterMovers(part.get(), eligible);
       }
+      // A split hides nothing among homes that all wait, so the others are drawn again.
+      eligible = subtract(eligible, excluded);
+      members = eligible;
+      leftOutByPart.clear();
+      keptAsNovel.clear();
     }
     if (!hidesLocalCosts(members)) {
       members = Arrays.stream(members).filter(agent -> changes.apply(agent).isExposed()).toArray();
@@ -107,9 +111,17 @@ public final class UpdateSelection {
 
   /** Returns whether the sum of {@code repliedAgents} may be opened. */
   public boolean permitsOpening(int[] repliedAgents) {
-    return Arrays.stream(repliedAgents).noneMatch(agent -> changes.apply(agent).exceedsBudget())
+    return filterUnhiddenRepeaters(repliedAgents).length == 0
         && listUnhiddenParts(repliedAgents).isEmpty()
         && hidesLocalCosts(repliedAgents);
+  }
+
+  /** Returns those of {@code agents} that need more repeaters than there are among them. */
+  private int[] filterUnhiddenRepeaters(int[] agents) {
+    long count = Arrays.stream(agents).filter(agent -> changes.apply(agent).isRepeater()).count();
+    return Arrays.stream(agents)
+        .filter(agent -> changes.apply(agent).minRepeaterCount() > count)
+        .toArray();
   }
 
   /** A member that changes no part changes its local cost. */

@@ -110,7 +110,7 @@ class NoveltyTest {
     home.commitUpdate().submitPlans(createPlans(DAY, BASE_WATTS, 7));
 
     assertThat(home.pollStatus().message().update())
-        .isEqualTo(new Change(LOAD | ENERGY, LOAD, false, false, false, /* repeatsSlots= */ true));
+        .isEqualTo(new Change(LOAD | ENERGY, LOAD, false, 0, false, /* repeatsSlots= */ true));
   }
 
   @Test

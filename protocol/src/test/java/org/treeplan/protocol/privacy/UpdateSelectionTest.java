@@ -39,6 +39,21 @@ class UpdateSelectionTest {
     assertThat(selectMembers(1).getMembers()).isEqualTo(IntStream.range(0, 40).toArray());
   }
 
+  /** The 40 homes that repeat nothing do not hide a repeated slot. */
+  @ParameterizedTest
+  @CsvSource({"7, 47", "8, 49"})
+  void aRepeatedSlotNeedsItsNumberOfRepeaters(int repeaterCount, int expectedCount) {
+    addHomes(40, LOAD, LOAD);
+    changes.addAll(Collections.nCopies(repeaterCount, new Change(LOAD, LOAD, false, 0, false, true)));
+    changes.add(new Change(LOAD, LOAD, false, 9, false, true));
+
+    UpdateSelection selection = selectMembers(1);
+
+    assertThat(selection.getMembers()).isEqualTo(IntStream.range(0, expectedCount).toArray());
+    int[] withoutOneRepeater = Arrays.stream(listAgents()).filter(agent -> agent != 40).toArray();
+    assertThat(selection.permitsOpening(withoutOneRepeater)).isFalse();
+  }
+
   @Test
   void homesThatAreLeftOutHideNoLoad() {
     addHomes(20, LOAD, LOAD);

@@ -7,13 +7,17 @@ import static org.treeplan.testkit.simulation.SimulatedDate.addLoad;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BiFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.run.RunTerms;
+import org.treeplan.testkit.privacy.PrivacyAudit;
 
 /** Novel plans over an unchanged base load, in which single slots return to earlier values. */
 class RevisedStartTimesTest {
@@ -21,47 +25,76 @@ class RevisedStartTimesTest {
   private static final int HOME_COUNT = 30;
   private static final int REVISION_COUNT = 8;
   private static final int CANDIDATE_COUNT = 8;
+  private static final int TOGGLED_SLOT = 10;
 
   @Test
-  void nearlyAllNewStartTimesAreCounted() {
-    assertThat(countWaitingByRevision(RevisedStartTimesTest::drawStartTimes))
-        .allMatch(waitingCount -> waitingCount <= HOME_COUNT / 10);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "start times can repeat a change by chance",
-      withExceptions = AssertionError.class)
   void allNewStartTimesAreCounted() {
-    assertThat(countWaitingByRevision(RevisedStartTimesTest::drawStartTimes)).containsOnly(0L);
+    assertThat(countWaitingByRevision(HOME_COUNT, REVISION_COUNT, RevisedStartTimesTest::drawStartTimes)).containsOnly(0L);
   }
 
-  /** Three changes fill the sets, and the evening slot that returns is independent in two more. */
+  /** A sum of m homes that toggle permits 1 + m/2 changes, and none more than the default's 17. */
+  @ParameterizedTest
+  @CsvSource({"5,3", "12,7", "40,17"})
+  void aToggledLoadBesideANovelEveningUsesUpTheBudget(int homeCount, int changeCount) {
+    List<Long> waitingCounts = countWaitingByRevision(homeCount, changeCount + 1, RevisedStartTimesTest::toggleLoad);
+
+    assertThat(waitingCounts.subList(0, changeCount)).containsOnly(0L);
+    assertThat(waitingCounts).endsWith((long) homeCount);
+  }
+
+  /** Each amendment counts another half of the homes, and so is a new equation in their loads. */
   @Test
-  void aToggledLoadBesideANovelEveningUsesUpTheBudget() {
-    assertThat(countWaitingByRevision(RevisedStartTimesTest::toggleLoad))
-        .startsWith(0L, 0L, 0L, 0L, 0L, (long) HOME_COUNT);
+  void aToggledLoadBesideNewStartTimesIsolatesNoHome() {
+    BiFunction<Integer, Integer, PlanSet> createPlans =
+        (agent, revision) ->
+            SimulatedDate.createPlans(
+                addLoad(
+                    addLoad(drawStartTimes(agent, revision).getWatts(0), 20 + revision % 16, 1, 700 * revision),
+                    TOGGLED_SLOT,
+                    8,
+                    revision % 2 * (1000 + 7 * agent)));
+    SimulatedDate date = createDate(HOME_COUNT, createPlans);
+    PrivacyAudit audit = PrivacyAudit.observeCluster(date.cluster);
+    date.executeRun(PEAK);
+    int[] revisions = new int[HOME_COUNT];
+    SplittableRandom random = new SplittableRandom(1);
+    for (int run = 0; run < HOME_COUNT + 10; run++) {
+      Set<Integer> waitingAgents = date.streamWaitingAgents().boxed().collect(Collectors.toSet());
+      date.submitPlans(
+          IntStream.range(0, HOME_COUNT).filter(agent -> !waitingAgents.contains(agent) && random.nextBoolean()),
+          agent -> createPlans.apply(agent, ++revisions[agent]));
+      executeRollingAmendment(date);
+    }
+
+    assertThat(date.cluster.getRounds().getRecordedTotals()).hasSizeGreaterThan(HOME_COUNT / 2);
+    audit.verifyOpenableSums(TOGGLED_SLOT);
   }
 
+  /** The first {@code homeCount} homes of a larger or equal roster revise. */
   private static List<Long> countWaitingByRevision(
-      BiFunction<Integer, Integer, PlanSet> createPlans) {
-    SimulatedDate date =
-        SimulatedDate.createEnrolled(
-                IntStream.range(0, HOME_COUNT)
-                    .mapToObj(agent -> createPlans.apply(agent, 0))
-                    .toList())
-            .withMinMovers(MIN_MOVERS);
+      int homeCount, int revisionCount, BiFunction<Integer, Integer, PlanSet> createPlans) {
+    SimulatedDate date = createDate(Math.max(HOME_COUNT, homeCount), createPlans);
     date.executeRun(PEAK);
     List<Long> waitingCounts = new ArrayList<>();
-    for (int run = 1; run <= REVISION_COUNT; run++) {
+    for (int run = 1; run <= revisionCount; run++) {
       int revision = run;
-      date.submitPlans(IntStream.range(0, HOME_COUNT), agent -> createPlans.apply(agent, revision));
-      date.executeRun(
-          date.createRequest(PEAK, 120, true)
-              .withTerms(RunTerms.create(RunTerms.Condition.ALWAYS, "", /* isRolling= */ true)));
+      date.submitPlans(IntStream.range(0, homeCount), agent -> createPlans.apply(agent, revision));
+      executeRollingAmendment(date);
       waitingCounts.add(date.streamWaitingAgents().count());
     }
     return waitingCounts;
+  }
+
+  private static SimulatedDate createDate(int homeCount, BiFunction<Integer, Integer, PlanSet> createPlans) {
+    return SimulatedDate.createEnrolled(
+            IntStream.range(0, homeCount).mapToObj(agent -> createPlans.apply(agent, 0)).toList())
+        .withMinMovers(MIN_MOVERS);
+  }
+
+  private static void executeRollingAmendment(SimulatedDate date) {
+    date.executeRun(
+        date.createRequest(PEAK, 120, true)
+            .withTerms(RunTerms.create(RunTerms.Condition.ALWAYS, "", /* isRolling= */ true)));
   }
 
   /** Each candidate has an appliance and a car. The default plan starts both in the evening. */
