@@ -1,5 +1,7 @@
 # 2860: The budget per slot stranded homes with new start times
 
+Fixed in [3081](3081-slot-budget-by-sum-size.md), which replaces the rule below.
+
 A model tester found it: 120 homes with k = 5 drew new start times for a car and an appliance, over an unchanged base load. After 8 revisions, 97 waited.
 
 **Cause.** A slot has only the values on and off, so its fourth change exceeded the 3 sets of [2500](2500-budget-per-slot.md), and that refused the whole plan.

@@ -54,11 +54,12 @@ public record AssessmentView(
         new Assessment.HomeCounts(
             figures.movedCount(), figures.waitingCount(), figures.fixedCount());
     return state
-        .findBase(run)
+        .findAmendedTotals(run.id())
         .map(
-            base ->
-                new Assessor(run.request(), Assessor.Totals.createFromResult(base))
-                    .assessTotals(Assessor.Totals.createFromResult(run), homes, new int[0]));
+            before ->
+                new Assessor(run.request(), before)
+                    .assessTotals(Assessor.Totals.createFromResult(run), homes, new int[0]))
+        .or(() -> reported.filter(unused -> state.findBase(run).isPresent()));
   }
 
   /** Returns empty if the caller may not read the total that the figures are about. */

@@ -1,6 +1,5 @@
 package org.treeplan.node.ledgerapi;
 
-import static org.treeplan.protocol.runtime.RefusedException.Reason.CONFLICT;
 import static org.treeplan.protocol.runtime.RefusedException.Reason.INVALID;
 
 import java.time.Instant;
@@ -12,24 +11,22 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
-import org.treeplan.protocol.run.Assessment;
+import org.treeplan.protocol.ledger.LedgerState;
 import org.treeplan.protocol.run.NodeCap;
 import org.treeplan.protocol.run.Round;
-import org.treeplan.protocol.run.RunGrid;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunStatus;
 import org.treeplan.protocol.run.RunTerms;
 
 /** Adds a cap below {@code result} to the limits of {@code request}, which amends it. */
-record Reductions(RunStatus result, RunRequest request) {
+record Reductions(LedgerState state, RunStatus result, RunRequest request) {
   RunRequest applyReduction(OpenRunBody.Reduction asked) {
     RunTerms.Reduction reduction = findSlots(asked);
     Round round = result.latestRound().orElseThrow();
     RunTerms terms = request.terms();
     List<NodeCap> caps = new ArrayList<>(terms.nodeCaps());
     if (reduction.nodeId().isPresent()) {
-      NodeCap added = createNodeCap(reduction.nodeId().get(), reduction, round);
+      NodeCap added = state.createNodeCap(request.withTerms(terms.withCaps(Optional.of(reduction), terms.nodeCaps())));
       caps.removeIf(added::implies);
       caps.add(added);
     } else {
@@ -76,25 +73,5 @@ record Reductions(RunStatus result, RunRequest request) {
       capWatts[slot] = Math.min(capWatts[slot], total[slot] - reduction.watts());
     }
     return capWatts;
-  }
-
-  /** Every later root gets the limits, so those of a small node do not give its exact total. */
-  private NodeCap createNodeCap(String id, RunTerms.Reduction reduction, Round round) {
-    RunGrid grid = result.runGrid();
-    int node = grid.findExactNode(id);
-    CONFLICT.require(
-        node >= 0,
-        "run %s does not enforce node %s; 'treeplan grid show' lists the nodes",
-        result.id(),
-        id);
-    long[] total = grid.grid().computeNodeTotals(round.listZoneTotals()).get(node);
-    long stepWatts = grid.coverage().restrictedNodes().get(node) ? Assessment.STEP_WATTS : 1;
-    return new NodeCap(
-        id,
-        reduction.firstSlot(),
-        IntStream.range(reduction.firstSlot(), reduction.endSlot())
-            .mapToLong(
-                slot -> Math.floorDiv(total[slot] - reduction.watts(), stepWatts) * stepWatts)
-            .toArray());
   }
 }

@@ -30,7 +30,7 @@ record RequestFactory(LedgerState state, ClusterConfig cluster, Instant now) {
         request.date());
     return body.reduce == null
         ? request
-        : new Reductions(state.listResults(List.of(request.date())).get(0), request)
+        : new Reductions(state, state.listResults(List.of(request.date())).get(0), request)
             .applyReduction(body.reduce);
   }
 

@@ -14,6 +14,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -45,16 +46,7 @@ class AmendmentRoutesTest {
 
   @BeforeEach
   void completeFirstRun() {
-    List<String> ids = IntStream.range(0, 2000).mapToObj(String::valueOf).toList();
-    replica.administerRegistry(
-        new RegistryCommand.AddHost(
-            "large",
-            Optional.empty(),
-            "large",
-            AgentTable.of(
-                ids.stream()
-                    .map(id -> new AgentTable.Row(id, new byte[Keys.KEY_BYTES], 10_000))
-                    .toList())));
+    addHost("large", 0, 2000);
     setFeederLimit(9_000_000);
     readSuccess(
         replica.sendRequest(
@@ -99,6 +91,20 @@ class AmendmentRoutesTest {
       setClock("21:00");
     }
     readSuccess(replica.sendRequest("DELETE", "/v1/grid", ""));
+  }
+
+  /** The station has twice its earlier homes, or half of them. No home moves. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void measuresAReductionFromTheHomesThatANodeHasAfterAFeederHasMoved(boolean joins) {
+    setFeederParent(joins ? null : "station");
+    completeFreshRun();
+    setFeederParent(joins ? "station" : null);
+
+    JsonNode run =
+        amendUntil("17:04", "'reduce': {'watts': 3000, 'node_id': 'station', " + EVENING + "}");
+
+    assertThat(run.findValuesAsText("shortfall_watts")).hasSize(8).containsOnly("3000");
   }
 
   @Test
@@ -510,6 +516,33 @@ class AmendmentRoutesTest {
   private void setFeederLimit(long watts) {
     List<String> ids = IntStream.range(0, 1000).mapToObj(String::valueOf).toList();
     var grid = new GridBody(List.of(new GridBody.Node("feeder", null, watts, 0, ids)));
+    readSuccess(replica.sendRequest("PUT", "/v1/grid", Json.format(grid)));
+  }
+
+  private void addHost(String name, int firstAgent, int endAgent) {
+    List<AgentTable.Row> rows =
+        IntStream.range(firstAgent, endAgent)
+            .mapToObj(id -> new AgentTable.Row(String.valueOf(id), new byte[Keys.KEY_BYTES], 10_000))
+            .toList();
+    replica.administerRegistry(
+        new RegistryCommand.AddHost(name, Optional.empty(), name, AgentTable.of(rows)));
+  }
+
+  /** Adds a zone outside the grid, without which the station's total would reveal a few homes. */
+  private void completeFreshRun() {
+    addHost("outside", 2000, 3000);
+    readSuccess(openRun("17:02", "'fresh': true"));
+    replica.joinFirstAgent();
+    setClock("17:02");
+  }
+
+  private void setFeederParent(@Nullable String parentId) {
+    List<String> ids = IntStream.range(0, 2000).mapToObj(String::valueOf).toList();
+    var grid =
+        new GridBody(
+            List.of(
+                new GridBody.Node("station", null, 9_000_000L, 0, ids.subList(1000, 2000)),
+                new GridBody.Node("feeder", parentId, 9_000_000L, 0, ids.subList(0, 1000))));
     readSuccess(replica.sendRequest("PUT", "/v1/grid", Json.format(grid)));
   }
 

@@ -16,7 +16,6 @@ import org.treeplan.core.optimize.Signal;
 import org.treeplan.core.plan.Freeze;
 import org.treeplan.protocol.authority.DropReason;
 import org.treeplan.protocol.authority.SignedGrant;
-import org.treeplan.protocol.ledger.LedgerState;
 import org.treeplan.protocol.ledger.RunHead;
 import org.treeplan.protocol.message.Call;
 import org.treeplan.protocol.message.IterationKind;
@@ -29,9 +28,7 @@ import org.treeplan.protocol.message.RoleResult;
 import org.treeplan.protocol.message.RoleTask;
 import org.treeplan.protocol.message.RoundNotice;
 import org.treeplan.protocol.message.RoundProposal;
-import org.treeplan.protocol.run.Assessor;
 import org.treeplan.protocol.run.RunState;
-import org.treeplan.protocol.run.RunStatus;
 import org.treeplan.protocol.run.RunTerms;
 import org.treeplan.protocol.runtime.CancellableScheduler;
 import org.treeplan.protocol.runtime.RefusedException;
@@ -158,9 +155,7 @@ final class Epoch {
     if (!terms.isConditional()) {
       return new long[0];
     }
-    LedgerState state = run.getState();
-    RunStatus base = state.findBase(state.getRun(run.spec.id())).orElseThrow();
-    return Assessor.Totals.createFromResult(base).selectWatts(terms);
+    return run.getState().findAmendedTotals(run.spec.id()).orElseThrow().selectWatts(terms);
   }
 
   /**

@@ -33,6 +33,8 @@ import org.treeplan.protocol.message.Reply;
 import org.treeplan.protocol.registry.Registry;
 import org.treeplan.protocol.registry.RegistryCommand;
 import org.treeplan.protocol.run.Assessment;
+import org.treeplan.protocol.run.Assessor;
+import org.treeplan.protocol.run.NodeCap;
 import org.treeplan.protocol.run.Conversion;
 import org.treeplan.protocol.run.Round;
 import org.treeplan.protocol.run.RunKind;
@@ -337,6 +339,20 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
    */
   public synchronized Map<String, Long> computeInheritedShortfalls(RunRequest request) {
     return new RunLifecycle(createAdmission(0)).computeInheritedShortfalls(request);
+  }
+
+  /** Returns the cap for the reduction of a node in {@code request}, which must be an amendment. */
+  public synchronized NodeCap createNodeCap(RunRequest request) {
+    return ReducedNode.createCap(createAdmission(0), request);
+  }
+
+  /** See {@link ReducedNode#findAmendedTotals}. Also empty if the run {@code id} has no base. */
+  public synchronized Optional<Assessor.Totals> findAmendedTotals(String id) {
+    RunRecord run = runs.getById(id);
+    return run.getRequest()
+        .findBase()
+        .flatMap(runs::findByKey)
+        .flatMap(base -> ReducedNode.findAmendedTotals(base, run));
   }
 
   /** Returns whether a run that opens now for {@code request} continues a result. */

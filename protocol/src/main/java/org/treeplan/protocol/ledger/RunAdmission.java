@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.treeplan.core.grid.Grid;
 import org.treeplan.protocol.grid.GridDefinition;
@@ -106,7 +107,7 @@ record RunAdmission(
         MAX_CANCELLED_RUN_COUNT);
     grid.inputs().requireSlotsOf(request);
     createPolicy(createRoster(request), request.tree()).validate();
-    requireCappedNodes(request, base);
+    requireCappedNodes(request, base, cap -> ReducedNode.isRequestedCap(this, request, cap));
     requireSearchableGrid(request, base);
     INVALID.require(
         !request.search().isClassic() || grid.nodes().isEmpty(),
@@ -137,14 +138,14 @@ record RunAdmission(
             run ->
                 run.getPhase().isActive()
                     || runs.findResult(run.getRequest().date()).equals(Optional.of(run)))
-        .forEach(run -> requireCappedNodes(run.getRequest(), Optional.of(run)));
+        .forEach(run -> requireCappedNodes(run.getRequest(), Optional.of(run), cap -> false));
   }
 
   /**
    * A run has no total for a node that it does not enforce, so it would ignore its cap. A cap is
-   * about the homes that the node has in {@code base}.
+   * about the homes that the node has in {@code base}, unless {@code isForPresentGrid}.
    */
-  private void requireCappedNodes(RunRequest request, Optional<RunRecord> base) {
+  private void requireCappedNodes(RunRequest request, Optional<RunRecord> base, Predicate<NodeCap> isForPresentGrid) {
     List<NodeCap> caps =
         request.terms().nodeCaps().stream()
             .filter(cap -> request.getSlotStartMillis(cap.getEndSlot()) > nowMillis)
@@ -167,8 +168,8 @@ record RunAdmission(
           Instant.ofEpochMilli(request.getSlotStartMillis(cap.getEndSlot())),
           request.date());
       CONFLICT.require(
-          !regroupedIds.contains(cap.nodeId()),
-          "with this grid, node %s has other nodes below it than in the result, so its cap would apply to other homes; before a new reduction, amend with 'treeplan run --date %s --rolling', and before 'grid set', lift the caps with --no-limits",
+          !regroupedIds.contains(cap.nodeId()) || isForPresentGrid.test(cap),
+          "with this grid, node %s has other nodes below it than in the result, so its cap would apply to other homes; repeat a new reduction, and before 'grid set', lift the caps with 'treeplan run --date %s --no-limits'",
           cap.nodeId(),
           request.date());
     }

@@ -15,6 +15,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.treeplan.core.grid.Grid;
+import org.treeplan.core.plan.Aggregate;
 import org.treeplan.protocol.grid.GridDefinition;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.run.NodeCap;
@@ -37,18 +38,35 @@ class ChangedGridTest {
     assertThat(grid.omittedNodeIds()).isEmpty();
   }
 
-  /** A cap is below the result's total of the node, which has other homes after the move. */
+  /** This cap is not derived from the node's present homes, as if the move had overtaken it. */
   @ParameterizedTest
   @ValueSource(strings = {"north", "south"})
   void refusesACapAtANodeThatAFeederHasLeftOrJoinedUntilAnAmendment(String nodeId) {
     amendWithGrid(createGrid(SOUTH, 8));
     ledger.execute(createUpdate(createSwappedGrid()));
 
-    ledger.assertRefused(new Command.OpenRun(createCappedRequest(nodeId)), "--rolling");
+    ledger.assertRefused(new Command.OpenRun(createCappedRequest(nodeId)), "repeat a new reduction");
 
     ledger.finalizeRun(ledger.openRun(ledger.createRequest(DATE)));
     assertThat(ledger.openRun(createCappedRequest(nodeId)).getRequest().terms().nodeCaps())
         .hasSize(1);
+  }
+
+  @Test
+  void comparesAReductionWithTheLoadOfAFeederThatHasJoinedItsNode() {
+    ledger.execute(createUpdate(createGrid(SOUTH, 8)));
+    long[] total = Aggregate.sum(ledger.completeFirstRun(ledger.createRequest(DATE), 9, 9, 9, 9).getLatestTotals());
+    ledger.execute(createUpdate(createGrid(NORTH, 8)));
+    RunRequest request = ledger.createRequest(DATE);
+    var reduction = Optional.of(new RunTerms.Reduction(Optional.of("north"), 3, 4, 5));
+    NodeCap cap =
+        ledger.state.createNodeCap(request.withTerms(RunTerms.DEFAULT.withCaps(reduction, List.of())));
+    RunTerms terms = RunTerms.DEFAULT.withCaps(reduction, List.of(cap));
+
+    String id = ledger.openRun(request.withTerms(terms)).getSpec().id();
+
+    assertThat(cap.upperWatts()).containsExactly(total[3] - 5);
+    assertThat(ledger.state.findAmendedTotals(id).orElseThrow().selectWatts(terms)).isEqualTo(total);
   }
 
   @Test
