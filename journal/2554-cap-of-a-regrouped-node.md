@@ -1,5 +1,7 @@
 # 2554: A node's cap applied to other homes after a transformer changed its feeder
 
+A new reduction is no longer refused: see [3082](3082-reduction-after-a-moved-feeder.md).
+
 **Found by** a model tester, on real processes: `--reduce 80kW --node A --only-if-met` committed as met, and A's homes reduced by 28-44 kW.
 
 **Cause.** The cap is below the node's total in the result. If whole zones move, the node stays enforced, with other homes.

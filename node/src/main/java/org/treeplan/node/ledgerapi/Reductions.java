@@ -26,7 +26,9 @@ record Reductions(LedgerState state, RunStatus result, RunRequest request) {
     RunTerms terms = request.terms();
     List<NodeCap> caps = new ArrayList<>(terms.nodeCaps());
     if (reduction.nodeId().isPresent()) {
-      NodeCap added = state.createNodeCap(request.withTerms(terms.withCaps(Optional.of(reduction), terms.nodeCaps())));
+      NodeCap added =
+          state.createNodeCap(
+              request.withTerms(terms.withCaps(Optional.of(reduction), terms.nodeCaps())));
       caps.removeIf(added::implies);
       caps.add(added);
     } else {

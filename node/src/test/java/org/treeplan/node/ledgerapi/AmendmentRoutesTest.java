@@ -522,7 +522,8 @@ class AmendmentRoutesTest {
   private void addHost(String name, int firstAgent, int endAgent) {
     List<AgentTable.Row> rows =
         IntStream.range(firstAgent, endAgent)
-            .mapToObj(id -> new AgentTable.Row(String.valueOf(id), new byte[Keys.KEY_BYTES], 10_000))
+            .mapToObj(
+                id -> new AgentTable.Row(String.valueOf(id), new byte[Keys.KEY_BYTES], 10_000))
             .toList();
     replica.administerRegistry(
         new RegistryCommand.AddHost(name, Optional.empty(), name, AgentTable.of(rows)));

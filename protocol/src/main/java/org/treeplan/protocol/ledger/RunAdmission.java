@@ -145,7 +145,8 @@ record RunAdmission(
    * A run has no total for a node that it does not enforce, so it would ignore its cap. A cap is
    * about the homes that the node has in {@code base}, unless {@code isForPresentGrid}.
    */
-  private void requireCappedNodes(RunRequest request, Optional<RunRecord> base, Predicate<NodeCap> isForPresentGrid) {
+  private void requireCappedNodes(
+      RunRequest request, Optional<RunRecord> base, Predicate<NodeCap> isForPresentGrid) {
     List<NodeCap> caps =
         request.terms().nodeCaps().stream()
             .filter(cap -> request.getSlotStartMillis(cap.getEndSlot()) > nowMillis)

@@ -70,16 +70,14 @@ final class ChangeBudget {
   }
 
   /**
-   * Returns the {@link Change#minRepeaterCount} of an update that needs {@code slotSetCount} sets of
-   * a slot, which is more than the home has. It is the {@code minMovers} under which the home would
-   * have them, up to the default: each total is one equation, however many homes it changes
+   * Returns the {@link Change#minRepeaterCount} of an update that needs {@code slotSetCount} sets
+   * of a slot, which is more than the home has. It is the {@code minMovers} under which the home
+   * would have them, up to the default: each total is one equation, however many homes it changes
    * (journal/3081-slot-budget-by-sum-size.md).
    */
   static int computeMinRepeaterCount(int minMovers, int slotSetCount) {
     int maxSetCount = countSets(Math.max(minMovers, TreeSettings.DEFAULT_MIN_MOVERS), 0, 0);
-    return slotSetCount > maxSetCount
-        ? Change.EXCEEDS_BUDGET
-        : 2 * (slotSetCount - 1);
+    return slotSetCount > maxSetCount ? Change.EXCEEDS_BUDGET : 2 * (slotSetCount - 1);
   }
 
   /** Joins the trees of two values in a disjoint-set forest; false if they are in one tree. */

@@ -245,7 +245,8 @@ public final class Member {
       return maskDelta(poll, base, next, statistics, Change.NONE);
     }
     int novelParts = changedParts & findNovelParts(poll, parts, next, Stream::empty);
-    if (novelParts != changedParts && findMinRepeaterCount(parts, next, changedParts & ~novelParts) > 0) {
+    if (novelParts != changedParts
+        && findMinRepeaterCount(parts, next, changedParts & ~novelParts) > 0) {
       return maskDelta(poll, base, counted, statistics, Change.NONE);
     }
     boolean abstains = novelParts != changedParts && (seed & 1) == 0;
@@ -325,13 +326,16 @@ public final class Member {
             return 0;
           }
           int slotSetCount =
-              Math.max(countSlotSets(allSteps, next), knownParts == 0 ? 0 : parts.countSetsToRepeat(steps));
+              Math.max(
+                  countSlotSets(allSteps, next),
+                  knownParts == 0 ? 0 : parts.countSetsToRepeat(steps));
           if (slotSetCount <= setCount) {
             return 0;
           }
           return setCount == 0
               ? Change.EXCEEDS_BUDGET
-              : ChangeBudget.computeMinRepeaterCount(minMovers, slotSetCount + lostRunCount + lostPlanCount);
+              : ChangeBudget.computeMinRepeaterCount(
+                  minMovers, slotSetCount + lostRunCount + lostPlanCount);
         });
   }
 
@@ -347,7 +351,9 @@ public final class Member {
     return !seen.mayHaveReadings();
   }
 
-  /** Returns the highest set that {@code steps} take in a slot that the change to {@code next} has. */
+  /**
+   * Returns the highest set that {@code steps} take in a slot that the change to {@code next} has.
+   */
   private int countSlotSets(List<SeenPlans.Step> steps, NamedPlan next) {
     return IntStream.range(0, next.getWatts().length)
         .filter(createDelta(next.getWatts())::changesSlot)

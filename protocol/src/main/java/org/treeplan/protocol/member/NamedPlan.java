@@ -45,7 +45,9 @@ final class NamedPlan {
     return novelParts;
   }
 
-  /** Calls {@code computeCount} only if {@code seen} or {@code parts} differ from the last call's. */
+  /**
+   * Calls {@code computeCount} only if {@code seen} or {@code parts} differ from the last call's.
+   */
   int getMinRepeaterCount(SeenPlans seen, int parts, IntSupplier computeCount) {
     long version = (long) seen.getVersion() << Integer.SIZE | parts;
     if (budgetVersion != version) {

@@ -45,7 +45,8 @@ class ChangedGridTest {
     amendWithGrid(createGrid(SOUTH, 8));
     ledger.execute(createUpdate(createSwappedGrid()));
 
-    ledger.assertRefused(new Command.OpenRun(createCappedRequest(nodeId)), "repeat a new reduction");
+    ledger.assertRefused(
+        new Command.OpenRun(createCappedRequest(nodeId)), "repeat a new reduction");
 
     ledger.finalizeRun(ledger.openRun(ledger.createRequest(DATE)));
     assertThat(ledger.openRun(createCappedRequest(nodeId)).getRequest().terms().nodeCaps())
@@ -55,18 +56,22 @@ class ChangedGridTest {
   @Test
   void comparesAReductionWithTheLoadOfAFeederThatHasJoinedItsNode() {
     ledger.execute(createUpdate(createGrid(SOUTH, 8)));
-    long[] total = Aggregate.sum(ledger.completeFirstRun(ledger.createRequest(DATE), 9, 9, 9, 9).getLatestTotals());
+    long[] total =
+        Aggregate.sum(
+            ledger.completeFirstRun(ledger.createRequest(DATE), 9, 9, 9, 9).getLatestTotals());
     ledger.execute(createUpdate(createGrid(NORTH, 8)));
     RunRequest request = ledger.createRequest(DATE);
     var reduction = Optional.of(new RunTerms.Reduction(Optional.of("north"), 3, 4, 5));
     NodeCap cap =
-        ledger.state.createNodeCap(request.withTerms(RunTerms.DEFAULT.withCaps(reduction, List.of())));
+        ledger.state.createNodeCap(
+            request.withTerms(RunTerms.DEFAULT.withCaps(reduction, List.of())));
     RunTerms terms = RunTerms.DEFAULT.withCaps(reduction, List.of(cap));
 
     String id = ledger.openRun(request.withTerms(terms)).getSpec().id();
 
     assertThat(cap.upperWatts()).containsExactly(total[3] - 5);
-    assertThat(ledger.state.findAmendedTotals(id).orElseThrow().selectWatts(terms)).isEqualTo(total);
+    assertThat(ledger.state.findAmendedTotals(id).orElseThrow().selectWatts(terms))
+        .isEqualTo(total);
   }
 
   @Test

@@ -44,7 +44,8 @@ class UpdateSelectionTest {
   @CsvSource({"7, 47", "8, 49"})
   void aRepeatedSlotNeedsItsNumberOfRepeaters(int repeaterCount, int expectedCount) {
     addHomes(40, LOAD, LOAD);
-    changes.addAll(Collections.nCopies(repeaterCount, new Change(LOAD, LOAD, false, 0, false, true)));
+    changes.addAll(
+        Collections.nCopies(repeaterCount, new Change(LOAD, LOAD, false, 0, false, true)));
     changes.add(new Change(LOAD, LOAD, false, 9, false, true));
 
     UpdateSelection selection = selectMembers(1);

@@ -29,14 +29,18 @@ class RevisedStartTimesTest {
 
   @Test
   void allNewStartTimesAreCounted() {
-    assertThat(countWaitingByRevision(HOME_COUNT, REVISION_COUNT, RevisedStartTimesTest::drawStartTimes)).containsOnly(0L);
+    assertThat(
+            countWaitingByRevision(
+                HOME_COUNT, REVISION_COUNT, RevisedStartTimesTest::drawStartTimes))
+        .containsOnly(0L);
   }
 
   /** A sum of m homes that toggle permits 1 + m/2 changes, and none more than the default's 17. */
   @ParameterizedTest
   @CsvSource({"5,3", "12,7", "40,17"})
   void aToggledLoadBesideANovelEveningUsesUpTheBudget(int homeCount, int changeCount) {
-    List<Long> waitingCounts = countWaitingByRevision(homeCount, changeCount + 1, RevisedStartTimesTest::toggleLoad);
+    List<Long> waitingCounts =
+        countWaitingByRevision(homeCount, changeCount + 1, RevisedStartTimesTest::toggleLoad);
 
     assertThat(waitingCounts.subList(0, changeCount)).containsOnly(0L);
     assertThat(waitingCounts).endsWith((long) homeCount);
@@ -49,7 +53,11 @@ class RevisedStartTimesTest {
         (agent, revision) ->
             SimulatedDate.createPlans(
                 addLoad(
-                    addLoad(drawStartTimes(agent, revision).getWatts(0), 20 + revision % 16, 1, 700 * revision),
+                    addLoad(
+                        drawStartTimes(agent, revision).getWatts(0),
+                        20 + revision % 16,
+                        1,
+                        700 * revision),
                     TOGGLED_SLOT,
                     8,
                     revision % 2 * (1000 + 7 * agent)));
@@ -61,7 +69,8 @@ class RevisedStartTimesTest {
     for (int run = 0; run < HOME_COUNT + 10; run++) {
       Set<Integer> waitingAgents = date.streamWaitingAgents().boxed().collect(Collectors.toSet());
       date.submitPlans(
-          IntStream.range(0, HOME_COUNT).filter(agent -> !waitingAgents.contains(agent) && random.nextBoolean()),
+          IntStream.range(0, HOME_COUNT)
+              .filter(agent -> !waitingAgents.contains(agent) && random.nextBoolean()),
           agent -> createPlans.apply(agent, ++revisions[agent]));
       executeRollingAmendment(date);
     }
@@ -85,7 +94,8 @@ class RevisedStartTimesTest {
     return waitingCounts;
   }
 
-  private static SimulatedDate createDate(int homeCount, BiFunction<Integer, Integer, PlanSet> createPlans) {
+  private static SimulatedDate createDate(
+      int homeCount, BiFunction<Integer, Integer, PlanSet> createPlans) {
     return SimulatedDate.createEnrolled(
             IntStream.range(0, homeCount).mapToObj(agent -> createPlans.apply(agent, 0)).toList())
         .withMinMovers(MIN_MOVERS);
