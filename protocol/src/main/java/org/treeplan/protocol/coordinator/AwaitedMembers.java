@@ -6,8 +6,9 @@ import org.treeplan.protocol.timing.Timeouts;
 
 /**
  * The members for which an update that overlaps the search is put off: those that waited, or had
- * not answered, at its first roll call. A stream of revisions therefore does not prolong it. A
- * member that keeps failing is awaited once, for the longest latency.
+ * not answered, at its first roll call, also if they were absent then. A stream of revisions
+ * therefore does not prolong it. A member that keeps failing is awaited once, for the longest
+ * latency.
  */
 final class AwaitedMembers {
   private final CoordinatedRun run;
@@ -20,6 +21,9 @@ final class AwaitedMembers {
     startNanos = run.scheduler.getNanoTime();
     agents = run.attendance.selectAgents(MemberStatus::canUpdate);
     agents.or(run.waitingMembers.selectPending());
+    BitSet absent = run.attendance.selectReachable(run.getConnectedAgents());
+    absent.flip(0, run.rosterPolicy.roster().getSize());
+    agents.or(absent);
   }
 
   /** Returns how many of them lack a reply, and may still send one. */

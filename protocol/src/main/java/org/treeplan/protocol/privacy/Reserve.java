@@ -61,24 +61,29 @@ public final class Reserve {
 
   /**
    * Returns the {@code candidates} that an update leaves for a second one, so that it can open any
-   * further change that a single update could: a reserve of each kind of novel change, and all
-   * changes that are not novel or too rare to divide.
+   * further change that a single update could. Of those that change the same parts, these are a
+   * reserve of novel ones, or all if too few are novel.
    */
   public static IntStream streamDeferred(
       int minMovers, int[] candidates, IntFunction<Change> changes, IntPredicate isReliable) {
     int size = minMovers == 1 ? 0 : computeSize(minMovers);
     return Arrays.stream(candidates)
         .boxed()
-        .collect(Collectors.groupingBy(changes::apply))
-        .entrySet()
+        .collect(Collectors.groupingBy(agent -> changes.apply(agent).changedParts()))
+        .values()
         .stream()
         .flatMap(
-            alike ->
-                alike.getKey().isNovel() && alike.getValue().size() >= 2 * size
-                    ? alike.getValue().stream()
-                        .sorted(Comparator.comparing(agent -> !isReliable.test(agent)))
-                        .limit(size)
-                    : alike.getValue().stream())
+            alike -> {
+              List<Integer> novel =
+                  alike.stream()
+                      .filter(
+                          agent ->
+                              changes.apply(agent).isNovel()
+                                  && !changes.apply(agent).exceedsBudget())
+                      .sorted(Comparator.comparing(agent -> !isReliable.test(agent)))
+                      .toList();
+              return (novel.size() < 2 * size ? alike : novel.subList(0, size)).stream();
+            })
         .mapToInt(Integer::intValue);
   }
 

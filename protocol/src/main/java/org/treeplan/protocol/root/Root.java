@@ -98,6 +98,9 @@ public final class Root {
   /** Whether the order is the last update of an overlap. */
   private boolean endsOverlap;
 
+  /** Whether the updates at the gate go on, although their overlap may have had a round. */
+  private boolean isAtGate;
+
   private boolean hasRounds;
   private boolean isGateClosed;
   private Optional<RoundNotice> notice = Optional.empty();
@@ -173,8 +176,8 @@ public final class Root {
     endsOverlap = hadOverlap && !overlap.isOpen() && state == State.UPDATING;
     if (state == State.PREPARING_UPDATE && !overlap.isOpen()) {
       updates.recordStart(task);
-      if (spec.request().findBase().isEmpty() && canMove()) {
-        overlap.open(task);
+      if (canOverlap()) {
+        overlap.open(task, clock.getSlowClosingMillis());
       }
     }
     if (state == State.SEARCHING) {
@@ -225,7 +228,7 @@ public final class Root {
       search.recordMemberCounts(task.memberCounts());
     }
     if (overlap.isOpen()) {
-      overlap.recordIteration(task, state == State.PREPARING_UPDATE);
+      overlap.recordIteration(task, state == State.PREPARING_UPDATE, gate.awaitsReturns(task));
     }
     switch (state) {
       case LOADING -> {
@@ -273,25 +276,34 @@ public final class Root {
     if (!overlap.isOpen()) {
       return counts.updateCount() > 0 ? State.UPDATING : selectSearchState(task);
     }
+    SearchLoop loop = search.getLoop();
+    resumption.resumeIfDue(task, loop);
     if (state == State.PREPARING_UPDATE && overlap.claimPartialUpdate(counts)) {
       return State.UPDATING;
     }
-    return canMove() && overlap.permitsMove(task, search.getLoop().getSlowHomeRule())
+    if (state == State.SEARCHING && loop.isSearching() && overlap.lacksFewMembers(counts)) {
+      isAtGate |= !search.hasSearchRound();
+      notice = search.proposeRound(task.millisUntilFinal(), /* isBlocked= */ false, withheld);
+      notice.ifPresent(unused -> overlap.recordRound());
+    }
+    return loop.isSearching()
+            && !loop.isSynchronous()
+            && overlap.permitsMove(task, loop.getSlowHomeRule())
         ? State.SEARCHING
         : State.PREPARING_UPDATE;
   }
 
-  /** Returns whether the search has a next move, and does not await every home in each. */
-  private boolean canMove() {
-    SearchLoop loop = search.getLoop();
+  /** An amendment judges its update before any move, and a synchronous move awaits every home. */
+  private boolean canOverlap() {
     return spec.request().getKind().hasSearch()
-        && loop.isSearching()
-        && !loop.isSynchronous()
+        && spec.request().findBase().isEmpty()
+        && !spec.request().terms().isConditional()
+        && !search.getLoop().isSynchronous()
         && clock.hasTimeForUpdate();
   }
 
   private boolean isGateDue(RoleTask.Decide task) {
-    return gate.isDue(task, search.isInherited())
+    return gate.isDue(task, search.isInherited(), hasRounds && canOverlap())
         && (!search.isInherited() || start.canStartAmendment(task));
   }
 
@@ -301,6 +313,7 @@ public final class Root {
     if (isAwaitingUpdate(task)) {
       return updates.isBackingOff(task) ? State.IDLE : selectUpdateState();
     }
+    isAtGate = false;
     if (state == State.PREPARING_UPDATE && memberCounts.updateCount() > 0) {
       return State.UPDATING;
     }
@@ -372,7 +385,7 @@ public final class Root {
 
   /** Returns whether nothing may be committed before the gate's update has been opened. */
   private boolean isAwaitingUpdate(RoleTask.Decide task) {
-    return !search.hasSearchRound()
+    return (isAtGate || !search.hasSearchRound())
         && updates.isRequiredAtGate(task)
         && (!updates.hasFailed() || gate.leavesTimeToWait(task));
   }

@@ -9,8 +9,9 @@ import org.treeplan.protocol.timing.Timeouts;
 
 /**
  * Collects the replies to an update while the search goes on. Roll calls that await nobody
- * alternate with moves, until no member is pending. No round is proposed meanwhile, because it
- * would void those replies. Times are in milliseconds until the run closes.
+ * alternate with moves, until no member is pending. A round would void those replies, and leave
+ * less room for a rise, so none is proposed while more than a few members wait. Times are in
+ * milliseconds until the run closes.
  *
  * <pre>
  * roll call -> ((moves | partial update) -> roll call)* -> update
@@ -20,8 +21,11 @@ final class UpdateOverlap {
   /** The prices of a search without a larger share of the roster would be of little use. */
   private static final double MAX_WAITING_SHARE = 0.1;
 
-  /** A move that awaits the slow homes is not repeated, so it may lack only this share. */
-  private static final double MAX_UNSWEPT_SHARE = 0.005;
+  /**
+   * A round, or a move that awaits the slow homes, may lack this share of the roster. A search that
+   * has not stopped leaves room for its update.
+   */
+  private static final double MAX_UNCOUNTED_SHARE = 0.005;
 
   /** A partial update needs this multiple of the pending members, and of {@code min_movers}. */
   private static final int PARTIAL_FACTOR = 4;
@@ -42,7 +46,9 @@ final class UpdateOverlap {
   private final int minMovers;
   private boolean isOpen;
   private boolean hasRollCall;
+  private boolean areHomesReturning;
   private int remainingPartialCount;
+  private long boundMillis;
   private long previousMillis;
   private long nextRollCallMillis;
   private long deadlineMillis;
@@ -52,8 +58,11 @@ final class UpdateOverlap {
     minMovers = spec.request().tree().minMovers();
   }
 
-  /** Starts with a roll call, which is the next order. */
-  void open(RoleTask.Decide task) {
+  /**
+   * Starts with a roll call, which is the next order. The last bound needs {@code newBoundMillis}.
+   */
+  void open(RoleTask.Decide task, long newBoundMillis) {
+    boundMillis = newBoundMillis;
     isOpen = true;
     hasRollCall = false;
     remainingPartialCount = MAX_PARTIAL_COUNT;
@@ -65,19 +74,22 @@ final class UpdateOverlap {
   }
 
   /** Takes the outcome of an iteration. The last roll call closes the overlap. */
-  void recordIteration(RoleTask.Decide task, boolean isRollCall) {
+  void recordIteration(RoleTask.Decide task, boolean isRollCall, boolean awaitsReturns) {
+    areHomesReturning = awaitsReturns;
     long nowMillis = task.millisUntilFinal();
     if (isRollCall) {
-      if (!hasRollCall) {
+      if (!hasRollCall || areHomesReturning) {
         hasRollCall = true;
-        deadlineMillis = nowMillis - Math.min(MAX_DURATION_MILLIS, nowMillis / 4);
+        deadlineMillis = nowMillis - Math.min(MAX_DURATION_MILLIS, (nowMillis - boundMillis) / 4);
       }
       nextRollCallMillis =
           Math.max(
               deadlineMillis,
               nowMillis
                   - Math.max(MIN_SEARCH_MILLIS, SEARCH_TIME_FACTOR * (previousMillis - nowMillis)));
-      isOpen = task.memberCounts().pendingCount() > 0 && nowMillis > deadlineMillis;
+      isOpen =
+          (task.memberCounts().pendingCount() > 0 || areHomesReturning)
+              && nowMillis > deadlineMillis;
     }
     previousMillis = nowMillis;
   }
@@ -88,7 +100,7 @@ final class UpdateOverlap {
     boolean isDue =
         remainingPartialCount > 0
             && preparedCount > PARTIAL_FACTOR * Math.max(minMovers, counts.pendingCount())
-            && counts.updateCount() + counts.pendingCount() > MAX_UNSWEPT_SHARE * agentCount;
+            && !lacksFewMembers(counts);
     if (isDue) {
       remainingPartialCount--;
       // The members of lost cohorts are asked again at once.
@@ -97,12 +109,24 @@ final class UpdateOverlap {
     return isDue;
   }
 
+  /** Gives the members the time to reply again. */
+  void recordRound() {
+    hasRollCall = false;
+  }
+
+  /** Returns whether the search may publish a round, or sweep, before the last update. */
+  boolean lacksFewMembers(MemberCounts counts) {
+    return !areHomesReturning
+        && Math.max(counts.updateCount(), counts.pendingCount())
+            <= MAX_UNCOUNTED_SHARE * agentCount;
+  }
+
   /** Returns whether the next iteration can be a move instead of a roll call. */
   boolean permitsMove(RoleTask.Decide task, SlowHomeRule rule) {
     MemberCounts counts = task.memberCounts();
     return task.millisUntilFinal() > nextRollCallMillis
         && (rule == SlowHomeRule.AWAIT
-            ? counts.updateCount() + counts.pendingCount() <= MAX_UNSWEPT_SHARE * agentCount
+            ? lacksFewMembers(counts)
             : counts.updateCount() <= MAX_WAITING_SHARE * agentCount);
   }
 }

@@ -33,7 +33,10 @@ final class UpdatePolicy {
   /** The share of the time after the gate that may pass in updates before the search begins. */
   private static final double MAX_GATE_SHARE = 0.25;
 
-  /** After an attempt, a search runs for this multiple of its duration before the next. */
+  /**
+   * After an attempt that has paused it, a search runs for this multiple of its duration before the
+   * next.
+   */
   private static final int SEARCH_TIME_FACTOR = 2;
 
   private static final long FIRST_BACKOFF_MILLIS = 250;
@@ -59,6 +62,7 @@ final class UpdatePolicy {
 
   private long retryMillis = Long.MAX_VALUE;
   private boolean hasOmittedMembers = true;
+  private boolean wasOverlapped;
   private int openedCount;
   private int lastMemberCount;
   private int failedCount;
@@ -80,6 +84,7 @@ final class UpdatePolicy {
   /** {@code memberCount} is 0 if the attempt has opened nothing. */
   void recordAttempt(
       RoleTask.Decide task, int memberCount, int iterationCount, boolean endsOverlap) {
+    wasOverlapped = endsOverlap;
     endMillis = task.millisUntilFinal();
     durationMillis = Math.max(0, startMillis - endMillis);
     if (memberCount > 0) {
@@ -120,7 +125,9 @@ final class UpdatePolicy {
   boolean isRequired(
       RoleTask.Decide task, int iterationCount, boolean isSearchStopped, boolean discardsSearch) {
     int updateCount = task.memberCounts().updateCount();
-    if (updateCount == 0) {
+    // Slow holders delay an update by seconds, even if it awaits no member.
+    if (updateCount == 0
+        || (boundMillis > 0 && task.millisUntilFinal() <= boundMillis + closingMillis / 4)) {
       return false;
     }
     if (finalizesWhenConverged) {
@@ -136,7 +143,8 @@ final class UpdatePolicy {
                 || (!discardsSearch
                     && iterationCount - lastUpdateIteration >= MIN_SEARCH_ITERATION_COUNT));
     boolean isSpaced = openedCount < PROMPT_UPDATE_COUNT || nowMillis <= lastUpdateMillis / 2;
-    boolean hasSearched = nowMillis <= endMillis - SEARCH_TIME_FACTOR * durationMillis;
+    boolean hasSearched =
+        wasOverlapped || nowMillis <= endMillis - SEARCH_TIME_FACTOR * durationMillis;
     return isSearchStopped
         ? isLast || isSignificant || isSpaced
         : hasSearched && (isLast || isSignificant);

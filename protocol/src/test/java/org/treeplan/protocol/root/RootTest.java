@@ -152,7 +152,7 @@ class RootTest {
         new RoleTask.Decide(
             Optional.empty(), counts, Optional.empty(), 0, millisUntilGate, millisUntilFinal);
 
-    assertThat(gate.isDue(task, false)).isEqualTo(isDue);
+    assertThat(gate.isDue(task, false, false)).isEqualTo(isDue);
   }
 
   @Test
