@@ -6,15 +6,16 @@ import static org.treeplan.testkit.simulation.SimulatedDate.SLOT_COUNT;
 import static org.treeplan.testkit.simulation.SimulatedDate.addLoad;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
-import java.util.Set;
+import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.function.BiFunction;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.run.RunTerms;
 import org.treeplan.testkit.privacy.PrivacyAudit;
@@ -49,6 +50,17 @@ class RevisedStartTimesTest {
   /** Each amendment counts another half of the homes, and so is a new equation in their loads. */
   @Test
   void aToggledLoadBesideNewStartTimesIsolatesNoHome() {
+    auditToggledLoads(HOME_COUNT, HOME_COUNT / 2, HOME_COUNT + 10, 1);
+  }
+
+  @Test
+  @ExpectedToFail(value = "many small sums of the same few homes can combine to one", withExceptions = Violation.class)
+  void aSmallZoneWhoseHomesToggleInTurnIsolatesNoHome() {
+    auditToggledLoads(16, 2, 64, 1);
+  }
+
+  /** Before each amendment, {@code revisingCount} random homes that do not wait toggle their load. */
+  private static void auditToggledLoads(int homeCount, int revisingCount, int runCount, long seed) {
     BiFunction<Integer, Integer, PlanSet> createPlans =
         (agent, revision) ->
             SimulatedDate.createPlans(
@@ -61,21 +73,22 @@ class RevisedStartTimesTest {
                     TOGGLED_SLOT,
                     8,
                     revision % 2 * (1000 + 7 * agent)));
-    SimulatedDate date = createDate(HOME_COUNT, createPlans);
+    SimulatedDate date = createDate(homeCount, createPlans);
     PrivacyAudit audit = PrivacyAudit.observeCluster(date.cluster);
     date.executeRun(PEAK);
-    int[] revisions = new int[HOME_COUNT];
-    SplittableRandom random = new SplittableRandom(1);
-    for (int run = 0; run < HOME_COUNT + 10; run++) {
-      Set<Integer> waitingAgents = date.streamWaitingAgents().boxed().collect(Collectors.toSet());
+    int[] revisions = new int[homeCount];
+    Random random = new Random(seed);
+    for (int run = 0; run < runCount; run++) {
+      List<Integer> agents = new ArrayList<>(IntStream.range(0, homeCount).boxed().toList());
+      agents.removeAll(date.streamWaitingAgents().boxed().toList());
+      Collections.shuffle(agents, random);
       date.submitPlans(
-          IntStream.range(0, HOME_COUNT)
-              .filter(agent -> !waitingAgents.contains(agent) && random.nextBoolean()),
+          agents.stream().limit(revisingCount).mapToInt(agent -> agent),
           agent -> createPlans.apply(agent, ++revisions[agent]));
       executeRollingAmendment(date);
     }
 
-    assertThat(date.cluster.getRounds().getRecordedTotals()).hasSizeGreaterThan(HOME_COUNT / 2);
+    assertThat(date.cluster.getRounds().getRecordedTotals()).hasSizeGreaterThan(homeCount / 2);
     audit.verifyOpenableSums(TOGGLED_SLOT);
   }
 
