@@ -54,12 +54,16 @@ class RevisedStartTimesTest {
   }
 
   @Test
-  @ExpectedToFail(value = "many small sums of the same few homes can combine to one", withExceptions = Violation.class)
+  @ExpectedToFail(
+      value = "many small sums of the same few homes can combine to one",
+      withExceptions = Violation.class)
   void aSmallZoneWhoseHomesToggleInTurnIsolatesNoHome() {
     auditToggledLoads(16, 2, 64, 1);
   }
 
-  /** Before each amendment, {@code revisingCount} random homes that do not wait toggle their load. */
+  /**
+   * Before each amendment, {@code revisingCount} random homes that do not wait toggle their load.
+   */
   private static void auditToggledLoads(int homeCount, int revisingCount, int runCount, long seed) {
     BiFunction<Integer, Integer, PlanSet> createPlans =
         (agent, revision) ->
