@@ -11,7 +11,7 @@
 | 5, 16, 2 | One home in 12 of 12 | **One home in 1 of 12** |
 | 32, 72, 36 | 3 or 4 homes in 2 of 3 | None below 8 in 3 |
 
-With 1 to 4 revisions per amendment in zones of 16, 20 and 30, one more of 12 dates left a home, again among 16. The parts, which I5 is about, held in each date that passed.
+With 1 to 4 revisions per amendment in zones of 16, 20 and 30, one more of 12 dates left a home, again among 16. Every reported remainder was in the single slot, and none in a part, which I5 is about.
 
 **Cause.** In one slot, new start times *are* a toggled load, so no test of a home's own plans separates the two in four changes. The budget of 1 + k/2 sets assumes that each sum has only k homes. The tester's sums had 30, and a total is one equation however many homes it changes.
 
@@ -27,7 +27,8 @@ The limit is the default's 17 sets, so k = 32 has the rule of 2500 again. A home
 | Each home adds up 1/m over its sums of m homes | Not built. It is the exact bound, but a home does not learn m |
 | No limit of 17 | Not built. Many honest repeaters would let a few homes toggle all day |
 
-**What remains.** Sums that are each just large enough have about 0.6 + ln(n/3)/2 equations per home, which exceeds 1 in a small zone whose homes all toggle. The two dates above were not traced.
+**What remains.** Among z homes that all toggle, sums that are each just large enough have about 0.6 + ln(z/5)/2 equations per home, which can exceed 1. The failing dates had only about 14 totals for 16 homes, so chance contributes; they were not traced.
+`aSmallZoneWhoseHomesToggleInTurnIsolatesNoHome` is expected to fail, as 2 of its 12 seeds do. Without new start times, where 2860's exception granted only 5 changes, the earlier rule also left one home in 1 of 12 such dates.
 
 **Honest revisions.** On real processes, the tester's case had no waiting home in one run, and one of 120 in another, untraced; before, 17 and 19. Simulated, if only 8 of 30 homes revise per amendment, up to 14 wait for a few amendments, against up to 10 before. In a zone of 16, most can wait from the 15th revision.
 
