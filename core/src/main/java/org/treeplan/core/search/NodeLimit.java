@@ -21,14 +21,19 @@ final class NodeLimit implements SubsetSearch.Term {
   /** A conceded limit is held after this many iterations without a lower shortfall. */
   private static final int MAX_STALLED_COUNT = 12;
 
+  private static final long[] NO_MARGIN = {0};
+
   private final int nodeIndex;
   private final BitSet zones;
   private final Limits limits;
 
   private final boolean boundsEachSlot;
 
-  /** What no round may exceed. A limit that was met at the start needs none. */
-  private Limits bounds = Limits.NONE;
+  /**
+   * By how much a round may exceed the limits: in each slot if {@link #boundsEachSlot}, otherwise
+   * one value for all. Empty for a limit that was met at the start, which needs no bounds.
+   */
+  private long[] marginWatts = {};
 
   private boolean isConceded;
   private int stalledCount;
@@ -62,12 +67,12 @@ final class NodeLimit implements SubsetSearch.Term {
 
   @Override
   public double computeShortfall(double[] watts) {
-    return sumDistances(limits, watts);
+    return sumDistances(NO_MARGIN, watts);
   }
 
   /** Returns by how much {@code watts} is outside what a round may have, summed over the slots. */
   double computeBoundExcess(double[] watts) {
-    return bounds.isEmpty() ? 0 : sumDistances(bounds, watts);
+    return marginWatts.length == 0 ? 0 : sumDistances(marginWatts, watts);
   }
 
   /** Returns each slot's excess over the upper limit, and then each one's below the lower. */
@@ -77,7 +82,7 @@ final class NodeLimit implements SubsetSearch.Term {
 
   /** Like {@link #computeExcesses(double[])}, for what a round may have. */
   double[] computeBoundExcesses(double[] watts) {
-    return computeExcesses(bounds, watts);
+    return computeExcesses(createBounds(), watts);
   }
 
   private static double[] computeExcesses(Limits range, double[] watts) {
@@ -90,7 +95,7 @@ final class NodeLimit implements SubsetSearch.Term {
   }
 
   boolean permitsRound(List<long[]> zoneTotals) {
-    return bounds.isEmpty() || bounds.findViolations(sumTotals(zoneTotals)).isEmpty();
+    return marginWatts.length == 0 || createBounds().findViolations(sumTotals(zoneTotals)).isEmpty();
   }
 
   /** Lets rounds have the shortfalls of {@code zoneTotals} too. */
@@ -100,21 +105,23 @@ final class NodeLimit implements SubsetSearch.Term {
     if (violations.isEmpty()) {
       return;
     }
-    long worstWatts =
-        violations.stream().mapToLong(Limits.Violation::computeDistanceWatts).max().orElseThrow();
-    long[] marginWatts = new long[Aggregate.getSlotCount(total)];
-    violations.forEach(slot -> marginWatts[slot.slot()] = slot.computeDistanceWatts());
-    Arrays.setAll(marginWatts, slot -> boundsEachSlot ? marginWatts[slot] : worstWatts);
-    Limits earlier = bounds.isEmpty() ? limits : bounds;
+    marginWatts = Arrays.copyOf(marginWatts, boundsEachSlot ? Aggregate.getSlotCount(total) : 1);
+    for (Limits.Violation violation : violations) {
+      int index = boundsEachSlot ? violation.slot() : 0;
+      marginWatts[index] = Math.max(marginWatts[index], violation.computeDistanceWatts());
+    }
+  }
+
+  /** Returns what no round may exceed. Thousands of nodes would take megabytes to store that. */
+  private Limits createBounds() {
+    if (marginWatts.length == 0) {
+      return Limits.NONE;
+    }
     long[] lowerWatts = limits.lowerWatts().clone();
     long[] upperWatts = limits.upperWatts().clone();
-    Arrays.setAll(
-        lowerWatts,
-        slot -> Math.min(earlier.getLowerWatts(slot), lowerWatts[slot] - marginWatts[slot]));
-    Arrays.setAll(
-        upperWatts,
-        slot -> Math.max(earlier.getUpperWatts(slot), upperWatts[slot] + marginWatts[slot]));
-    bounds = new Limits(lowerWatts, upperWatts);
+    Arrays.setAll(lowerWatts, slot -> lowerWatts[slot] - marginWatts[boundsEachSlot ? slot : 0]);
+    Arrays.setAll(upperWatts, slot -> upperWatts[slot] + marginWatts[boundsEachSlot ? slot : 0]);
+    return new Limits(lowerWatts, upperWatts);
   }
 
   boolean isConceded() {
@@ -163,11 +170,12 @@ final class NodeLimit implements SubsetSearch.Term {
         .orElse(0);
   }
 
-  private static double sumDistances(Limits range, double[] watts) {
+  private double sumDistances(long[] margins, double[] watts) {
     double sum = 0;
     for (int slot = 0; slot < watts.length; slot++) {
-      double aboveWatts = watts[slot] - (double) range.getUpperWatts(slot);
-      double belowWatts = (double) range.getLowerWatts(slot) - watts[slot];
+      double margin = (double) margins[Math.min(slot, margins.length - 1)];
+      double aboveWatts = watts[slot] - ((double) limits.getUpperWatts(slot) + margin);
+      double belowWatts = ((double) limits.getLowerWatts(slot) - margin) - watts[slot];
       sum += aboveWatts > 0 ? aboveWatts : belowWatts > 0 ? belowWatts : 0;
     }
     return sum;

@@ -1,5 +1,6 @@
 package org.treeplan.core.search;
 
+import java.util.stream.IntStream;
 import java.util.Arrays;
 import org.treeplan.core.cost.CostFunction;
 import org.treeplan.core.cost.Objective;
@@ -81,8 +82,10 @@ final class SoftLimit extends SoftTerm {
   /** The part of the highest excess that larger steps may still remove. */
   private double removableWatts;
 
-  /** The excesses beyond {@link #MAX_PRICED_EXCESS}, as negative values; empty if there is none. */
+  /** The excesses beyond {@link #MAX_PRICED_EXCESS}, as negative values, and their indexes. */
   private double[] unpricedWatts = {};
+
+  private int[] unpricedIndexes = {};
 
   private int violatedIterationCount;
   private double reheatedShare;
@@ -194,13 +197,12 @@ final class SoftLimit extends SoftTerm {
             gains.computeWidthWatts(scales)
                 + WIDTH_PER_EXCESS * computeRemovableShare() * loadWatts);
     approvalWidthWatts = gains.computeApprovalWidthWatts(widthWatts, scales);
-    unpricedWatts =
+    double[] unpriced =
         Arrays.stream(limit.computeExcesses(watts))
             .map(excess -> Math.min(0, (isConceded ? 0 : MAX_PRICED_EXCESS) * widthWatts - excess))
             .toArray();
-    if (Arrays.stream(unpricedWatts).allMatch(excess -> excess == 0)) {
-      unpricedWatts = new double[0];
-    }
+    unpricedIndexes = IntStream.range(0, unpriced.length).filter(index -> unpriced[index] != 0).toArray();
+    unpricedWatts = Arrays.stream(unpricedIndexes).mapToDouble(index -> unpriced[index]).toArray();
     double[] sides = maximum.computePrices(computePricedExcesses(watts), widthWatts);
     prices =
         Vectors.createVector(
@@ -270,8 +272,8 @@ final class SoftLimit extends SoftTerm {
 
   private double[] computePricedExcesses(double[] watts) {
     double[] excesses = limit.computeExcesses(watts);
-    if (unpricedWatts.length > 0) {
-      Vectors.addScaled(excesses, 1, unpricedWatts);
+    for (int rank = 0; rank < unpricedIndexes.length; rank++) {
+      excesses[unpricedIndexes[rank]] += unpricedWatts[rank];
     }
     return excesses;
   }
