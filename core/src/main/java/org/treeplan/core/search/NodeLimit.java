@@ -95,7 +95,8 @@ final class NodeLimit implements SubsetSearch.Term {
   }
 
   boolean permitsRound(List<long[]> zoneTotals) {
-    return marginWatts.length == 0 || createBounds().findViolations(sumTotals(zoneTotals)).isEmpty();
+    return marginWatts.length == 0
+        || createBounds().findViolations(sumTotals(zoneTotals)).isEmpty();
   }
 
   /** Lets rounds have the shortfalls of {@code zoneTotals} too. */

@@ -1,7 +1,7 @@
 package org.treeplan.core.search;
 
-import java.util.stream.IntStream;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.treeplan.core.cost.CostFunction;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.grid.Grid;
@@ -201,7 +201,8 @@ final class SoftLimit extends SoftTerm {
         Arrays.stream(limit.computeExcesses(watts))
             .map(excess -> Math.min(0, (isConceded ? 0 : MAX_PRICED_EXCESS) * widthWatts - excess))
             .toArray();
-    unpricedIndexes = IntStream.range(0, unpriced.length).filter(index -> unpriced[index] != 0).toArray();
+    unpricedIndexes =
+        IntStream.range(0, unpriced.length).filter(index -> unpriced[index] != 0).toArray();
     unpricedWatts = Arrays.stream(unpricedIndexes).mapToDouble(index -> unpriced[index]).toArray();
     double[] sides = maximum.computePrices(computePricedExcesses(watts), widthWatts);
     prices =

@@ -13,8 +13,8 @@ import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.grid.Grid;
-import org.treeplan.core.plan.Aggregate;
 import org.treeplan.core.optimize.SearchSettings;
+import org.treeplan.core.plan.Aggregate;
 
 /** The live heap of a search with 2,000 transformers, each overloaded in the evening. */
 class SearchHeapTest {
@@ -56,12 +56,15 @@ class SearchHeapTest {
     var loop = new SearchLoop(problem, totals, Optional.empty());
     for (int iteration = 0; iteration < 4; iteration++) {
       loop.recordOutcome(
-          new IterationOutcome(totals, List.of(), homeCount, 0, new long[1], homeCount, 0, 0, false));
+          new IterationOutcome(
+              totals, List.of(), homeCount, 0, new long[1], homeCount, 0, 0, false));
     }
     assertThat(loop.getZoneSignals()).hasSize(ZONE_COUNT);
-    long byteCount = measureLiveBytes() - initialBytes;
-    Reference.reachabilityFence(List.of(loop, totals));
-    return byteCount;
+    try {
+      return measureLiveBytes() - initialBytes;
+    } finally {
+      Reference.reachabilityFence(List.of(loop, totals));
+    }
   }
 
   private static int[] fillZones(int value) {
