@@ -1,6 +1,5 @@
 package org.treeplan.protocol.coordinator;
 
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -8,7 +7,6 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.message.Message;
@@ -147,79 +145,29 @@ final class Iteration {
   }
 
   private void releaseSums(int height, List<PollStep.Result> sums) {
-    ReleaseStep step = new ReleaseStep(context);
-    Consumer<List<Pool>> release =
-        pools -> step.releaseMasks(pools, released -> addPools(height, released));
+    PoolPlanner planner = new PoolPlanner(context, reports, isWholeUpdate(), awaitsSubtrees);
+    Consumer<List<Pool>> onReleased = released -> addPools(height, released);
     if (isWholeUpdate()) {
+      ReleaseStep step = new ReleaseStep(context);
       UpdateForwarding forwarding =
           new UpdateForwarding(
-              step, this::planPools, pools -> release.accept(updates.selectPools(context, pools)));
+              step,
+              planner::planPools,
+              pools -> step.releaseMasks(updates.selectPools(context, pools), onReleased));
       CheckStep.start(context, sums, forwarding::addPromptCohorts, forwarding::addAllCohorts);
     } else {
+      EarlyRelease release = new EarlyRelease(context, planner, sums, onReleased);
+      boolean overlapsWaits = context.rules().waitNanos() > 0 && !awaitsSubtrees;
       CheckStep.start(
-          context, sums, prompt -> {}, cohorts -> step.forwardMasks(planPools(cohorts), release));
+          context,
+          sums,
+          overlapsWaits ? release::addPromptCohorts : prompt -> {},
+          release::addAllCohorts);
     }
-  }
-
-  private List<Pool> planPools(List<CheckedSum> cohorts) {
-    boolean isWhole = isWholeUpdate();
-    List<List<CheckedSum>> groups =
-        groupByZone(
-                cohorts.stream()
-                    .sorted(Comparator.comparingInt(checked -> checked.sum().cohort()))
-                    .toList(),
-                checked -> checked.sum().cohort())
-            .entrySet()
-            .stream()
-            .flatMap(
-                zone ->
-                    isWhole
-                        ? Stream.of(zone.getValue())
-                        : formPools(zone.getKey(), zone.getValue()).stream())
-            .toList();
-    int[] nodes = assignNodes(groups);
-    return IntStream.range(0, nodes.length)
-        .mapToObj(index -> planPool(groups.get(index), nodes[index]))
-        .flatMap(Optional::stream)
-        .toList();
   }
 
   private <T> Map<Integer, List<T>> groupByZone(List<T> items, ToIntFunction<T> getCohort) {
     return context.layout().getZoneCohorts().groupByZone(items, getCohort);
-  }
-
-  private List<List<CheckedSum>> formPools(int zone, List<CheckedSum> cohorts) {
-    return run.lookaheadGates
-        .get(zone)
-        .mergePools(
-            run.getOpeningPolicy(zone)
-                .formPools(
-                    cohorts,
-                    CheckedSum::size,
-                    context.getZoneSignal(cohorts.get(0).sum().cohort()).poolMoverCount()),
-            context.lookaheadModes().get(zone));
-  }
-
-  private int[] assignNodes(List<List<CheckedSum>> pools) {
-    if (isWholeUpdate()) {
-      return new int[pools.size()];
-    }
-    if (awaitsSubtrees) {
-      return pools.stream().mapToInt(pool -> pool.get(0).sum().cohort()).toArray();
-    }
-    // Only other agents can confirm the root's accusation of a holder.
-    return run.attendance.findAccusedByRoot().isEmpty()
-        ? tree.assignPools(pools.size())
-        : tree.assignPools(pools.size(), tree.getChildren(0).stream().toArray());
-  }
-
-  private Optional<Pool> planPool(List<CheckedSum> cohorts, int node) {
-    return reports
-        .findCollector(node)
-        .map(
-            collector ->
-                new Pool(
-                    cohorts, node, collector, /* opensDelta= */ false, List.of(), List.of(), 0, 0));
   }
 
   private void addPools(int height, List<Pool> pools) {

@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.treeplan.testkit.simulation.EventQueue.SECOND;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.optimize.SearchSettings;
@@ -259,6 +262,50 @@ class CoordinationTest {
 
     assertThat(firstNanosByStep[1] - firstNanosByStep[0]).isLessThan(SECOND / 2);
     assertThat(cluster.getLatestRun().getRounds().get(0).round().standardProfileCount()).isZero();
+  }
+
+  @Test
+  void anAwaitedMoveReleasesThePromptCohortsWhileItAwaitsASlowHolder() {
+    Map<Long, Long> checkNanosByMove = new HashMap<>();
+    Map<Long, Long> releaseNanosByMove = new HashMap<>();
+    Set<Long> awaitedMoves = new HashSet<>();
+    observeMessages(
+        message -> {
+          if (message instanceof Message.RelayPoll relay
+              && relay.poll().kind() == IterationKind.MOVE
+              && relay.rules().waitNanos() > 0) {
+            awaitedMoves.add(relay.poll().iteration());
+          }
+        });
+    observeTasks(
+        task -> {
+          if (task instanceof RoleTask.ReleaseMasks release) {
+            releaseNanosByMove.putIfAbsent(release.scope().iteration(), getNanos());
+          }
+        });
+    simulation
+        .getNetwork()
+        .addFilter(
+            (from, to, message) ->
+                message instanceof Message.Forwarded forwarded
+                    && forwarded.call() instanceof Call.RoleRequest request
+                    && request.task() instanceof RoleTask.CheckList list
+                    && awaitedMoves.contains(list.scope().iteration())
+                    && getNanos()
+                            - checkNanosByMove.computeIfAbsent(
+                                list.scope().iteration(), unused -> getNanos())
+                        < SECOND * 3 / 4
+                    && list.scope().cohort() == 0
+                    && list.side() == 0,
+            120 * SECOND);
+    // Slow homes make the first moves wait, in which most cohorts have movers.
+    IntStream.range(0, AGENT_COUNT / 20)
+        .forEach(agent -> simulation.getAgentFaults().setPermanentDelay(20 * agent, SECOND));
+
+    executeRun(/* cohortSize= */ 100);
+
+    assertThat(checkNanosByMove.keySet())
+        .anyMatch(move -> releaseNanosByMove.get(move) - checkNanosByMove.get(move) < SECOND / 2);
   }
 
   private void killLeaderDuringSearch() {
