@@ -9,9 +9,9 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * Releases most pools of a move while its check still awaits slow holders. Among hundreds of holders
- * some are slow in either step, and the two waits then overlap. A zone with a slow cohort defers one
- * pool, because that cohort alone may have too few movers.
+ * Releases most pools of a move while its check still awaits slow holders. Among hundreds of
+ * holders some are slow in either step, and the two waits then overlap. A zone with a slow cohort
+ * defers one pool, because that cohort alone may have too few movers.
  */
 final class EarlyRelease {
   private final IterationContext context;

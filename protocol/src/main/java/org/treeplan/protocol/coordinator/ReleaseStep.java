@@ -48,7 +48,7 @@ final class ReleaseStep {
 
   private final IterationContext context;
 
-  /** By pool number, the branch that has all its cohorts. */
+  /** By pool number, the branch of its leading holders, into which all others are merged. */
   private final Map<Integer, Branch> branchesByPool = new HashMap<>();
 
   ReleaseStep(IterationContext context) {
@@ -66,6 +66,7 @@ final class ReleaseStep {
 
   /**
    * Like {@link #forwardMasks}, into the {@code forwarded} pool of the same zone if there is one.
+   * That pool's own forwarding may still be running, and then adds its cohorts to the result.
    */
   void extendPools(List<Pool> forwarded, List<Pool> planned, Consumer<List<Pool>> onFinished) {
     List<Branch> branches = new ArrayList<>();
@@ -91,6 +92,7 @@ final class ReleaseStep {
     List<List<Branch>> remaining = new ArrayList<>();
     List<Forwarding> forwardings = new ArrayList<>();
     for (List<Branch> branches : pools) {
+      branchesByPool.put(branches.get(0).planned().getNumber(), branches.get(0));
       int groupSize = computeGroupSize(branches.size());
       List<Branch> targets = new ArrayList<>();
       for (int index = 0; index < branches.size(); index++) {
@@ -127,7 +129,6 @@ final class ReleaseStep {
 
   private Pool createPool(Branch branch) {
     Pool planned = branch.planned();
-    branchesByPool.put(planned.getNumber(), branch);
     return new Pool(
         branch.cohorts(),
         planned.node(),

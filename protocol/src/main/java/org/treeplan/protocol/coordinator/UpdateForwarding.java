@@ -3,23 +3,20 @@ package org.treeplan.protocol.coordinator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Forwards the masks of an update while its check still awaits slow holders. Among hundreds of
- * holders some are slow in either step, and the two waits then overlap.
+ * Forwards the masks of an update while its check still awaits slow holders, and those of the slow
+ * cohorts while the others are still on their way. Among hundreds of holders some are slow in every
+ * step, and the waits then overlap.
  */
 final class UpdateForwarding {
   private final ReleaseStep step;
   private final Function<List<CheckedSum>, List<Pool>> planPools;
   private final Consumer<List<Pool>> onFinished;
+  private List<Pool> promptPools = List.of();
+  private List<Pool> allPools = List.of();
   private int promptCount;
-
-  /** Null while the prompt cohorts forward their masks. */
-  private @Nullable List<Pool> promptPools = List.of();
-
-  /** Null until the check has finished. */
-  private @Nullable List<CheckedSum> slowCohorts;
+  private int pendingBatchCount = 1;
 
   UpdateForwarding(
       ReleaseStep step,
@@ -32,24 +29,25 @@ final class UpdateForwarding {
 
   void addPromptCohorts(List<CheckedSum> cohorts) {
     promptCount = cohorts.size();
-    promptPools = null;
-    step.forwardMasks(
-        planPools.apply(cohorts),
-        pools -> {
-          promptPools = pools;
-          forwardSlowCohortsIfReady();
-        });
+    promptPools = planPools.apply(cohorts);
+    pendingBatchCount++;
+    step.forwardMasks(promptPools, pools -> finishBatch());
   }
 
   /** {@code cohorts} starts with those of {@link #addPromptCohorts}, if that was called. */
   void addAllCohorts(List<CheckedSum> cohorts) {
-    slowCohorts = cohorts.subList(promptCount, cohorts.size());
-    forwardSlowCohortsIfReady();
+    step.extendPools(
+        promptPools,
+        planPools.apply(cohorts.subList(promptCount, cohorts.size())),
+        pools -> {
+          allPools = pools;
+          finishBatch();
+        });
   }
 
-  private void forwardSlowCohortsIfReady() {
-    if (promptPools != null && slowCohorts != null) {
-      step.extendPools(promptPools, planPools.apply(slowCohorts), onFinished);
+  private void finishBatch() {
+    if (--pendingBatchCount == 0) {
+      onFinished.accept(allPools);
     }
   }
 }

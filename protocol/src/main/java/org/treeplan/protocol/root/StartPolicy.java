@@ -34,7 +34,10 @@ final class StartPolicy {
     MemberCounts memberCounts = task.memberCounts();
     boolean canStart = spec.canStart(task.millisUntilStart(), memberCounts.waitingCount());
     if (dryRunMillisUntilStart > 0) {
-      nextDryRunMillis = Math.max(0, dryRunMillisUntilStart - task.millisUntilStart()) / 2;
+      // The later ones poll fewer members than the first.
+      nextDryRunMillis =
+          Math.max(0, dryRunMillisUntilStart - task.millisUntilStart())
+              / (dryRunCount == 1 ? 2 : 1);
       dryRunMillisUntilStart = 0;
     }
     if (dryRunCount < DRY_RUN_COUNT

@@ -29,6 +29,18 @@ class StartPolicyTest {
   }
 
   @Test
+  void theThirdDryRunIsExpectedToTakeAsLongAsTheSecond() {
+    var policy = new StartPolicy(TestSpecs.createSpec(false));
+    int presentCount = TestSpecs.AGENT_COUNT - 1;
+
+    assertThat(policy.selectState(createTask(presentCount, 28_000)))
+        .isEqualTo(Root.State.WARMING_UP);
+    assertThat(policy.selectState(createTask(presentCount, 17_000)))
+        .isEqualTo(Root.State.WARMING_UP);
+    assertThat(policy.selectState(createTask(presentCount, 8_000))).isEqualTo(Root.State.WAITING);
+  }
+
+  @Test
   void anOverdueRoundZeroAwaitsSlowHomesIfAnotherAttemptWouldTakeLonger() {
     assertThat(StartPolicy.getJoinWaitNanos(createTask(1_000_000, -20_000)))
         .isGreaterThanOrEqualTo(Timeouts.MAX_LATENCY_NANOS);

@@ -265,6 +265,39 @@ class CoordinationTest {
   }
 
   @Test
+  void anUpdateForwardsASlowCohortWhileAnotherHolderIsSlowToForward() {
+    long[] firstCheckNanos = {0};
+    Map<Integer, Long> releaseNanosByCohort = new HashMap<>();
+    simulation
+        .getNetwork()
+        .addFilter(
+            (from, to, message) -> {
+              if (!(message instanceof Message.Forwarded forwarded
+                  && forwarded.call() instanceof Call.RoleRequest request)) {
+                return false;
+              }
+              if (request.task() instanceof RoleTask.CheckList list) {
+                firstCheckNanos[0] = firstCheckNanos[0] == 0 ? getNanos() : firstCheckNanos[0];
+                return list.scope().cohort() == 7
+                    && list.side() == 0
+                    && getNanos() - firstCheckNanos[0] < SECOND / 4;
+              }
+              if (!(request.task() instanceof RoleTask.ReleaseMasks release)) {
+                return false;
+              }
+              long elapsedNanos = getNanos() - firstCheckNanos[0];
+              releaseNanosByCohort.putIfAbsent(release.scope().cohort(), elapsedNanos);
+              return release.scope().cohort() == 6 && elapsedNanos < SECOND;
+            },
+            60 * SECOND);
+
+    executeRun(/* cohortSize= */ 100);
+
+    assertThat(releaseNanosByCohort.get(7)).isBetween(SECOND / 4, SECOND);
+    assertThat(cluster.getLatestRun().getRounds().get(0).round().standardProfileCount()).isZero();
+  }
+
+  @Test
   void anAwaitedMoveReleasesThePromptCohortsWhileItAwaitsASlowHolder() {
     Map<Long, Long> checkNanosByMove = new HashMap<>();
     Map<Long, Long> releaseNanosByMove = new HashMap<>();
