@@ -23,6 +23,7 @@ final class FieldHistory {
       PlanSubmitter submitter,
       FieldConditions conditions,
       List<HostSpec.Agent> agents,
+      int nodeCount,
       Path outputDirectory)
       throws IOException {
     Map<String, Integer> indexesById =
@@ -41,6 +42,7 @@ final class FieldHistory {
                     listVersions(submitter, conditions, getIndex.apply(id))
                         .map(FleetHistory::toPlans)
                         .toList()),
+        nodeCount,
         outputDirectory);
   }
 

@@ -169,7 +169,12 @@ public final class FleetFieldCommand implements Callable<Integer> {
       history =
           Optional.of(
               cleanup.addResource(
-                  FieldHistory.startRecording(submitter, conditions, agents, directory)));
+                  FieldHistory.startRecording(
+                      submitter,
+                      conditions,
+                      agents,
+                      grid.readDefinition().nodes().size(),
+                      directory)));
     }
     FleetField field = new FleetField(submitter, conditions, seed, leadSeconds);
     line.putAll(field.execute(grid.readDefinition()));

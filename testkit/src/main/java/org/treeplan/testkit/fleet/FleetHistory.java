@@ -32,6 +32,9 @@ import org.treeplan.testkit.history.Verdict;
 public final class FleetHistory implements Closeable {
   private static final int LEDGER_QUERIES_PER_SECOND = 60;
 
+  /** The record has every node's total of each answer, so larger grids get fewer queries. */
+  private static final double NODES_PER_QUERY = 25;
+
   /** A query of a fleet makes each of its homes query the ledger. */
   private static final double FLEET_QUERIES_PER_SECOND = 0.2;
 
@@ -58,12 +61,16 @@ public final class FleetHistory implements Closeable {
     this(
         cluster,
         deployment -> createCatalog(deployment, origin, getDatedOrigin, outputDirectory),
+        0,
         outputDirectory);
   }
 
-  /** Starts the clients for homes with any plans. */
+  /** Starts the clients for homes with any plans, on a grid of {@code nodeCount} nodes. */
   public FleetHistory(
-      FleetCluster cluster, Function<Deployment, PlanCatalog> createCatalog, Path outputDirectory)
+      FleetCluster cluster,
+      Function<Deployment, PlanCatalog> createCatalog,
+      int nodeCount,
+      Path outputDirectory)
       throws IOException {
     this.outputDirectory = outputDirectory;
     manifest = cluster.getManifest();
@@ -80,7 +87,8 @@ public final class FleetHistory implements Closeable {
         Deployment.read(
             Files.writeString(outputDirectory.resolve("fleet.json"), Json.format(manifest)));
     recorder = new Recorder(deployment, createCatalog.apply(deployment), historyFile);
-    recorder.startClients(LEDGER_QUERIES_PER_SECOND, FLEET_QUERIES_PER_SECOND);
+    recorder.startClients(
+        LEDGER_QUERIES_PER_SECOND / (1 + nodeCount / NODES_PER_QUERY), FLEET_QUERIES_PER_SECOND);
   }
 
   /**
