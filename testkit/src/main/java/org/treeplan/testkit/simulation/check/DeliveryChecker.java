@@ -55,7 +55,7 @@ public final class DeliveryChecker {
   private final Map<Key, List<MeterReadings>> submissions = new HashMap<>();
   private final Map<CountedPlan, MeterReadings> readingsByLoad = new HashMap<>();
 
-  /** The agents whose latest answer states that their update exceeds their budget. */
+  /** The agents whose latest answer states that their update is past their own budget. */
   private final BitSet overBudgetAgents = new BitSet();
 
   DeliveryChecker(Simulation simulation, RoundChecker rounds, TokenMap tokens) {
@@ -68,7 +68,7 @@ public final class DeliveryChecker {
           @Override
           public void onSend(int from, int to, Message message, byte[] bytes) {
             if (message instanceof Message.MemberAnswer answer && answer.member().agent() >= 0) {
-              overBudgetAgents.set(answer.member().agent(), answer.update().exceedsBudget());
+              overBudgetAgents.set(answer.member().agent(), answer.update().minRepeaterCount() > 0);
             }
           }
         });
