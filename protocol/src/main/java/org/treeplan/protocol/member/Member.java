@@ -182,10 +182,13 @@ public final class Member {
     if (!countsTowardMinMovers()) {
       return new Change(0, 0, /* isExposed= */ true);
     }
+    NamedPlan counted = plans.getCounted();
+    // A late join repeats its frozen morning after midnight, where no other update has a change.
+    boolean addsFrozenMorning =
+        counted == null && poll.slots().getDeltaFreeze(poll.poll().hasRounds()).firstSlot() > 0;
     PlanParts parts =
         PlanParts.createForUpdate(poll.slots(), poll.poll().hasRounds())
-            .withDayOnly(poll.isDayOnly());
-    NamedPlan counted = plans.getCounted();
+            .withDayOnly(poll.isDayOnly() && !addsFrozenMorning);
     NamedPlan next = plans.getUpdateTarget();
     // The profile is public, so leaving it discloses as much as a change from zero.
     int changedParts =

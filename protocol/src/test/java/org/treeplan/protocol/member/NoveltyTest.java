@@ -16,6 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.treeplan.core.plan.PlanSet;
+import org.treeplan.protocol.message.LookaheadMode;
 import org.treeplan.protocol.message.MemberStatus;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.Poll;
@@ -158,6 +159,24 @@ class NoveltyTest {
 
     assertThat(home.pollStatus().message().update().changedParts())
         .isEqualTo(LOAD | ENERGY | NIGHT);
+  }
+
+  /** The delta has the frozen morning after midnight, where revisions of short plans are zero. */
+  @ParameterizedTest
+  @CsvSource({"0, false", "2, true"})
+  void aLateJoinChangesTheLookaheadOfADayOnlyZoneWithItsFrozenMorning(
+      int frozenSlotCount, boolean changesLookahead) {
+    home =
+        new TestHome(
+            createLookaheadRequest(false).withFrozenSlotCount(frozenSlotCount),
+            createPlans(DAY, BASE_WATTS, 18));
+    home.mode = LookaheadMode.DAY_ONLY;
+    home.skipRoundZero();
+
+    TestHome.Answer answer = home.pollUpdate();
+
+    assertThat(answer.getDelta()[DAY] != answer.getDelta()[0]).isEqualTo(changesLookahead);
+    assertThat(answer.message().update().changes(Part.LOOKAHEAD)).isEqualTo(changesLookahead);
   }
 
   @Test
