@@ -42,3 +42,9 @@ So does the compaction of a shard of backups. If over 16 writes are pending, the
 The load of the cores varied, and the last column has one sample. With 1,000 homes, the newest run's queries took 0.38 ms on day 73, 0.24 on day 292 and 0.50 on day 365, so the number of runs adds at most 0.3 ms. The 7.3 ms are not explained.
 
 By the rule of eight snapshots, 40,000 homes need 24 GiB in the first year, where the sizing said 16. It is corrected; the disk use itself was not reduced. No year was run with 1,000,000 homes: it takes about 45 minutes.
+
+## Queries during a run
+
+With 40,000 stand-ins on four cores, a warm run of 12 iterations took 6.6 and 7.9 s alone. Under 1,000 connections it took 7.7 s (`/v1/grid`), 7.4 s (a run's rounds) and 9.6 s (its homes, all refused with 403). Another client's slowest query took 0.17 s.
+
+On a cluster of 1,000,000 homes, `GET /v1/runs?limit=1` stalled once for 8-13 s in a deployment's second run. `ledger-load --runs 2 --backup-bytes 8` does not reproduce that: none of 406 such queries took over 0.7 s. It had no restarted replica, no coordinator with homes, and no large backups.
