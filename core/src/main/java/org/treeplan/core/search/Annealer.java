@@ -156,7 +156,10 @@ final class Annealer {
   /** Whether the next poll awaits the slow homes. They take no part in any other. */
   private boolean isAwaited;
 
-  /** The share of the homes that are not slow. */
+  /** The share of the homes that do not wait for an update. */
+  private double activeShare = 1;
+
+  /** The share of the homes that are active and not slow. */
   private double punctualShare = 1;
 
   /** The highest attendance in the answering cohorts of a poll that has not awaited them. */
@@ -357,8 +360,10 @@ final class Annealer {
 
   private void updatePrices(
       IterationOutcome outcome, double initialCost, UnaryOperator<double[]> addDither) {
+    activeShare = outcome.computeActiveShare();
     double attendance =
-        Math.max(MIN_ATTENDANCE, outcome.computeAttendance(sample.computePolledShare()));
+        activeShare
+            * Math.max(MIN_ATTENDANCE, outcome.computeAttendance(sample.computePolledShare()));
     BitSet missedCohorts = sample.findMissedCohorts(outcome.proposals());
     if (!isAwaited) {
       // A zone without a proposal may have replied with too few movers.
@@ -368,10 +373,11 @@ final class Annealer {
               : 0;
       maxAttendance =
           Math.max(
-              maxAttendance, outcome.computeAttendance(sample.computePolledShare() - missedShare));
-      punctualShare = Math.max(maxAttendance, 1 - slowShare);
+              maxAttendance,
+              activeShare * outcome.computeAttendance(sample.computePolledShare() - missedShare));
+      punctualShare = Math.min(activeShare, Math.max(maxAttendance, activeShare * (1 - slowShare)));
     }
-    double expectedAttendance = isAwaited ? 1 : punctualShare;
+    double expectedAttendance = isAwaited ? activeShare : punctualShare;
     isAwaited = false;
     boolean leavesCohortsBehind =
         stage == Stage.SWEEPING
@@ -508,7 +514,7 @@ final class Annealer {
     if (!sample.isComplete() || punctualShare < 1) {
       clock -= redrawnShare;
       redrawnShare = 0;
-      startSweep(/* awaitsSlowHomes= */ hasManySlowHomes());
+      startSweep(/* awaitsSlowHomes= */ 1 - punctualShare / activeShare > MAX_IGNORED_SHARE);
     }
   }
 
@@ -590,13 +596,9 @@ final class Annealer {
         Features.getLocalCost(total), finalScale * COMFORT_SHARE * saving);
   }
 
-  private boolean hasManySlowHomes() {
-    return 1 - punctualShare > MAX_IGNORED_SHARE;
-  }
-
-  /** Returns the sample's share of the homes of {@code zone} that the first sweep will move. */
+  /** Returns the sample's share of the homes of {@code zone} that sweeps and updates will move. */
   private double getSampledShare(int zone) {
-    return hasManySlowHomes() ? getMovingShare(zone) : sample.getZoneShare(zone);
+    return 1 - punctualShare > MAX_IGNORED_SHARE ? getMovingShare(zone) : sample.getZoneShare(zone);
   }
 
   /** Returns the share of the homes of {@code zone} that answer a poll that is not awaited. */

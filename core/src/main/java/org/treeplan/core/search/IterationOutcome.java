@@ -52,6 +52,11 @@ public record IterationOutcome(
     return Math.min(1, replyCount / Math.max(polledShare * activeAgentCount, 1));
   }
 
+  /** Returns the active agents' share of those that can move now or after an update. */
+  double computeActiveShare() {
+    return (activeAgentCount + 1.0) / (activeAgentCount + 1.0 + waitingCount - optOutCount);
+  }
+
   /**
    * Returns the outcome of this poll and of {@code retry}, which has sent the same signal to the
    * missed cohorts. The statistics stay those of this poll.

@@ -414,8 +414,11 @@ final class PhaseSelector {
       return false;
     }
     double regret = measurement.regret();
+    // The samples before it measure no regret, so that of a first sweep is always a rise.
+    boolean isFirstSweep = schedule.phase() == Phase.ANNEALING && progress.regret() == 0;
     boolean isJump =
         measurement.hasMoreReplies()
+            && !isFirstSweep
             && !problem.isAmendment()
             && best.meetsLimits()
             && progress.totalIterationCount() > 2

@@ -90,6 +90,7 @@ public final class SearchModel {
   private double cohortDropRate;
   private double slowShare;
   private int joinedCount;
+  private int waitingCount;
   private int replyCount;
   private int moverCount;
 
@@ -174,6 +175,12 @@ public final class SearchModel {
 
   public void setAbsentAgents(IntPredicate isAbsent) {
     this.isAbsent = isAbsent;
+  }
+
+  /** Makes agents absent, and reports them to the search as waiting for an update. */
+  public void setWaitingAgents(IntPredicate isWaiting) {
+    isAbsent = isWaiting;
+    waitingCount = (int) IntStream.range(0, joinedCount).filter(isWaiting).count();
   }
 
   /** Sets, for each agent, the iterations between a poll and the one in which its reply counts. */
@@ -297,7 +304,7 @@ public final class SearchModel {
             statistics.clone(),
             activeCount,
             /* optOutCount= */ 0,
-            /* waitingCount= */ 0,
+            waitingCount,
             hasLateReplies));
     iteration++;
     if (loop.needsReshuffle()) {
