@@ -64,11 +64,11 @@ final class ConvertedNightRepair {
   /** Changes nothing if the night after {@code day} is right. */
   void repairNight(AgentConfig agent, DeliveryDay day) throws IOException {
     synchronized (store.getLock(agent.number())) {
-      PlanVersion current =
-          schedule.findVersion(agent, day).filter(ConvertedNightRepair::isConverted).orElse(null);
-      if (current == null) {
+      if (schedule.findVersion(agent, day).filter(ConvertedNightRepair::isConverted).isEmpty()) {
         return;
       }
+      new ConvertedBatteryRepair(editor).repairMorning(agent, day);
+      PlanVersion current = schedule.findVersion(agent, day).orElseThrow();
       long freezeMillis =
           schedule
               .rounds()
@@ -196,7 +196,7 @@ final class ConvertedNightRepair {
   }
 
   /** Every other version of submitted plans has the time of its acceptance. */
-  private static boolean isConverted(PlanVersion version) {
+  static boolean isConverted(PlanVersion version) {
     return !version.isImported()
         && !version.isRestored()
         && version.getTerms().continuation().acceptedMillis() <= UNVERIFIED_MILLIS;

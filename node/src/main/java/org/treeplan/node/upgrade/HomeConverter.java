@@ -129,10 +129,16 @@ final class HomeConverter {
     PlanCurve curve = version.getCurve(home.served().planIndex(), slotSeconds);
     return Stream.concat(curve.setpoints().stream(), instruction.setpoints().stream())
         .map(Setpoint::name)
+        .filter(this::isInstructed)
         .allMatch(
             name ->
                 Arrays.equals(
                     readRemainingValues(curve, name), readRemainingValues(instruction, name)));
+  }
+
+  /** The earlier release has switched a missing deferrable load off, but no other device. */
+  private boolean isInstructed(String name) {
+    return Setpoint.isDeferrable(name) || !instruction.getSeries(name).isEmpty();
   }
 
   /** Returns a setpoint in each slot that has not elapsed, with 0 in its gaps. */
@@ -251,6 +257,7 @@ final class HomeConverter {
     previousNight.stream()
         .flatMap(night -> night.curve().setpoints().stream())
         .map(Setpoint::name)
+        .filter(this::isInstructed)
         .forEach(
             name ->
                 setpoints.put(

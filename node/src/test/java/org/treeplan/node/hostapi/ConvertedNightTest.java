@@ -2,6 +2,7 @@ package org.treeplan.node.hostapi;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -128,10 +129,34 @@ class ConvertedNightTest extends HomeRoutesFixture {
 
       if (name.startsWith("reported")) {
         assertThat(hasNightWarning()).as("the warning after %s", expected.history()).isTrue();
+      } else if (expected.history().contains("tomorrow 200")) {
+        assertPayloadHasBattery(disk, expected);
       } else {
         assertThat(listValues()).as("after %s", expected.history()).isEqualTo(expected.slots());
       }
     }
+  }
+
+  /**
+   * Where tomorrow's plans name no battery, that release had its setpoint only in today's payload.
+   * The schedule may now repeat it.
+   */
+  private void assertPayloadHasBattery(Path disk, Expected expected) throws IOException {
+    int[] expectedSlots =
+        Json.MAPPER.readValue(disk.resolve("battery-slots.json").toFile(), int[].class);
+    JsonNode payload = getInstruction(TODAY).at("/payload/P_batt");
+    assertThat(IntStream.range(96, 144).filter(slot -> payload.path(slot).asInt() != 0).toArray())
+        .as("after %s", expected.history())
+        .isEqualTo(expectedSlots);
+    List<List<Integer>> actual = listValues();
+    assertThat(omitBattery(actual)).isEqualTo(omitBattery(expected.slots()));
+    for (int slot = 0; slot < actual.size(); slot++) {
+      assertThat(actual.get(slot).get(2)).isIn(0, payload.path(slot).asInt());
+    }
+  }
+
+  private static List<List<Integer>> omitBattery(List<List<Integer>> slots) {
+    return slots.stream().map(values -> values.subList(0, 2)).toList();
   }
 
   @Test
@@ -145,7 +170,7 @@ class ConvertedNightTest extends HomeRoutesFixture {
 
     api.checkTime();
 
-    assertThat(listValues()).isEqualTo(expected.slots());
+    assertThat(omitBattery(listValues())).isEqualTo(omitBattery(expected.slots()));
     assertThat(hasNightWarning()).isFalse();
   }
 
