@@ -11,5 +11,5 @@ Beside 31 revisions, the lookahead thus gave one named home's plan in the frozen
 
 **Test.** `NoveltyTest.aLateJoinChangesTheLookaheadOfADayOnlyZoneWithItsFrozenMorning`.
 
-The same sweep (700 `RANDOM_ENROLLED`, 600 `RANDOM_GRID`, and `RANDOM_DATE`) met [3053](3053-exempt-night-in-two-sums.md) again in `RANDOM_ENROLLED` 9300004.
+The same sweep, of 1,800 seeds, met [3053](3053-exempt-night-in-two-sums.md) again in `RANDOM_ENROLLED` 9300004, and probably in `RANDOM` 9300091, which is not fully traced.
 In `RANDOM_DATE` 9300096, two homes were past their own budget and needed more repeaters than their zone had. `DeliveryChecker` now takes that statement as it took the earlier one.
