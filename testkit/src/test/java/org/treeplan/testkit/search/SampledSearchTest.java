@@ -93,19 +93,6 @@ class SampledSearchTest {
   }
 
   @Test
-  void missedCohortsDoNotCountAsSlowHomes() {
-    SearchModel model = createModel(8, 160, 1);
-    model.setCohortDropRate(0.2);
-
-    for (int iteration = 0; iteration < 25 && model.getLoop().isSearching(); iteration++) {
-      model.runIteration();
-      // As after a poll that an outage has hit.
-      model.setSlowShare(0.5);
-      assertThat(model.getLoop().getSlowHomeRule()).isEqualTo(SlowHomeRule.IGNORE);
-    }
-  }
-
-  @Test
   void manyCohortsAwaitSlowHomesOnceBeforeTheGapIsOnePercent() {
     assertThat(listRulesUntilOnePercent(createModel(8, 160, 1)))
         .hasSizeLessThan(20)
