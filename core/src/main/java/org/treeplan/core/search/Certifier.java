@@ -228,21 +228,26 @@ final class Certifier {
 
   /** Records the answer to the last weights, which the members gave at {@code zoneTotals}. */
   void recordRegrets(List<long[]> zoneTotals, IterationOutcome outcome, boolean isLastAttempt) {
-    BigInteger regret = multiply(outcome.statistics()[0], PlanChooser.REGRET_UNIT);
     if (testedLimit.isPresent()) {
-      recordProof(testedLimit.get(), zoneTotals, regret, outcome);
-    } else if (hasPeak && outcome.replyCount() > 0 && !outcome.hasLateReplies()) {
-      if (outcome.isComplete() || isLastAttempt) {
-        computeBound(zoneTotals, regret)
-            .ifPresent(
-                watts ->
-                    addCertificate(
-                        new Certificate(
-                            watts, outcome.countCoveredAgents(), outcome.waitingCount()),
-                        outcome.activeAgentCount()));
-      }
+      recordProof(testedLimit.get(), zoneTotals, sumRegrets(outcome), outcome);
+    } else if (outcome.isComplete() || isLastAttempt) {
+      findBound(zoneTotals, outcome)
+          .ifPresent(bound -> addCertificate(bound, outcome.activeAgentCount()));
     }
     hasHeardAll = outcome.isComplete();
+  }
+
+  /** Returns the bound of an answer to the last weights, in which the silent homes are fixed. */
+  Optional<Certificate> findBound(List<long[]> zoneTotals, IterationOutcome outcome) {
+    if (!hasPeak || testedLimit.isPresent() || outcome.replyCount() == 0 || outcome.hasLateReplies()) {
+      return Optional.empty();
+    }
+    return computeBound(zoneTotals, sumRegrets(outcome))
+        .map(watts -> new Certificate(watts, outcome.countCoveredAgents(), outcome.waitingCount()));
+  }
+
+  private static BigInteger sumRegrets(IterationOutcome outcome) {
+    return multiply(outcome.statistics()[0], PlanChooser.REGRET_UNIT);
   }
 
   /** Discards a bound above the peak of {@code zoneTotals}: it has fixed homes that have moved. */

@@ -163,6 +163,16 @@ public final class SearchLoop {
     return approved;
   }
 
+  /**
+   * Returns a bound with the homes that are silent in {@code outcome} fixed at their working plans.
+   * It must precede {@link #recordOutcome}, and is not kept, because those homes may move.
+   */
+  public Optional<Certificate> findBound(IterationOutcome outcome) {
+    return getStep().getPoll().polledShare() == 1
+        ? certifier.findBound(zoneTotals, outcome)
+        : Optional.empty();
+  }
+
   public void recordOutcome(IterationOutcome outcome) {
     double polledShare = getStep().getPoll().polledShare();
     OptionalDouble boundWithoutRegret = getStep().recordOutcome(outcome);

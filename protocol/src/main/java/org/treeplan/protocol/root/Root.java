@@ -178,6 +178,10 @@ public final class Root {
       updates.recordStart(task);
       if (canOverlap()) {
         overlap.open(task, clock.getSlowClosingMillis());
+        if (search.needsInterimBound(task.millisUntilFinal()) && search.getLoop().isSearching()) {
+          // The update may not fit, and then only this move has been at the last round.
+          transitionTo(State.SEARCHING);
+        }
       }
     }
     if (state == State.SEARCHING) {

@@ -59,6 +59,9 @@ final class Search {
 
   private static final int MAX_ROLLING_STALL_COUNT = 3;
 
+  /** A round in this last time may stay the last, and a stall may leave no time for its bound. */
+  private static final long INTERIM_BOUND_MILLIS = 60_000;
+
   private final RunSpec spec;
   private final ClaimRounding rounding;
   private final ZoneCohorts cohorts;
@@ -211,8 +214,7 @@ final class Search {
             && (loop.needsAllReplies() || (proposedBound.isEmpty() && !loop.hasTimeLeft()));
     WorkingTotals next = rounds.getWorking().addSums(report.proposals(), cohorts::getZone);
     iterationCount++;
-    loop.recordOutcome(
-        new IterationOutcome(
+    IterationOutcome result = new IterationOutcome(
             next.copyUnfrozenSlots(),
             outcome.offered(),
             report.memberCount(),
@@ -221,7 +223,14 @@ final class Search {
             memberCounts.activeCount(),
             memberCounts.optOutCount(),
             memberCounts.waitingCount(),
-            memberCounts.lateReplyCount() > 0));
+            memberCounts.lateReplyCount() > 0);
+    if (needsInterimBound(millisUntilFinal)) {
+      long peakWatts = rounds.getLast().computeUnfrozenPeakWatts();
+      retainedBound =
+          new RetainedBound(
+              loop.findBound(result).filter(bound -> bound.lowerBoundWatts() <= peakWatts), 0);
+    }
+    loop.recordOutcome(result);
     advanceTo(next);
     stalledCount = rounds.isAtBest() && !report.proposals().isEmpty() ? 0 : stalledCount + 1;
     isRecoveringShortfall &= loop.needsRepair();
@@ -245,6 +254,16 @@ final class Search {
         memberCounts,
         next.computeUnfrozenPeakWatts(),
         rounds.getLast().computeUnfrozenPeakWatts());
+  }
+
+  /** Returns whether the last round takes the bound of a move that has not awaited slow homes. */
+  boolean needsInterimBound(long millisUntilFinal) {
+    return hasSearchRound
+        && rounds.isAtLastRound()
+        && restoration.isEmpty()
+        && retainedBound.proven().isEmpty()
+        && memberCounts.hasSlowHomes()
+        && millisUntilFinal <= INTERIM_BOUND_MILLIS;
   }
 
   /**

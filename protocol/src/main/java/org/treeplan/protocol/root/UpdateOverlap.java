@@ -59,7 +59,7 @@ final class UpdateOverlap {
   }
 
   /**
-   * Starts with a roll call, which is the next order. The last bound needs {@code newBoundMillis}.
+   * Starts with a roll call, or with one move. The last bound needs {@code newBoundMillis}.
    */
   void open(RoleTask.Decide task, long newBoundMillis) {
     boundMillis = newBoundMillis;
@@ -67,6 +67,7 @@ final class UpdateOverlap {
     hasRollCall = false;
     remainingPartialCount = MAX_PARTIAL_COUNT;
     previousMillis = task.millisUntilFinal();
+    nextRollCallMillis = previousMillis;
   }
 
   boolean isOpen() {
