@@ -239,7 +239,10 @@ final class Certifier {
 
   /** Returns the bound of an answer to the last weights, in which the silent homes are fixed. */
   Optional<Certificate> findBound(List<long[]> zoneTotals, IterationOutcome outcome) {
-    if (!hasPeak || testedLimit.isPresent() || outcome.replyCount() == 0 || outcome.hasLateReplies()) {
+    if (!hasPeak
+        || testedLimit.isPresent()
+        || outcome.replyCount() == 0
+        || outcome.hasLateReplies()) {
       return Optional.empty();
     }
     return computeBound(zoneTotals, sumRegrets(outcome))

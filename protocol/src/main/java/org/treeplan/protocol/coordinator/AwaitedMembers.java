@@ -34,8 +34,7 @@ final class AwaitedMembers {
     int count = 0;
     for (int agent = agents.nextSetBit(0); agent >= 0; agent = agents.nextSetBit(agent + 1)) {
       if (!run.attendance.isUnstable(agent)) {
-        // One that has answered without a reply for so long cannot make one.
-        count += pending.get(agent) && !(isOverdue && run.attendance.isSettled(agent)) ? 1 : 0;
+        count += pending.get(agent) ? 1 : 0;
       } else if (!isOverdue && (pending.get(agent) || !reachable.get(agent))) {
         count++;
       } else {

@@ -98,9 +98,6 @@ public final class Root {
   /** Whether the order is the last update of an overlap. */
   private boolean endsOverlap;
 
-  /** Whether the updates at the gate go on, although their overlap may have had a round. */
-  private boolean isAtGate;
-
   private boolean hasRounds;
   private boolean isGateClosed;
   private Optional<RoundNotice> notice = Optional.empty();
@@ -282,13 +279,9 @@ public final class Root {
     }
     SearchLoop loop = search.getLoop();
     resumption.resumeIfDue(task, loop);
-    if (state == State.PREPARING_UPDATE && overlap.claimPartialUpdate(counts)) {
+    if (state == State.PREPARING_UPDATE
+        && overlap.claimPartialUpdate(counts, loop.getSlowHomeRule())) {
       return State.UPDATING;
-    }
-    if (state == State.SEARCHING && loop.isSearching() && overlap.lacksFewMembers(counts)) {
-      isAtGate |= !search.hasSearchRound();
-      notice = search.proposeRound(task.millisUntilFinal(), /* isBlocked= */ false, withheld);
-      notice.ifPresent(unused -> overlap.recordRound());
     }
     return loop.isSearching()
             && !loop.isSynchronous()
@@ -317,7 +310,6 @@ public final class Root {
     if (isAwaitingUpdate(task)) {
       return updates.isBackingOff(task) ? State.IDLE : selectUpdateState();
     }
-    isAtGate = false;
     if (state == State.PREPARING_UPDATE && memberCounts.updateCount() > 0) {
       return State.UPDATING;
     }
@@ -389,7 +381,7 @@ public final class Root {
 
   /** Returns whether nothing may be committed before the gate's update has been opened. */
   private boolean isAwaitingUpdate(RoleTask.Decide task) {
-    return (isAtGate || !search.hasSearchRound())
+    return !search.hasSearchRound()
         && updates.isRequiredAtGate(task)
         && (!updates.hasFailed() || gate.leavesTimeToWait(task));
   }

@@ -214,7 +214,8 @@ final class Search {
             && (loop.needsAllReplies() || (proposedBound.isEmpty() && !loop.hasTimeLeft()));
     WorkingTotals next = rounds.getWorking().addSums(report.proposals(), cohorts::getZone);
     iterationCount++;
-    IterationOutcome result = new IterationOutcome(
+    IterationOutcome result =
+        new IterationOutcome(
             next.copyUnfrozenSlots(),
             outcome.offered(),
             report.memberCount(),

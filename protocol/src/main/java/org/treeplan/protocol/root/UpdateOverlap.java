@@ -9,9 +9,8 @@ import org.treeplan.protocol.timing.Timeouts;
 
 /**
  * Collects the replies to an update while the search goes on. Roll calls that await nobody
- * alternate with moves, until no member is pending. A round would void those replies, and leave
- * less room for a rise, so none is proposed while more than a few members wait. Times are in
- * milliseconds until the run closes.
+ * alternate with moves, until no member is pending. No round is proposed meanwhile: it would void
+ * those replies, and leave less room for a rise. Times are in milliseconds until the run closes.
  *
  * <pre>
  * roll call -> ((moves | partial update) -> roll call)* -> update
@@ -21,11 +20,14 @@ final class UpdateOverlap {
   /** The prices of a search without a larger share of the roster would be of little use. */
   private static final double MAX_WAITING_SHARE = 0.1;
 
+  /** A move that awaits the slow homes is not repeated, so it may lack only this share. */
+  private static final double MAX_UNSWEPT_SHARE = 0.005;
+
   /**
-   * A round, or a move that awaits the slow homes, may lack this share of the roster. A search that
-   * has not stopped leaves room for its update.
+   * A smaller share awaits the last update, unless that is overdue: the slow members of the cohorts
+   * that a partial one loses must reply again.
    */
-  private static final double MAX_UNCOUNTED_SHARE = 0.005;
+  private static final double MIN_PARTIAL_SHARE = 0.02;
 
   /** A partial update needs this multiple of the pending members, and of {@code min_movers}. */
   private static final int PARTIAL_FACTOR = 4;
@@ -33,7 +35,7 @@ final class UpdateOverlap {
   /** Between two roll calls, the search runs for this multiple of the duration of one. */
   private static final int SEARCH_TIME_FACTOR = 5;
 
-  private static final long MIN_SEARCH_MILLIS = 750;
+  private static final long MIN_SEARCH_MILLIS = 1_250;
 
   /** Each partial update may lose a tenth of its cohorts. */
   private static final int MAX_PARTIAL_COUNT = 3;
@@ -58,9 +60,7 @@ final class UpdateOverlap {
     minMovers = spec.request().tree().minMovers();
   }
 
-  /**
-   * Starts with a roll call, or with one move. The last bound needs {@code newBoundMillis}.
-   */
+  /** Starts with a roll call, or with one move. The last bound needs {@code newBoundMillis}. */
   void open(RoleTask.Decide task, long newBoundMillis) {
     boundMillis = newBoundMillis;
     isOpen = true;
@@ -96,12 +96,16 @@ final class UpdateOverlap {
   }
 
   /** Returns whether so many members have replied that the search should not go on without them. */
-  boolean claimPartialUpdate(MemberCounts counts) {
+  boolean claimPartialUpdate(MemberCounts counts, SlowHomeRule rule) {
+    boolean isOverdue =
+        rule == SlowHomeRule.AWAIT || previousMillis - deadlineMillis < MAX_DURATION_MILLIS / 3;
     int preparedCount = counts.updateCount() - counts.pendingCount();
     boolean isDue =
         remainingPartialCount > 0
             && preparedCount > PARTIAL_FACTOR * Math.max(minMovers, counts.pendingCount())
-            && !lacksFewMembers(counts);
+            && (isOverdue
+                ? !lacksFewMembers(counts)
+                : preparedCount > MIN_PARTIAL_SHARE * agentCount);
     if (isDue) {
       remainingPartialCount--;
       // The members of lost cohorts are asked again at once.
@@ -110,16 +114,9 @@ final class UpdateOverlap {
     return isDue;
   }
 
-  /** Gives the members the time to reply again. */
-  void recordRound() {
-    hasRollCall = false;
-  }
-
-  /** Returns whether the search may publish a round, or sweep, before the last update. */
-  boolean lacksFewMembers(MemberCounts counts) {
+  private boolean lacksFewMembers(MemberCounts counts) {
     return !areHomesReturning
-        && Math.max(counts.updateCount(), counts.pendingCount())
-            <= MAX_UNCOUNTED_SHARE * agentCount;
+        && Math.max(counts.updateCount(), counts.pendingCount()) <= MAX_UNSWEPT_SHARE * agentCount;
   }
 
   /** Returns whether the next iteration can be a move instead of a roll call. */
