@@ -10,7 +10,6 @@ import java.time.InstantSource;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -60,7 +59,7 @@ public final class RoundFiles implements RoundStore, AutoCloseable {
   private final BoundedSync sync = new BoundedSync(this::writeChanges);
   private CompletableFuture<?> lastWrite = CompletableFuture.completedFuture(null);
 
-  private final RoundReserve reserve;
+  private final FileReserve<KnownRounds> reserve;
   private final ServedFiles served;
   private final HostClock clock;
   private final Map<String, List<UnaryOperator<KnownRounds>>> pendingUpdates =
@@ -80,18 +79,23 @@ public final class RoundFiles implements RoundStore, AutoCloseable {
   public RoundFiles(Path directory, InstantSource localClock, byte[] publicKey) throws IOException {
     this.publicKey = publicKey;
     this.directory = directory;
-    served = new ServedFiles(directory.resolve("served"), damagedFiles);
+    served = new ServedFiles(directory.resolve("served"), getSibling("-served.reserve"), damagedFiles);
     DurableFiles.createDirectories(directory);
     Path timeFile = directory.resolve(TIME_FILE_NAME);
     clock = new HostClock(timeFile, localClock, write -> enqueueWrite(timeFile, write));
-    reserve = new RoundReserve(directory.resolveSibling(directory.getFileName() + ".reserve"));
-    unwrittenDates.putAll(reserve.getRounds());
+    reserve = new FileReserve<>(getSibling(".reserve"), CODEC);
+    unwrittenDates.putAll(reserve.getMessages());
     cachedDates.putAll(unwrittenDates);
   }
 
-  /** Reserves the space in which the rounds of {@code agentCount} agents outlast a full disk. */
+  private Path getSibling(String suffix) {
+    return directory.resolveSibling(directory.getFileName() + suffix);
+  }
+
+  /** Reserves space for the rounds and served instructions of {@code agentCount} agents. */
   public void reserveSpace(int agentCount) throws IOException {
     reserve.allocateSpace(agentCount);
+    served.reserveSpace(agentCount);
   }
 
   /**
@@ -307,26 +311,20 @@ public final class RoundFiles implements RoundStore, AutoCloseable {
     cachedDates.put(date, rounds);
   }
 
-  /** The reserve takes precedence at a start, so no file may be newer than its entry there. */
   private boolean writeChanges() {
-    Map<String, KnownRounds> changes = Map.copyOf(unwrittenDates);
-    if (!reserve.getRounds().isEmpty()) {
-      reserve.storeRounds(changes);
+    return reserve.writeChanges(Map.copyOf(unwrittenDates), this::writeFile);
+  }
+
+  private boolean writeFile(String date, KnownRounds rounds) {
+    try {
+      MessageFile.FORMAT_6.writeMessage(getFile(date), CODEC.encode(rounds));
+    } catch (UncheckedIOException e) {
+      logFailure(getFile(date), e);
+      return false;
     }
-    var failedChanges = new HashMap<String, KnownRounds>();
-    for (var change : changes.entrySet()) {
-      try {
-        MessageFile.FORMAT_6.writeMessage(
-            getFile(change.getKey()), CODEC.encode(change.getValue()));
-        damagedFiles.removeFile(getFile(change.getKey()));
-        unwrittenDates.remove(change.getKey(), change.getValue());
-      } catch (UncheckedIOException e) {
-        failedChanges.put(change.getKey(), change.getValue());
-        logFailure(getFile(change.getKey()), e);
-      }
-    }
-    reserve.storeRounds(failedChanges);
-    return failedChanges.isEmpty();
+    damagedFiles.removeFile(getFile(date));
+    unwrittenDates.remove(date, rounds);
+    return true;
   }
 
   private static void logFailure(Path file, Throwable failure) {

@@ -30,27 +30,38 @@ public final class ServedFiles {
   private static final int AGENTS_PER_SHARD = 32;
 
   private static final class Shard {
-    final Path file;
+    /** The file's path in the directory: the ISO date, a slash, and the shard's index. */
+    final String key;
+
     final Map<Integer, ServedPlan> plans = new ConcurrentHashMap<>();
 
-    Shard(Path file, DamagedFiles damagedFiles) {
-      this.file = file;
-      MessageFile.FORMAT_6
-          .readMessage(file, CODEC, damagedFiles)
-          .ifPresent(stored -> stored.plans().forEach(plan -> plans.put(plan.agent(), plan)));
+    Shard(String key, List<ServedPlan> stored) {
+      this.key = key;
+      stored.forEach(plan -> plans.put(plan.agent(), plan));
     }
   }
 
   private final Path directory;
   private final DamagedFiles damagedFiles;
+  private final FileReserve<ServedPlans> reserve;
   private final Map<String, Map<Integer, Shard>> shardsByDate = new ConcurrentHashMap<>();
   private final Set<Shard> changedShards = ConcurrentHashMap.newKeySet();
+
+  /** The content of each shard's key from the start of its write until that has succeeded. */
+  private final Map<String, ServedPlans> unwrittenShards = new ConcurrentHashMap<>();
+
   private final Object[] agentLocks = Stream.generate(Object::new).limit(16).toArray();
   private final BoundedSync sync = new BoundedSync(this::writeChanges);
 
-  ServedFiles(Path directory, DamagedFiles damagedFiles) {
+  ServedFiles(Path directory, Path reserveFile, DamagedFiles damagedFiles) {
     this.damagedFiles = damagedFiles;
     this.directory = directory;
+    reserve = new FileReserve<>(reserveFile, CODEC);
+    unwrittenShards.putAll(reserve.getMessages());
+  }
+
+  void reserveSpace(int agentCount) throws IOException {
+    reserve.allocateSpace(agentCount);
   }
 
   /** Hold it from reading an agent's plan until its successor is put. */
@@ -72,7 +83,16 @@ public final class ServedFiles {
             : shardsByDate.getOrDefault(date, new HashMap<>());
     return shards.computeIfAbsent(
         agent / AGENTS_PER_SHARD,
-        index -> new Shard(directory.resolve(date).resolve(index.toString()), damagedFiles));
+        index -> readShard(date + "/" + index));
+  }
+
+  private Shard readShard(String key) {
+    return new Shard(
+        key,
+        Optional.ofNullable(unwrittenShards.get(key))
+            .or(() -> MessageFile.FORMAT_6.readMessage(directory.resolve(key), CODEC, damagedFiles))
+            .map(ServedPlans::plans)
+            .orElse(List.of()));
   }
 
   /** A plan whose values have changed must not be served before {@link #syncChanges} returns. */
@@ -86,21 +106,22 @@ public final class ServedFiles {
 
   /** Starts to write the changed dates, without waiting. */
   public void requestSync() {
-    if (!changedShards.isEmpty()) {
+    if (needsFlush()) {
       sync.requestFlush();
     }
   }
 
   /**
    * Writes the changed dates; concurrent callers share a write. After a failure the plans stay in
-   * memory, and the next call writes them.
+   * memory and in the reserve, and the next call writes them.
    */
   public void syncChanges() {
-    if (changedShards.isEmpty()) {
-      sync.awaitFlush();
-    } else {
-      sync.syncChanges();
-    }
+    requestSync();
+    sync.awaitFlush();
+  }
+
+  private boolean needsFlush() {
+    return !changedShards.isEmpty() || !unwrittenShards.isEmpty();
   }
 
   /**
@@ -115,30 +136,34 @@ public final class ServedFiles {
   }
 
   private boolean writeChanges() {
-    boolean hasFailed = false;
     for (Shard shard : List.copyOf(changedShards)) {
       changedShards.remove(shard);
-      try {
-        MessageFile.FORMAT_6.writeMessage(
-            shard.file, CODEC.encode(new ServedPlans(List.copyOf(shard.plans.values()))));
-        damagedFiles.removeFile(shard.file);
-      } catch (UncheckedIOException e) {
-        changedShards.add(shard);
-        hasFailed = true;
-        if (!sync.isBehind()) {
-          LOG.error(
-              "Cannot record the instructions in {}; check the data directory's disk: {}",
-              shard.file,
-              e.getMessage());
-        }
-      }
+      unwrittenShards.put(shard.key, new ServedPlans(List.copyOf(shard.plans.values())));
     }
-    return !hasFailed;
+    return reserve.writeChanges(Map.copyOf(unwrittenShards), this::writeFile);
+  }
+
+  private boolean writeFile(String key, ServedPlans plans) {
+    Path file = directory.resolve(key);
+    try {
+      MessageFile.FORMAT_6.writeMessage(file, CODEC.encode(plans));
+    } catch (UncheckedIOException e) {
+      if (!sync.isBehind()) {
+        LOG.error(
+            "Cannot record the instructions in {}; check the data directory's disk: {}",
+            file,
+            e.getMessage());
+      }
+      return false;
+    }
+    damagedFiles.removeFile(file);
+    unwrittenShards.remove(key);
+    return true;
   }
 
   /** Frees the memory of the written dates before {@code firstRetained}. */
   public void unloadDatesBefore(LocalDate firstRetained) {
-    if (changedShards.isEmpty() && !sync.isBehind()) {
+    if (!needsFlush() && !sync.isBehind()) {
       shardsByDate.keySet().removeIf(date -> LocalDate.parse(date).isBefore(firstRetained));
     }
   }

@@ -11,6 +11,7 @@ import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.treeplan.node.storage.DurableFiles;
 import org.treeplan.protocol.host.KnownRounds;
@@ -66,6 +67,39 @@ class DiskErrorTest extends HomeRoutesFixture {
     restartHost();
 
     assertChargingHours(22);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"21, 3", "6, 19"})
+  void anInstructionThatCannotBeRecordedSurvivesARestartDuringItsDay(int defaultHour, int movedHour)
+      throws IOException {
+    putPlans(TODAY, -1, defaultHour, movedHour);
+    commitPlanWithoutRoundFiles(1);
+
+    setHour(10);
+    restartHost();
+    assertChargingHours(movedHour);
+
+    restartHost();
+    assertChargingHours(movedHour);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aReservedInstructionDoesNotHideALaterOne(boolean hasRecovered) throws IOException {
+    putPlans(TODAY, -1, 21, 3, 6);
+    commitPlanWithoutRoundFiles(1);
+
+    if (hasRecovered) {
+      restartHost();
+      commitPlan(2);
+    } else {
+      commitPlanWithoutRoundFiles(2);
+    }
+    setHour(10);
+    restartHost();
+
+    assertChargingHours(6);
   }
 
   @ParameterizedTest

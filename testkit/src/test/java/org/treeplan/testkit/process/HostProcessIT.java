@@ -163,6 +163,15 @@ class HostProcessIT {
   }
 
   @Test
+  void aHostReservesDiskSpaceAtItsStart() throws Exception {
+    startHost(0, false);
+
+    Path dataDirectory = deployment.hosts().get(0).directory().getDataDirectory();
+    assertThat(dataDirectory.resolve("rounds.reserve")).isNotEmptyFile();
+    assertThat(dataDirectory.resolve("rounds-served.reserve")).isNotEmptyFile();
+  }
+
+  @Test
   void faultRoutesRequireTheSwitchAndTheHostToken() throws Exception {
     startHost(0, false);
     ApiClient owner = createHostClient(0, deployment.hosts().get(0).apiToken());
