@@ -56,7 +56,7 @@ final class ConvertedNightRepair {
             schedule.hasEnded(schedule.createDay(night.getValue()))
                 || store
                     .findCurrent(night.getKey(), night.getValue().toString())
-                    .filter(ConvertedNightRepair::isConverted)
+                    .filter(version -> isConverted(version) || isRestoredConversion(version))
                     .isEmpty());
     return !unverifiedNights.isEmpty();
   }
@@ -64,17 +64,16 @@ final class ConvertedNightRepair {
   /** Changes nothing if the night after {@code day} is right. */
   void repairNight(AgentConfig agent, DeliveryDay day) throws IOException {
     synchronized (store.getLock(agent.number())) {
-      if (schedule.findVersion(agent, day).filter(ConvertedNightRepair::isConverted).isEmpty()) {
+      Optional<PlanVersion> found = schedule.findVersion(agent, day);
+      if (found.filter(version -> hasRestoredFrozenNight(version, day)).isPresent()) {
+        reportNight(agent, day);
+      }
+      if (found.filter(ConvertedNightRepair::isConverted).isEmpty()) {
         return;
       }
       new ConvertedBatteryRepair(editor).repairMorning(agent, day);
       PlanVersion current = schedule.findVersion(agent, day).orElseThrow();
-      long freezeMillis =
-          schedule
-              .rounds()
-              .getRounds(day.date().plusDays(1).toString())
-              .findEarliestOpeningMillis()
-              .orElse(Long.MAX_VALUE);
+      long freezeMillis = findFreezeMillis(day).orElse(Long.MAX_VALUE);
       if (current.getTerms().source().submittedMillis() < freezeMillis) {
         return;
       }
@@ -101,6 +100,28 @@ final class ConvertedNightRepair {
             isVerified ? schedule.getNow().toEpochMilli() : UNVERIFIED_MILLIS);
       }
     }
+  }
+
+  private Optional<Long> findFreezeMillis(DeliveryDay day) {
+    return schedule.rounds().getRounds(day.date().plusDays(1).toString()).findEarliestOpeningMillis();
+  }
+
+  /**
+   * A backup has no source for a repair. Its disk may know only the next date's last run, so the
+   * time of the freeze is unknown too.
+   */
+  private boolean hasRestoredFrozenNight(PlanVersion version, DeliveryDay day) {
+    if (!isRestoredConversion(version) || findFreezeMillis(day).isEmpty()) {
+      return false;
+    }
+    PlanCurve curve = version.getCurve(0, day.slotSeconds());
+    return !curve.setpoints().isEmpty() && curve.getEndSecond() > FollowedPlan.getDaySeconds(day);
+  }
+
+  /** A backup has no time of acceptance, but only a converted submission has no length of the previous night. */
+  private static boolean isRestoredConversion(PlanVersion version) {
+    VersionTerms.Source source = version.getTerms().source();
+    return version.isRestored() && source.submittedMillis() > 0 && source.previousNightSeconds() == 0;
   }
 
   private void restoreSetpoints(

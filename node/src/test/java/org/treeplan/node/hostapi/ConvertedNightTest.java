@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.node.config.ClusterConfig;
 import org.treeplan.node.config.Endpoint;
@@ -210,40 +211,91 @@ class ConvertedNightTest extends HomeRoutesFixture {
     assertHours(slot -> -slot.at("/setpoints/P_batt").asInt(), 26);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNightFromABackupIsReportedIfItWasConverted(boolean isConverted) throws IOException {
+    reviseFrozenBatteryNight();
+    if (isConverted) {
+      markConverted(createBatterySetpoints(30));
+    }
+    storeBackups();
+    loseDisk();
+    api.checkTime();
+
+    readBackups();
+    api.checkTime();
+
+    assertThat(hasNightWarning()).isEqualTo(isConverted);
+    submitPlans(200, TODAY, "", createBatteryPlan().addPower(20, 21, 500));
+    assertThat(hasNightWarning()).isFalse();
+  }
+
+  /** The night needs the battery, but no version or record has its setpoint any longer. */
+  @Test
+  @ExpectedToFail(value = "no stored version shows that the night had a setpoint", withExceptions = AssertionError.class)
+  void aNightWithoutAnySetpointIsRepairedOrReported() throws IOException {
+    reviseFrozenBatteryNight(List.of());
+    markConverted(List.of());
+    DurableFiles.deleteRecursively(directory.resolve("rounds/served"));
+    restartHost();
+    host.hasQuorum = true;
+
+    api.checkTime();
+
+    if (!hasNightWarning()) {
+      assertHours(slot -> -slot.at("/setpoints/P_batt").asInt(), 26);
+    }
+  }
+
   /** The frozen night charges from hour 26, and the revision's setpoint from {@code statedHour}. */
   private void convertBatteryNight(int statedHour) throws IOException {
-    PlanBuilder plan = planToday(0, 36).addBattery(26, 27, -CAR_WATTS);
+    reviseFrozenBatteryNight();
+    markConverted(createBatterySetpoints(statedHour));
+    restartHost();
+    host.hasQuorum = true;
+    api.checkTime();
+  }
+
+  private static PlanBuilder createBatteryPlan() {
+    return planToday(0, 36).addBattery(26, 27, -CAR_WATTS);
+  }
+
+  private void reviseFrozenBatteryNight() throws IOException {
+    reviseFrozenBatteryNight(createBatterySetpoints(26));
+  }
+
+  /** The version from before the freeze is stored with {@code earlierSetpoints}. */
+  private void reviseFrozenBatteryNight(List<Setpoint> earlierSetpoints) throws IOException {
+    PlanBuilder plan = createBatteryPlan();
     submitPlans(200, TODAY, "", plan);
-    markConverted(26);
+    markConverted(earlierSetpoints);
     commitPlan(0);
     setHour(12);
     submitPlans(200, TOMORROW, "", planTomorrow().addPower(2, 3, CAR_WATTS));
     commitNextPlan(0);
     setHour(13);
     submitPlans(200, TODAY, "", plan.addPower(20, 21, 500));
-    markConverted(statedHour);
-    restartHost();
-    host.hasQuorum = true;
-    api.checkTime();
   }
 
-  /** Gives today's plans the terms of a conversion, and a setpoint from {@code statedHour}. */
-  private void markConverted(int statedHour) throws IOException {
+  private static List<Setpoint> createBatterySetpoints(int hour) {
     int[] watts = new int[4 * 36];
-    Arrays.fill(watts, 4 * statedHour, 4 * statedHour + 4, -CAR_WATTS);
-    var annotation =
-        new Submission.Annotation(
-            Optional.empty(),
-            Optional.empty(),
-            List.of(new Setpoint("P_batt", StepSeries.ofSlots(watts, 900))));
+    Arrays.fill(watts, 4 * hour, 4 * hour + 4, -CAR_WATTS);
+    return List.of(new Setpoint("P_batt", StepSeries.ofSlots(watts, 900)));
+  }
+
+  /** Gives today's plans the terms of a conversion, and {@code setpoints}. */
+  private void markConverted(List<Setpoint> setpoints) throws IOException {
+    var annotation = new Submission.Annotation(Optional.empty(), Optional.empty(), setpoints);
     PlanVersion version = store.findLatest(AGENT.number(), TODAY.date().toString()).orElseThrow();
     VersionTerms terms = version.getTerms();
     VersionTerms.Continuation old = terms.continuation();
+    VersionTerms.Source stated = terms.source();
+    var source = new VersionTerms.Source(stated.submittedMillis(), stated.digest(), stated.slotSeconds(), stated.overlap(), false, Optional.empty(), 0, false, 0);
     var converted =
         new PlanVersion(
             new Submission(version.getSubmitted().plans(), List.of(annotation)),
             terms.withSource(
-                terms.source(),
+                source,
                 new VersionTerms.Continuation(
                     0, old.fixedSecond(), old.instruction(), old.exclusions(), old.carryOver())));
     store.updateVersions(AGENT.number(), TODAY.date().toString(), unused -> List.of(converted));
