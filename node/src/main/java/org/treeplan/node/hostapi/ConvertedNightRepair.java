@@ -103,7 +103,10 @@ final class ConvertedNightRepair {
   }
 
   private Optional<Long> findFreezeMillis(DeliveryDay day) {
-    return schedule.rounds().getRounds(day.date().plusDays(1).toString()).findEarliestOpeningMillis();
+    return schedule
+        .rounds()
+        .getRounds(day.date().plusDays(1).toString())
+        .findEarliestOpeningMillis();
   }
 
   /**
@@ -118,10 +121,15 @@ final class ConvertedNightRepair {
     return !curve.setpoints().isEmpty() && curve.getEndSecond() > FollowedPlan.getDaySeconds(day);
   }
 
-  /** A backup has no time of acceptance, but only a converted submission has no length of the previous night. */
+  /**
+   * A backup has no time of acceptance, but only a converted submission has no length of the
+   * previous night.
+   */
   private static boolean isRestoredConversion(PlanVersion version) {
     VersionTerms.Source source = version.getTerms().source();
-    return version.isRestored() && source.submittedMillis() > 0 && source.previousNightSeconds() == 0;
+    return version.isRestored()
+        && source.submittedMillis() > 0
+        && source.previousNightSeconds() == 0;
   }
 
   private void restoreSetpoints(

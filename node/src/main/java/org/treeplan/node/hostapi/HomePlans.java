@@ -315,7 +315,8 @@ public final class HomePlans implements PlanSource, HomeStates {
     if (slot != storedSlot || isFirstLedgerTime || hasJustReadBackups || renewsCandidates) {
       storedSlot = slot;
       rounds.getClock().storeTime(ledgerMillis);
-      hasCorrectedPlans = (hasCorrectedPlans && !hasJustReadBackups) || (hasLedgerTime && correctPlans(schedule));
+      hasCorrectedPlans =
+          (hasCorrectedPlans && !hasJustReadBackups) || (hasLedgerTime && correctPlans(schedule));
       updateDevicePlans(Optional.empty(), renewsCandidates);
     }
   }

@@ -17,9 +17,9 @@ import org.treeplan.node.storage.DurableFiles;
 import org.treeplan.protocol.schema.Codec;
 
 /**
- * A preallocated file for the messages whose own files cannot be written. It is overwritten in place,
- * which needs no free space unless the file system copies on write. Its two halves alternate, so a
- * torn write leaves the previous content. Thread-safe.
+ * A preallocated file for the messages whose own files cannot be written. It is overwritten in
+ * place, which needs no free space unless the file system copies on write. Its two halves
+ * alternate, so a torn write leaves the previous content. Thread-safe.
  *
  * <pre>
  * half:  | length (4) | CRC-32C (4) | sequence number (8) | entries | unused |
@@ -53,7 +53,10 @@ final class FileReserve<T> {
         readHalf(ByteBuffer.wrap(content, halfBytes, halfBytes));
       }
     } catch (IOException e) {
-      LOG.error("Cannot read {}; its content is unknown until the ledger answers: {}", file, e.toString());
+      LOG.error(
+          "Cannot read {}; its content is unknown until the ledger answers: {}",
+          file,
+          e.toString());
       discardFile();
     }
   }
@@ -102,7 +105,8 @@ final class FileReserve<T> {
   /** Creates or enlarges the file, and erases its obsolete content, unless it is in use. */
   synchronized void allocateSpace(int agentCount) throws IOException {
     int byteCount = 2 * (BASE_BYTES + BYTES_PER_AGENT * agentCount);
-    if (messagesByKey.isEmpty() && (sequenceNumber > 0 || Files.notExists(file) || Files.size(file) < byteCount)) {
+    if (messagesByKey.isEmpty()
+        && (sequenceNumber > 0 || Files.notExists(file) || Files.size(file) < byteCount)) {
       DurableFiles.writeAtomically(file, new byte[byteCount]);
       sequenceNumber = 0;
     }
@@ -126,8 +130,8 @@ final class FileReserve<T> {
   }
 
   /**
-   * Replaces the stored messages, and logs a failure. Messages that do not fit empty the file, because
-   * its older content would hide their own files later.
+   * Replaces the stored messages, and logs a failure. Messages that do not fit empty the file,
+   * because its older content would hide their own files later.
    */
   private synchronized void storeMessages(Map<String, T> messages) {
     if (messages.equals(messagesByKey)) {

@@ -79,7 +79,8 @@ public final class RoundFiles implements RoundStore, AutoCloseable {
   public RoundFiles(Path directory, InstantSource localClock, byte[] publicKey) throws IOException {
     this.publicKey = publicKey;
     this.directory = directory;
-    served = new ServedFiles(directory.resolve("served"), getSibling("-served.reserve"), damagedFiles);
+    served =
+        new ServedFiles(directory.resolve("served"), getSibling("-served.reserve"), damagedFiles);
     DurableFiles.createDirectories(directory);
     Path timeFile = directory.resolve(TIME_FILE_NAME);
     clock = new HostClock(timeFile, localClock, write -> enqueueWrite(timeFile, write));

@@ -81,9 +81,7 @@ public final class ServedFiles {
         cachesDate
             ? shardsByDate.computeIfAbsent(date, unused -> new ConcurrentHashMap<>())
             : shardsByDate.getOrDefault(date, new HashMap<>());
-    return shards.computeIfAbsent(
-        agent / AGENTS_PER_SHARD,
-        index -> readShard(date + "/" + index));
+    return shards.computeIfAbsent(agent / AGENTS_PER_SHARD, index -> readShard(date + "/" + index));
   }
 
   private Shard readShard(String key) {

@@ -232,7 +232,9 @@ class ConvertedNightTest extends HomeRoutesFixture {
 
   /** The night needs the battery, but no version or record has its setpoint any longer. */
   @Test
-  @ExpectedToFail(value = "no stored version shows that the night had a setpoint", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "no stored version shows that the night had a setpoint",
+      withExceptions = AssertionError.class)
   void aNightWithoutAnySetpointIsRepairedOrReported() throws IOException {
     reviseFrozenBatteryNight(List.of());
     markConverted(List.of());
@@ -290,7 +292,17 @@ class ConvertedNightTest extends HomeRoutesFixture {
     VersionTerms terms = version.getTerms();
     VersionTerms.Continuation old = terms.continuation();
     VersionTerms.Source stated = terms.source();
-    var source = new VersionTerms.Source(stated.submittedMillis(), stated.digest(), stated.slotSeconds(), stated.overlap(), false, Optional.empty(), 0, false, 0);
+    var source =
+        new VersionTerms.Source(
+            stated.submittedMillis(),
+            stated.digest(),
+            stated.slotSeconds(),
+            stated.overlap(),
+            false,
+            Optional.empty(),
+            0,
+            false,
+            0);
     var converted =
         new PlanVersion(
             new Submission(version.getSubmitted().plans(), List.of(annotation)),
