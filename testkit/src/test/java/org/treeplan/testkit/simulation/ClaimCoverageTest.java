@@ -324,10 +324,10 @@ class ClaimCoverageTest {
 
   /**
    * Each update waits for slow homes, which leaves little time for a bound. In seeds 30 and 38 the
-   * root is replaced after it.
+   * root is replaced after it, and in seed 15 it stalls until the close.
    */
   @ParameterizedTest
-  @ValueSource(longs = {1, 7, 30, 38})
+  @ValueSource(longs = {1, 7, 15, 30, 38})
   void aShortRunWithChangingSlowHomesAndAStreamOfRevisionsHasABound(long seed) {
     int homeCount = 300;
     var date =
