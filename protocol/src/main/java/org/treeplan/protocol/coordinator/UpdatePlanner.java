@@ -55,6 +55,7 @@ final class UpdatePlanner {
   private boolean hasMoved;
   private boolean isPartial;
   private boolean isOverlapping;
+  private boolean followsOverlap;
 
   /** Null unless an update overlaps the search, and has had a roll call. */
   private @Nullable AwaitedMembers awaited;
@@ -103,6 +104,7 @@ final class UpdatePlanner {
 
   /** Ends an overlap that the root has ended. */
   void recordOrder(Order order) {
+    followsOverlap = isOverlapping;
     isOverlapping = order.overlapsUpdate();
     awaited = isOverlapping ? awaited : null;
   }
@@ -146,9 +148,9 @@ final class UpdatePlanner {
       reservedAgents = isPartial ? selectDeferred(candidates) : run.waitingMembers.selectPending();
       reservedAgents.and(candidates);
     } else if (hasRounds) {
-      // The roll call has awaited these. The others have sent no reply only to their first poll.
+      // These have had their wait. A settled member lacks a reply only after its first poll.
       run.waitingMembers.selectPending().stream()
-          .filter(agent -> !run.attendance.isSettled(agent) || run.attendance.isUnstable(agent))
+          .filter(agent -> run.attendance.isUnstable(agent) || !(followsOverlap || run.attendance.isSettled(agent)))
           .forEach(missedAgents::set);
     }
     candidates.andNot(reservedAgents);

@@ -474,6 +474,7 @@ public final class Root {
             kind == IterationKind.MOVE
                 && (loop.getSlowHomeRule() == SlowHomeRule.IGNORE || !clock.hasTimeForUpdate()),
             state == State.SEARCHING && !loop.isSynchronous(),
-            overlap.isOpen() || endsOverlap));
+            // The search pauses for the members that are still pending, which would be stranded.
+ overlap.isOpen() || (endsOverlap && !overlap.hasPendingMembers())));
   }
 }

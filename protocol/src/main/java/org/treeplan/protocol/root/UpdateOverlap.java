@@ -48,6 +48,7 @@ final class UpdateOverlap {
   private final int minMovers;
   private boolean isOpen;
   private boolean hasRollCall;
+  private boolean hasPendingMembers;
   private boolean areHomesReturning;
   private int remainingPartialCount;
   private long boundMillis;
@@ -74,6 +75,10 @@ final class UpdateOverlap {
     return isOpen;
   }
 
+  boolean hasPendingMembers() {
+    return hasPendingMembers;
+  }
+
   /** Takes the outcome of an iteration. The last roll call closes the overlap. */
   void recordIteration(RoleTask.Decide task, boolean isRollCall, boolean awaitsReturns) {
     areHomesReturning = awaitsReturns;
@@ -88,8 +93,8 @@ final class UpdateOverlap {
               deadlineMillis,
               nowMillis
                   - Math.max(MIN_SEARCH_MILLIS, SEARCH_TIME_FACTOR * (previousMillis - nowMillis)));
-      isOpen =
-          (task.memberCounts().pendingCount() > 0 || areHomesReturning)
+      hasPendingMembers = task.memberCounts().pendingCount() > 0;
+      isOpen = (hasPendingMembers || areHomesReturning)
               && nowMillis > deadlineMillis;
     }
     previousMillis = nowMillis;

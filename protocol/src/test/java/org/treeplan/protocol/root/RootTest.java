@@ -112,7 +112,9 @@ class RootTest {
       RoleResult.Decision decision =
           decideAt(MILLIS_UNTIL_FINAL - 250L * (kinds.size() + 1), counts, List.of());
       assertThat(decision.round()).isEmpty();
-      kinds.add(decision.order().orElseThrow().kind());
+      Order order = decision.order().orElseThrow();
+      assertThat(order.overlapsUpdate()).isEqualTo(order.kind() != IterationKind.UPDATE);
+      kinds.add(order.kind());
     }
 
     assertThat(kinds).startsWith(IterationKind.MOVE).contains(IterationKind.UPDATE_ROLL_CALL);
