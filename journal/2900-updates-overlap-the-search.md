@@ -25,7 +25,7 @@ Single simulated runs of `mixed`, with `--rise 250`; F is `--repeated-failures`.
 | 3,000, 1 | 14.9; 0.07; 76 | 23.3; 0.16; 78 | |
 | 3,000, 2, F | 0.25; 160 | 0.76; 306 | |
 | 3,000, 7, F, no rise | never; 2.51; 117 | 17.1; 0.95; 188 | |
-| 40,000, 41 | 25.7; 0.03; 80, in 79 iterations | | RESULT41 |
+| 40,000, 41 | 25.7; 0.03; 80, in 79 iterations | | 23.5; 0.02; 79, in 78 |
 | 40,000, 42, F | never; 3.99; 37, in 36 iterations | | 51.1; 0.25; 109, in 117, with rounds in the overlap |
 
 The last column also has other changes of the search and of the steps. Seeds 41 and 42 were new, but seed 41 then guided two changes.

@@ -150,7 +150,10 @@ final class UpdatePlanner {
     } else if (hasRounds) {
       // These have had their wait. A settled member lacks a reply only after its first poll.
       run.waitingMembers.selectPending().stream()
-          .filter(agent -> run.attendance.isUnstable(agent) || !(followsOverlap || run.attendance.isSettled(agent)))
+          .filter(
+              agent ->
+                  run.attendance.isUnstable(agent)
+                      || !(followsOverlap || run.attendance.isSettled(agent)))
           .forEach(missedAgents::set);
     }
     candidates.andNot(reservedAgents);

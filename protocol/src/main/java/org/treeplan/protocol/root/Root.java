@@ -475,6 +475,6 @@ public final class Root {
                 && (loop.getSlowHomeRule() == SlowHomeRule.IGNORE || !clock.hasTimeForUpdate()),
             state == State.SEARCHING && !loop.isSynchronous(),
             // The search pauses for the members that are still pending, which would be stranded.
- overlap.isOpen() || (endsOverlap && !overlap.hasPendingMembers())));
+            overlap.isOpen() || (endsOverlap && !overlap.hasPendingMembers())));
   }
 }

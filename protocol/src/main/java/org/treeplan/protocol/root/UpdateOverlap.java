@@ -94,8 +94,7 @@ final class UpdateOverlap {
               nowMillis
                   - Math.max(MIN_SEARCH_MILLIS, SEARCH_TIME_FACTOR * (previousMillis - nowMillis)));
       hasPendingMembers = task.memberCounts().pendingCount() > 0;
-      isOpen = (hasPendingMembers || areHomesReturning)
-              && nowMillis > deadlineMillis;
+      isOpen = (hasPendingMembers || areHomesReturning) && nowMillis > deadlineMillis;
     }
     previousMillis = nowMillis;
   }

@@ -59,7 +59,9 @@ class UpdateOverlapTest {
     date.cluster.openRun(request.withGateClosure(gateMillis), 0);
     date.simulation.getEvents().runFor(25 * SECOND);
     date.raisePlans(IntStream.range(1, HOME_COUNT), 100);
-    date.simulation.getEvents().runFor(SECOND * (gateMillis - 200 - date.simulation.getWallClockMillis()) / 1_000);
+    date.simulation
+        .getEvents()
+        .runFor(SECOND * (gateMillis - 200 - date.simulation.getWallClockMillis()) / 1_000);
     date.simulation.getAgentFaults().setPermanentDelay(SLOW_AGENT, 6 * SECOND);
     date.raisePlans(IntStream.of(SLOW_AGENT), 100);
     date.waitUntil(() -> !moveMillis.isEmpty());
