@@ -48,11 +48,11 @@ class RemainingExposureTest {
     assertThat(exposure.computeFigures().get("recovered_percent").doubleValue()).isLessThan(5);
   }
 
-  /** One seed says little about so rare an event. The limit is the count of commit d1a85489. */
+  /** One seed says little about so rare an event. */
   @Test
-  @ExpectedToFail(value = "these seeds give 5", withExceptions = AssertionError.class)
-  void stepMatchingRecoversAtMostFourOf8000HomesFromTheRounds() {
-    assertThat(getRecoveredCount()).isLessThanOrEqualTo(4);
+  @ExpectedToFail(value = "about 3 are recovered", withExceptions = AssertionError.class)
+  void stepMatchingRecoversNoneOf8000HomesFromTheRounds() {
+    assertThat(getRecoveredCount()).isZero();
   }
 
   /** At the rate of d1a85489, 25 of 64,000 on other seeds, 1 of 2,500 samples exceeds the limit. */

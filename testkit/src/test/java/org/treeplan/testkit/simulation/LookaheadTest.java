@@ -130,8 +130,7 @@ class LookaheadTest {
       value = "up to 20 of the 60 homes stay at the costlier slot",
       withExceptions = AssertionError.class)
   void nearlyAllHomesReachACheaperSlotBesideAFullOne() {
-    assertThat(getCheaperSlotWatts().stream().mapToLong(Long::longValue).sum())
-        .isGreaterThanOrEqualTo(3_276_000);
+    assertThat(getCheaperSlotWatts()).allMatch(watts -> watts >= 273_000);
   }
 
   /** Returns the total at 02:00 under {@link #NIGHT_LIMITS} for seeds 1 to 12, simulated once. */
