@@ -12,6 +12,7 @@ No round is proposed until the last update, so the gate's plans are still judged
 | A waiting home answers a move's poll with its update | It pins every draft against the home's disk budget, and samples skip most cohorts |
 | Publish rounds while under 0.5% wait (built, removed) | Each round voided the last slow homes' replies. At 40,000 homes, 91 stayed out through three rounds, and 1% took 24.8 s |
 | A second partial update as soon as most have replied (built, restricted) | It loses 3-8% of the cohorts, whose slow homes need another 6 s |
+| After an outage, search once nine homes in ten are back (built, removed) | One run of `heavy_tail` with 40,000 homes, seed 4, took 76 s instead of 32, with 2,916 homes waiting through 40 moves. It was not repeated after the removal. The runs with an outage in the last column below had this option |
 | Reuse the replies in a retry | Not built. A holder releases a nonce once, and masks are forwarded during the check |
 | Search nearer the cutoff | Not changed. Of the 36 s at 200,000 homes, 20 are the ledger's margin, and the last bound needs 5-12 |
 

@@ -37,15 +37,17 @@ final class Gate {
   /**
    * Returns whether the gate closes now. Absent homes keep their selections in an amendment, which
    * awaits them only while homes wait and others are returning.
-   *
-   * @param overlapsSearch whether the gate's update can await the last returns during the search
    */
-  boolean isDue(RoleTask.Decide task, boolean isAmendment, boolean overlapsSearch) {
+  boolean isDue(RoleTask.Decide task, boolean isAmendment) {
     RunRequest request = spec.request();
     boolean isReached =
         task.millisUntilGate() <= 0 || request.gateClosureMillis() <= request.startAtMillis();
     int presentCount = task.memberCounts().presentCount();
-    boolean hasReturns = recordReturns(task, isAmendment);
+    if (presentCount > maxPresentCount || (lacksManyHomes(presentCount) && !isAmendment)) {
+      maxPresentCount = presentCount;
+      lastReturnMillis = task.millisUntilFinal();
+    }
+    boolean hasReturns = lastReturnMillis - task.millisUntilFinal() < RETURN_PAUSE_MILLIS;
     // The last few to return would be too few for an update of their own.
     boolean areHomesReturning =
         (wasPostponed || (isAmendment && task.memberCounts().followsOutage()))
@@ -60,30 +62,10 @@ final class Gate {
             : !request.finalizeWhenConverged();
     boolean isPostponed =
         expectsHomes
-            && (lacksManyHomes(presentCount) || (areHomesReturning && !overlapsSearch))
+            && (lacksManyHomes(presentCount) || areHomesReturning)
             && leavesTimeToWait(task);
     wasPostponed |= isReached && isPostponed;
     return isReached && !isPostponed;
-  }
-
-  /** Returns whether the homes of the outage that has postponed the gate are still returning. */
-  boolean awaitsReturns(RoleTask.Decide task) {
-    wasPostponed =
-        wasPostponed
-            && recordReturns(task, /* isAmendment= */ false)
-            && task.memberCounts().presentCount() < spec.roster().getAgentCount()
-            && leavesTimeToWait(task);
-    return wasPostponed;
-  }
-
-  /** Returns whether a home has returned within the last {@link #RETURN_PAUSE_MILLIS}. */
-  private boolean recordReturns(RoleTask.Decide task, boolean isAmendment) {
-    int presentCount = task.memberCounts().presentCount();
-    if (presentCount > maxPresentCount || (lacksManyHomes(presentCount) && !isAmendment)) {
-      maxPresentCount = presentCount;
-      lastReturnMillis = task.millisUntilFinal();
-    }
-    return lastReturnMillis - task.millisUntilFinal() < RETURN_PAUSE_MILLIS;
   }
 
   /** Returns whether round 0, which has {@code joinedCount} homes, was the update at the gate. */

@@ -229,7 +229,7 @@ public final class Root {
       search.recordMemberCounts(task.memberCounts());
     }
     if (overlap.isOpen()) {
-      overlap.recordIteration(task, state == State.PREPARING_UPDATE, gate.awaitsReturns(task));
+      overlap.recordIteration(task, state == State.PREPARING_UPDATE);
     }
     switch (state) {
       case LOADING -> {
@@ -300,7 +300,7 @@ public final class Root {
   }
 
   private boolean isGateDue(RoleTask.Decide task) {
-    return gate.isDue(task, search.isInherited(), hasRounds && canOverlap())
+    return gate.isDue(task, search.isInherited())
         && (!search.isInherited() || start.canStartAmendment(task));
   }
 

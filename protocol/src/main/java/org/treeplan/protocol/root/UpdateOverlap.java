@@ -49,7 +49,6 @@ final class UpdateOverlap {
   private boolean isOpen;
   private boolean hasRollCall;
   private boolean hasPendingMembers;
-  private boolean areHomesReturning;
   private int remainingPartialCount;
   private long boundMillis;
   private long previousMillis;
@@ -80,11 +79,10 @@ final class UpdateOverlap {
   }
 
   /** Takes the outcome of an iteration. The last roll call closes the overlap. */
-  void recordIteration(RoleTask.Decide task, boolean isRollCall, boolean awaitsReturns) {
-    areHomesReturning = awaitsReturns;
+  void recordIteration(RoleTask.Decide task, boolean isRollCall) {
     long nowMillis = task.millisUntilFinal();
     if (isRollCall) {
-      if (!hasRollCall || areHomesReturning) {
+      if (!hasRollCall) {
         hasRollCall = true;
         deadlineMillis = nowMillis - Math.min(MAX_DURATION_MILLIS, (nowMillis - boundMillis) / 4);
       }
@@ -94,7 +92,7 @@ final class UpdateOverlap {
               nowMillis
                   - Math.max(MIN_SEARCH_MILLIS, SEARCH_TIME_FACTOR * (previousMillis - nowMillis)));
       hasPendingMembers = task.memberCounts().pendingCount() > 0;
-      isOpen = (hasPendingMembers || areHomesReturning) && nowMillis > deadlineMillis;
+      isOpen = hasPendingMembers && nowMillis > deadlineMillis;
     }
     previousMillis = nowMillis;
   }
@@ -119,8 +117,7 @@ final class UpdateOverlap {
   }
 
   private boolean lacksFewMembers(MemberCounts counts) {
-    return !areHomesReturning
-        && Math.max(counts.updateCount(), counts.pendingCount()) <= MAX_UNSWEPT_SHARE * agentCount;
+    return Math.max(counts.updateCount(), counts.pendingCount()) <= MAX_UNSWEPT_SHARE * agentCount;
   }
 
   /** Returns whether the next iteration can be a move instead of a roll call. */

@@ -154,26 +154,7 @@ class RootTest {
         new RoleTask.Decide(
             Optional.empty(), counts, Optional.empty(), 0, millisUntilGate, millisUntilFinal);
 
-    assertThat(gate.isDue(task, false, false)).isEqualTo(isDue);
-  }
-
-  /** One home returns per second, and then none for 3 s. */
-  @Test
-  void afterAnOutageTheSearchBeginsWhileTheUpdateAwaitsTheLastReturns() {
-    var outage = new MemberCounts(50, 80, 50, 0, 0, 0, 0, 0, 0, 0, false);
-    root.decide(createLoadTask(true, outage), Optional.empty());
-    List<Order> orders = new ArrayList<>();
-
-    for (int step = 1; step <= 40; step++) {
-      int presentCount = 90 + Math.min(step / 4, 5);
-      var counts = new MemberCounts(presentCount, 100, presentCount, 0, 0, 0, 0, 0, 0, 0, false);
-      orders.add(
-          decideAt(MILLIS_UNTIL_FINAL - 250L * step, counts, List.of()).order().orElseThrow());
-    }
-
-    assertThat(orders.get(1).kind()).isEqualTo(IterationKind.MOVE);
-    assertThat(orders.subList(0, 31)).allMatch(Order::overlapsUpdate);
-    assertThat(orders.get(39).overlapsUpdate()).isFalse();
+    assertThat(gate.isDue(task, false)).isEqualTo(isDue);
   }
 
   @Test
