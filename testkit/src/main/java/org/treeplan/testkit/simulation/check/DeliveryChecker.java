@@ -4,7 +4,6 @@ import static org.treeplan.testkit.simulation.Violation.require;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -55,8 +54,8 @@ public final class DeliveryChecker {
   private final Map<Key, List<MeterReadings>> submissions = new HashMap<>();
   private final Map<CountedPlan, MeterReadings> readingsByLoad = new HashMap<>();
 
-  /** The agents whose latest answer states that their update is past their own budget. */
-  private final BitSet overBudgetAgents = new BitSet();
+  /** Per agent, the {@code minRepeaterCount} of its latest answer. */
+  private final Map<Integer, Integer> minRepeaterCounts = new HashMap<>();
 
   DeliveryChecker(Simulation simulation, RoundChecker rounds, TokenMap tokens) {
     this.simulation = simulation;
@@ -68,7 +67,7 @@ public final class DeliveryChecker {
           @Override
           public void onSend(int from, int to, Message message, byte[] bytes) {
             if (message instanceof Message.MemberAnswer answer && answer.member().agent() >= 0) {
-              overBudgetAgents.set(answer.member().agent(), answer.update().minRepeaterCount() > 0);
+              minRepeaterCounts.put(answer.member().agent(), answer.update().minRepeaterCount());
             }
           }
         });
@@ -110,7 +109,7 @@ public final class DeliveryChecker {
             .filter(agent -> isHealthy(run, agent) && findDifference(run, agent).isPresent())
             .toArray();
     Arrays.stream(uncountedAgents)
-        .filter(agent -> !exceedsBudget(run, agent))
+        .filter(agent -> !exceedsBudget(run, agent, uncountedAgents))
         .forEach(
             agent ->
                 findDifference(run, agent)
@@ -139,8 +138,26 @@ public final class DeliveryChecker {
                 .formatted(run.getId(), waitingCount, uncountedCount));
   }
 
+  /** Returns whether the zone's repeaters suffice for {@code agent}, even after a split. */
+  private boolean hasEnoughRepeaters(RunTruth run, int agent, int[] uncountedAgents) {
+    int zone = run.getGrid().getZone(agent);
+    int splitSize = Math.max(run.getSpec().getMinMovers(zone), WaitingChecker.MIN_SPLIT_SIZE);
+    int[] requiredCounts =
+        Arrays.stream(uncountedAgents)
+            .filter(other -> run.getGrid().getZone(other) == zone)
+            .map(other -> minRepeaterCounts.getOrDefault(other, 0))
+            .filter(count -> count > 0)
+            .sorted()
+            .toArray();
+    return IntStream.range(0, requiredCounts.length)
+        .anyMatch(
+            index ->
+                requiredCounts[index] >= minRepeaterCounts.getOrDefault(agent, 0)
+                    && requiredCounts[index] <= index + 1 - splitSize);
+  }
+
   /** The home's own statement counts only if the seen totals make it possible. */
-  private boolean exceedsBudget(RunTruth run, int agent) {
+  private boolean exceedsBudget(RunTruth run, int agent, int[] uncountedAgents) {
     List<TotalTruth> totals = WaitingChecker.listSeenTotals(rounds, run, agent);
     boolean areFirstReadings =
         totals.stream().noneMatch(total -> readingsByLoad.containsKey(total.plans()[agent]));
@@ -148,7 +165,8 @@ public final class DeliveryChecker {
         simulation.getHost(agent).getDisk().findReadings(agent, run.getRequest().date()).stream()
             .map(readings -> readings.fillGaps(getResult(run).getCountedPlan(agent).getWatts()))
             .toList();
-    return overBudgetAgents.get(agent)
+    return minRepeaterCounts.getOrDefault(agent, 0) > 0
+        && !hasEnoughRepeaters(run, agent, uncountedAgents)
         && !WaitingChecker.hasBudget(simulation, totals, run, agent, loads, areFirstReadings);
   }
 

@@ -66,15 +66,23 @@ public final class LimitChecker {
 
   /**
    * Returns whether {@code zoneTotals} worsen a limit that the round violates: in its worst slot,
-   * or in any slot of an amendment.
+   * or in any slot of an amendment. An amendment's first round can only widen the bounds of round
+   * 0.
    */
   static boolean raisesWorstShortfall(RunTruth run, int roundNumber, List<long[]> zoneTotals) {
     List<long[]> initialTotals = listZoneTotals(run, run.getRounds().get(roundNumber).round());
+    List<long[]> acceptedTotals =
+        roundNumber == 0 && run.findBase().isPresent() && run.getRounds().size() > 1
+            ? listZoneTotals(run, run.getRounds().get(1).round())
+            : initialTotals;
     return !run.getRequest().search().isClassic()
         && listLimits(run).stream()
             .anyMatch(
                 limit -> {
                   long[] initialWatts = computeShortfalls(run, limit, initialTotals);
+                  long[] acceptedWatts = computeShortfalls(run, limit, acceptedTotals);
+                  Arrays.setAll(
+                      initialWatts, slot -> Math.max(initialWatts[slot], acceptedWatts[slot]));
                   long[] watts = computeShortfalls(run, limit, zoneTotals);
                   long worstWatts = Arrays.stream(initialWatts).max().orElse(0);
                   boolean boundsEachSlot = run.findBase().isPresent();

@@ -656,10 +656,7 @@ final class WaitingChecker implements Observer {
     List<long[]> zoneTotals = total.computeZoneTotals();
     require(
         RoundChecker.computeCost(run, zoneTotals).compareTo(cost) >= 0
-            || LimitChecker.raisesWorstShortfall(run, getUpdates(run).baseRoundNumber, zoneTotals)
-            || (run.findBase().isPresent()
-                && run.getRounds().size() > 1
-                && LimitChecker.raisesWorstShortfall(run, 1, zoneTotals)),
+            || LimitChecker.raisesWorstShortfall(run, getUpdates(run).baseRoundNumber, zoneTotals),
         Invariant.LIVE,
         () ->
             "run %s leaves out the update of agents %s, which lowers its cost"
