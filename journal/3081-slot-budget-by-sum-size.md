@@ -1,5 +1,7 @@
 # 3081: A slot's budget depends on the size of the sum
 
+This rule alone leaked; [3160](3160-repeaters-of-other-slots.md) adds conditions to it.
+
 **Found by** a model tester (2860): 17 of 120 homes in zones with k = 5 waited after 8 revisions of their start times. The audit then showed that 2860's exception for novel plans was a leak, also with k = 32.
 
 **The audit.** Every home toggles a load of its own in each revision, and draws new start times for a car and an appliance. Before each rolling amendment, some random homes that do not wait revise. `PrivacyAudit` solves the toggled slot after at most 96 amendments.

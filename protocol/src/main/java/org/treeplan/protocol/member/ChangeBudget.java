@@ -1,9 +1,11 @@
 package org.treeplan.protocol.member;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.treeplan.protocol.privacy.Change;
 import org.treeplan.protocol.privacy.UpdateSelection;
 import org.treeplan.protocol.run.TreeSettings;
@@ -20,6 +22,9 @@ import org.treeplan.protocol.run.TreeSettings;
 final class ChangeBudget {
   /** Stands for the standard profile among the values of a slot. */
   private static final int PROFILE_VALUE = Integer.MIN_VALUE;
+
+  /** Two hours: the slots on each side of a slot in which another start time or duration shows. */
+  private static final int WINDOW_RADIUS_SLOTS = 8;
 
   private final int setCount;
   private final List<Subspace> sets = new ArrayList<>();
@@ -67,6 +72,48 @@ final class ChangeBudget {
       }
     }
     return number;
+  }
+
+  /**
+   * Returns whether {@code steps} repeat one change vector more than {@code setCount} times in or
+   * around the {@code changedSlots}, as a toggled load does and a new start time does not. The
+   * repeaters of a sum may all have other slots, so they cannot hide such a load
+   * (journal/3160-repeaters-of-other-slots.md).
+   *
+   * <p>Other revisions make the vectors independent. So the test is made without the slots that
+   * have used at most half of their sets, and again without those far from a slot that exceeds
+   * them.
+   */
+  static boolean hasToggledLoad(List<SeenPlans.Step> steps, int[] changedSlots, int setCount) {
+    int slotCount = steps.get(steps.size() - 1).next().length;
+    IntStream repeatedSlots =
+        Arrays.stream(changedSlots).filter(slot -> findSlotSet(steps, slot) > setCount / 2);
+    return !fitsBudget(steps, repeatedSlots.toArray(), setCount)
+        || Arrays.stream(changedSlots)
+            .filter(slot -> findSlotSet(steps, slot) > setCount)
+            .anyMatch(slot -> !fitsBudget(steps, listWindowSlots(slot, slotCount), setCount));
+  }
+
+  private static int[] listWindowSlots(int slot, int slotCount) {
+    return IntStream.range(
+            Math.max(0, slot - WINDOW_RADIUS_SLOTS),
+            Math.min(slotCount, slot + WINDOW_RADIUS_SLOTS + 1))
+        .toArray();
+  }
+
+  /** Returns whether {@code steps}, restricted to {@code slots}, fit into {@code setCount} sets. */
+  private static boolean fitsBudget(List<SeenPlans.Step> steps, int[] slots, int setCount) {
+    ChangeBudget budget = new ChangeBudget(setCount);
+    for (SeenPlans.Step step : steps) {
+      double[] change =
+          Arrays.stream(slots)
+              .mapToDouble(slot -> (double) step.next()[slot] - step.previous()[slot])
+              .toArray();
+      if (!budget.addChange(change)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /**

@@ -328,14 +328,24 @@ public final class Member {
           if (!plans.getStatus().canUpdate() || hasFirstReadings()) {
             return 0;
           }
+          if (knownParts != 0 && parts.hasExhaustedSlot(steps, setCount)) {
+            return Change.EXCEEDS_BUDGET;
+          }
+          int[] changedSlots =
+              IntStream.range(0, next.getWatts().length)
+                  .filter(createDelta(next.getWatts())::changesSlot)
+                  .toArray();
           int slotSetCount =
-              Math.max(
-                  countSlotSets(allSteps, next),
-                  knownParts == 0 ? 0 : parts.countSetsToRepeat(steps));
+              IntStream.of(changedSlots)
+                  .map(slot -> ChangeBudget.findSlotSet(allSteps, slot))
+                  .max()
+                  .orElse(0);
           if (slotSetCount <= setCount) {
             return 0;
           }
           return setCount == 0
+                  || knownParts != 0
+                  || ChangeBudget.hasToggledLoad(allSteps, changedSlots, setCount)
               ? Change.EXCEEDS_BUDGET
               : ChangeBudget.computeMinRepeaterCount(
                   minMovers, slotSetCount + lostRunCount + lostPlanCount);
@@ -352,17 +362,6 @@ public final class Member {
     }
     seen.resolvePlans(plans);
     return !seen.mayHaveReadings();
-  }
-
-  /**
-   * Returns the highest set that {@code steps} take in a slot that the change to {@code next} has.
-   */
-  private int countSlotSets(List<SeenPlans.Step> steps, NamedPlan next) {
-    return IntStream.range(0, next.getWatts().length)
-        .filter(createDelta(next.getWatts())::changesSlot)
-        .map(slot -> ChangeBudget.findSlotSet(steps, slot))
-        .max()
-        .orElse(0);
   }
 
   /**

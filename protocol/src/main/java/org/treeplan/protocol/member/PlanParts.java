@@ -133,17 +133,13 @@ record PlanParts(RunSlots slots, int lookaheadEndSlot, boolean repeatsMorning) {
   }
 
   /**
-   * Returns the sets that the home needs to repeat the change of each unfrozen slot once more.
-   * Without them it would stay there, and so fill a split without hiding those that still change
-   * that slot.
+   * Returns whether the home has repeated the change of an unfrozen slot until its budget ran out.
+   * It would stay there, and so fill a split without hiding those that still change that slot.
    */
-  int countSetsToRepeat(List<SeenPlans.Step> steps) {
+  boolean hasExhaustedSlot(List<SeenPlans.Step> steps, int setCount) {
     return IntStream.range(slots.getFreeze().firstSlot(), lookaheadEndSlot)
-        .map(slot -> ChangeBudget.findSlotSet(steps, slot))
-        .filter(set -> set >= MIN_EXHAUSTED_SET)
-        .map(set -> set + 1)
-        .max()
-        .orElse(0);
+        .anyMatch(
+            slot -> ChangeBudget.findSlotSet(steps, slot) >= Math.max(setCount, MIN_EXHAUSTED_SET));
   }
 
   /** Each distinct energy is an unknown of its own, so it gets an axis. */
