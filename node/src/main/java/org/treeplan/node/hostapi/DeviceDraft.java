@@ -20,6 +20,7 @@ import org.treeplan.node.devices.TimeRange;
 import org.treeplan.node.plans.Eligibility;
 import org.treeplan.node.plans.FollowedPlan;
 import org.treeplan.node.plans.PlanCurve;
+import org.treeplan.node.plans.PlanVersion;
 import org.treeplan.node.plans.Setpoint;
 import org.treeplan.node.plans.StepSeries;
 import org.treeplan.node.plans.Submission;
@@ -123,7 +124,14 @@ record DeviceDraft(
 
   /** Until a round has shaped the instruction, the home follows its default plan. */
   private int[][] createFollowed() {
-    return hasRound() ? generator.createNearest(listCappedMinutes()) : generator.createDefault();
+    return hasRound() && !hasLostDefaultPlan() ? generator.createNearest(listCappedMinutes()) : generator.createDefault();
+  }
+
+  /** Returns whether this date has no round and no backup, although the next date has a backup. */
+  private boolean hasLostDefaultPlan() {
+    return schedule.findRound(tasks.day()).isEmpty()
+        && schedule.findVersion(agent, tasks.day()).isEmpty()
+        && schedule.findVersion(agent, getNextDay()).filter(PlanVersion::isRestored).isPresent();
   }
 
   /** Returns the minutes in which this or the next date's result leaves no room for a device. */

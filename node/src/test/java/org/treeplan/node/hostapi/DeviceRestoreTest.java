@@ -33,6 +33,26 @@ class DeviceRestoreTest extends DevicesFixture {
     assertThat(listDispatches(0, 0, 36)).isEqualTo(revised);
   }
 
+  /** Release d1a85489 wrote no backup for a date without a run. */
+  @Test
+  void aDateWithoutARunOrABackupKeepsItsDefaultPlan() throws IOException {
+    setHour(12);
+    putDevice("car", CAR);
+    commitNextPlan(0);
+    List<Dispatch> expected = listDispatches(0, 0, 48);
+    storeBackups();
+    storeDeviceBackup();
+
+    loseDisk();
+    nextLedger.restoreCountedPlan();
+    restoreHomeStates(List.of(nextLedger));
+    host.hasQuorum = true;
+    api.checkTime();
+
+    assertThat(listDispatches(0, 0, 48)).isEqualTo(expected);
+    assertThat(getInstruction(TOMORROW).get("source").asText()).isEqualTo("selection");
+  }
+
   @Test
   void aNewDiskRepeatsNoChargeOfASessionOfSeveralDays() throws IOException {
     setHour(12);
