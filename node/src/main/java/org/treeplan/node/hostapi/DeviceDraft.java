@@ -124,7 +124,9 @@ record DeviceDraft(
 
   /** Until a round has shaped the instruction, the home follows its default plan. */
   private int[][] createFollowed() {
-    return hasRound() && !hasLostDefaultPlan() ? generator.createNearest(listCappedMinutes()) : generator.createDefault();
+    return hasRound() && !hasLostDefaultPlan()
+        ? generator.createNearest(listCappedMinutes())
+        : generator.createDefault();
   }
 
   /** Returns whether this date has no round and no backup, although the next date has a backup. */
