@@ -63,3 +63,5 @@ Four to five waits for the same slow homes took 27-45 s of that. The machines we
 With 1,376 nodes, a fifth of the transformers at 10% above their bound (seed 520), a replica, four gateways and 28,000 homes were cut off for 8 s, and all replicas lost power 52 s after the gate.
 The ledger led again after 10 s, with 267,000 entries in its log, and the first move began 32 s after the loss. Only round 0 had been committed, so the search began again. A move polled everybody, in 2.5 s.
 The run ended after 28 of them at a gap of 0.84%, with exact sums and no waiting home, but **51 overloaded nodes**, of which 2 were infeasible. It had no described devices and no history checker.
+
+The answers after the speed work are in [3201](3201-after-the-speed-work-at-scale.md). They need d1a85489 and the new code in turn on the same machines, on new seeds.
