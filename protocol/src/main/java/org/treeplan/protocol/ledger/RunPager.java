@@ -31,16 +31,37 @@ final class RunPager {
       AttendanceTable attendance,
       List<StandardProfiles.AddedAgents> addedAgents,
       RevisedAgents statements,
-      Optional<Assessment> assessment) {}
+      Optional<Assessment> assessment) {
+    boolean hasZoneTotals() {
+      return listZoneTotals().stream().anyMatch(totals -> totals.words().length > 0);
+    }
+
+    private List<ZoneTotals> listZoneTotals() {
+      List<ZoneTotals> totals = new ArrayList<>(List.of(inheritedTotals));
+      rounds.listRounds().forEach(round -> totals.add(round.zoneTotals()));
+      return totals;
+    }
+  }
 
   /**
    * A stored {@link Content}, and what retention needs to know of it.
    *
-   * @param blockIds of the grid, the tokens, the remainder, the inherited totals, and the zone
-   *     totals of each round
+   * @param blockIds of the grid, the tokens and the remainder; with zone totals, also of the
+   *     inherited ones and those of each round
    * @param byteCount the size of the content in the heap
    */
-  record Page(long[] blockIds, long byteCount, boolean hasSelections, boolean hasEarlierRounds) {}
+  record Page(long[] blockIds, long byteCount, boolean hasSelections, boolean hasEarlierRounds) {
+    boolean hasZoneTotals() {
+      return blockIds.length > TOTALS_INDEX;
+    }
+
+    boolean isSmallWithoutZones() {
+      return byteCount <= MAX_SMALL_PAGE_BYTES && !hasZoneTotals();
+    }
+  }
+
+  /** A command may load such a page under the ledger's lock. */
+  private static final long MAX_SMALL_PAGE_BYTES = 1 << 20;
 
   private static final int GRID_INDEX = 0;
   private static final int TOKENS_INDEX = 1;
@@ -73,16 +94,23 @@ final class RunPager {
 
   /**
    * Returns the {@link Page#blockIds} of a content with {@code roundCount} rounds, whose tokens
-   * have no tags. It is created and written in the background.
+   * have no tags. It is created and written in the background. Unless it {@code hasZoneTotals}, it
+   * has no blocks for them.
    */
-  long[] writeContent(Supplier<Content> createContent, int roundCount, Optional<Page> similar) {
-    int blockCount = TOTALS_INDEX + 1 + roundCount;
+  long[] writeContent(
+      Supplier<Content> createContent,
+      int roundCount,
+      boolean hasZoneTotals,
+      Optional<Page> similar) {
+    int blockCount = TOTALS_INDEX + (hasZoneTotals ? 1 + roundCount : 0);
     long firstId =
-        blocks.submitWrite(blockCount, store -> writeBlocks(store, createContent.get(), similar));
+        blocks.submitWrite(
+            blockCount, store -> writeBlocks(store, createContent.get(), hasZoneTotals, similar));
     return LongStream.range(firstId, firstId + blockCount).toArray();
   }
 
-  private static void writeBlocks(BlockStore store, Content content, Optional<Page> similar) {
+  private static void writeBlocks(
+      BlockStore store, Content content, boolean hasZoneTotals, Optional<Page> similar) {
     long[] similarIds = similar.map(Page::blockIds).orElse(new long[TOTALS_INDEX + 1]);
     store.writeBlock(GRID.encode(content.grid), similarIds[GRID_INDEX]);
     store.writeBlock(encodeTokens(content.tokens), similarIds[TOKENS_INDEX]);
@@ -97,10 +125,14 @@ final class RunPager {
             content.statements,
             content.assessment);
     store.writeBlock(CONTENT.encode(remainder), BlockStore.NO_BLOCK);
-    List<ZoneTotals> totals = new ArrayList<>(List.of(content.inheritedTotals));
-    content.rounds.listRounds().forEach(round -> totals.add(round.zoneTotals()));
-    long similarId = similarIds[similarIds.length - 1];
-    for (ZoneTotals part : totals) {
+    if (!hasZoneTotals) {
+      return;
+    }
+    long similarId =
+        similar.filter(Page::hasZoneTotals).isPresent()
+            ? similarIds[similarIds.length - 1]
+            : BlockStore.NO_BLOCK;
+    for (ZoneTotals part : content.listZoneTotals()) {
       if (part.words().length == 0) {
         store.writeBlock(TOTALS.encode(part), BlockStore.NO_BLOCK);
       } else {
@@ -115,8 +147,8 @@ final class RunPager {
     return new Content(
         GRID.decode(blocks.readBlock(ids[GRID_INDEX])),
         decodeTokens(blocks.readBlock(ids[TOKENS_INDEX])),
-        readTotals(ids[TOTALS_INDEX]),
-        remainder.rounds.withZoneTotals(index -> readTotals(ids[TOTALS_INDEX + 1 + index])),
+        readTotals(page, 0),
+        remainder.rounds.withZoneTotals(index -> readTotals(page, 1 + index)),
         remainder.attendance,
         remainder.addedAgents,
         remainder.statements,
@@ -146,8 +178,10 @@ final class RunPager {
     return loadedRuns.containsKey(page);
   }
 
-  private ZoneTotals readTotals(long id) {
-    return TOTALS.decode(blocks.readBlock(id));
+  private ZoneTotals readTotals(Page page, int index) {
+    return page.hasZoneTotals()
+        ? TOTALS.decode(blocks.readBlock(page.blockIds[TOTALS_INDEX + index]))
+        : ZoneTotals.NONE;
   }
 
   /** The rows stay aligned with those of an earlier run when the roster grows. */

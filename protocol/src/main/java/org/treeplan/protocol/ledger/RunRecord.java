@@ -247,7 +247,8 @@ final class RunRecord {
     }
     var stored =
         new RunPager.Page(
-            pager.writeContent(() -> content, rounds.entries().size(), similar),
+            pager.writeContent(
+                () -> content, rounds.entries().size(), content.hasZoneTotals(), similar),
             estimateBytes(),
             hasSelections(),
             hasEarlierRounds());
@@ -274,6 +275,10 @@ final class RunRecord {
    */
   void discardDetails(boolean keepsSelections, Supplier<Optional<RunPager.Page>> findSimilar) {
     boolean discardsSelections = hasSelections() && !keepsSelections;
+    if (discardsSelections && page.filter(RunPager.Page::isSmallWithoutZones).isPresent()) {
+      // What remains is smaller than the blocks of a page.
+      pageIn();
+    }
     if (page.isEmpty()) {
       discardEarlierRounds();
       if (discardsSelections) {
@@ -291,7 +296,11 @@ final class RunRecord {
       page =
           Optional.of(
               new RunPager.Page(
-                  pager.writeContent(createContent, rounds.entries().size(), findSimilar.get()),
+                  pager.writeContent(
+                      createContent,
+                      rounds.entries().size(),
+                      page.get().hasZoneTotals(),
+                      findSimilar.get()),
                   page.get().byteCount(),
                   hasSelections() && keepsSelections,
                   false));
