@@ -13,3 +13,5 @@ Beside 31 revisions, the lookahead thus gave one named home's plan in the frozen
 
 The same sweep, of 1,800 seeds, met [3053](3053-exempt-night-in-two-sums.md) again in `RANDOM_ENROLLED` 9300004, and probably in `RANDOM` 9300091, which is not fully traced.
 In `RANDOM_DATE` 9300096, two homes were past their own budget and needed more repeaters than their zone had. `DeliveryChecker` now takes that statement as it took the earlier one.
+
+`RANDOM_DATE` 9400035 had the same cause: 29 late joins beside 8 revisions. It fails on the earlier code, and passes there with this fix alone.

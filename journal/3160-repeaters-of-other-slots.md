@@ -34,5 +34,6 @@ The last four histories have random halves. Without novelty, the cycle's homes m
 - No rule tried both closed the leak and counted every honest revision, so `allNewStartTimesAreCounted` is expected to fail again.
 
 **Cost.** Of 30 honest homes, at most 1 waits in 10 revisions and 7 in 16 (2860: 5 and 5). If half have only an appliance, up to 5 wait in 8 revisions, as with 2860. With 3081 none waited in 10 and in 8.
+On real processes, the history of 2860 ends with 22 of 120 homes waiting (2860: 17 and 19; 3081: 0 and 1), and the tester's groups give no home.
 
 **Tests.** `RevisedStartTimesTest.repeatersOfOtherSlotsIsolateNoHome`. Both of its cases fail with 3081's rule, and the one with new start times also with 2860's.
