@@ -42,6 +42,12 @@ final class ReducedNode {
     Optional<Inheritance> inheritance =
         findInheritance(admission, base, request)
             .filter(found -> terms.findReducedNode(found.grid().grid()) != Grid.NO_NODE);
+    CONFLICT.require(
+        inheritance.stream().allMatch(found -> found.grid().findExactNode(id) >= 0),
+        "homes have moved into or out of node %s since run %s, so no total has its present load; first plan the date again with 'treeplan run --date %s --fresh'",
+        id,
+        base.getSpec().id(),
+        request.date());
     long[] watts =
         inheritance.map(ReducedNode::mapTotals).orElseGet(() -> getTotals(base)).selectWatts(terms);
     boolean isRestricted =

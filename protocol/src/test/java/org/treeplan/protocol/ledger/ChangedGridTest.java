@@ -1,6 +1,7 @@
 package org.treeplan.protocol.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.treeplan.protocol.ledger.TestLedger.DATE;
 import static org.treeplan.protocol.ledger.TestLedger.HOME_COUNT;
 
@@ -72,6 +73,20 @@ class ChangedGridTest {
     assertThat(cap.upperWatts()).containsExactly(total[3] - 5);
     assertThat(ledger.state.findAmendedTotals(id).orElseThrow().selectWatts(terms))
         .isEqualTo(total);
+  }
+
+  /** No zone total gives the load of the node's present homes. */
+  @ParameterizedTest
+  @ValueSource(strings = {"first", "second"})
+  void refusesAReductionAtANodeThatAPartOfAZoneHasLeftOrJoined(String nodeId) {
+    ledger.execute(createUpdate(createGrid(SOUTH, 8)));
+    ledger.completeFirstRun(ledger.createRequest(DATE), 9, 9, 9, 9);
+    ledger.execute(createUpdate(createGrid(SOUTH, 9)));
+    var reduction = Optional.of(new RunTerms.Reduction(Optional.of(nodeId), 3, 4, 5));
+    RunRequest request =
+        ledger.createRequest(DATE).withTerms(RunTerms.DEFAULT.withCaps(reduction, List.of()));
+
+    assertThatThrownBy(() -> ledger.state.createNodeCap(request)).hasMessageContaining("--fresh");
   }
 
   @Test
