@@ -430,12 +430,15 @@ final class Annealer {
     lastStep = lastStep.filter(unused -> !leavesCohortsBehind);
   }
 
-  /** Takes the gains of successive sweeps as a geometric series. */
+  /**
+   * Takes the gains of successive sweeps as a geometric series. Once that is small, a larger gain
+   * is the response to a long step, whose proposals must not all be approved.
+   */
   private void recordSweep(double[] weights, double[][] offered) {
     double gain =
         -Vectors.computeDot(weights, Features.sumRows(offered)) / Arrays.stream(zoneSizes).sum();
     double ratio = sweepGain > gain && sweepGain < Double.POSITIVE_INFINITY ? gain / sweepGain : 1;
-    hasMissedGain = gain > 0 && ratio * gain > MAX_MISSED_GAIN;
+    hasMissedGain &= gain > 0 && ratio * gain > MAX_MISSED_GAIN;
     sweepGain = gain;
   }
 
