@@ -157,6 +157,27 @@ class RootTest {
     assertThat(gate.isDue(task, false)).isEqualTo(isDue);
   }
 
+  /** One home returns per second for 5 s, and the gate then waits for 3 s without a return. */
+  @Test
+  void afterAnOutageNoMoveIsOrderedWhileHomesReturn() {
+    var outage = new MemberCounts(50, 80, 50, 0, 0, 0, 0, 0, 0, 0, false);
+    root.decide(createLoadTask(true, outage), Optional.empty());
+    List<IterationKind> kinds = new ArrayList<>();
+
+    for (int step = 1; step <= 40; step++) {
+      int presentCount = 90 + Math.min(step / 4, 5);
+      var counts = new MemberCounts(presentCount, 100, presentCount, 0, 0, 0, 0, 0, 0, 0, false);
+      kinds.add(
+          decideAt(MILLIS_UNTIL_FINAL - 250L * step, counts, List.of())
+              .order()
+              .orElseThrow()
+              .kind());
+    }
+
+    assertThat(kinds.subList(0, 31)).containsOnly(IterationKind.UPDATE_ROLL_CALL);
+    assertThat(kinds).contains(IterationKind.MOVE);
+  }
+
   @Test
   void aPostponedGateCollectsTheRepliesOfItsUpdate() {
     var outage = new MemberCounts(50, 80, 40, 0, 10, 0, 0, 0, 0, 0, false);
