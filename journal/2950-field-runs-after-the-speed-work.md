@@ -16,13 +16,13 @@ Each pair is ef238223, then 8a8958ab. The two runs with an outage near the gate 
 | Worst | | 32.9, 30.4 | 0.28, 0.41 | 228, 168 | 257, 185 |
 
 **The speed work has not changed this distribution.** The target is a median of 12 s and at worst 20 s. The runs with many polls refined again after their first bound.
-On seed 604, only the newer run lost its root during the search.
+On seed 604, only the newer run lost its root during the search. A second pair of `inflexible`, seed 609, took 16.3 and 16.2 s.
 
 ## The run with a long outage
 
 `heavy_tail`, seed 4, took 32 s and 76 polls on ef238223, 76 s and 156 polls on 701b4699, and 51 s on 8a8958ab. The search began with nine homes in ten.
 The update of the others raised the regret, which restarted the refinement, and no round could come before the last update, 41 s after the outage.
-With the gate postponed until the homes have returned, as in f352c8da, it takes 27 s and 76 polls. `RootTest` fails if the gate closes while they return.
+f352c8da postpones the gate until the homes have returned, and takes 27 s and 76 polls. `RootTest` fails if the gate closes while they return.
 
 ## What stands in the way
 
