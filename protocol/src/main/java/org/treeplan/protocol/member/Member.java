@@ -366,23 +366,27 @@ public final class Member {
 
   /**
    * Returns the start of the step that the next total would show. An update starts from the last
-   * round, whose total need not be the latest seen one. The result is null for a join.
+   * round, whose total need not be the latest seen one, or follows changes that no total has yet.
+   * The result is null for a join.
    */
   private int @Nullable [] findPreviousWatts(PlanParts parts) {
     NamedPlan counted = plans.getCounted();
+    int[] latest = seen.findLatestPlan().map(CountedPlan::watts).orElse(null);
     if (!plans.getStatus().canUpdate()) {
-      return seen.findLatestPlan().map(CountedPlan::watts).orElse(null);
+      return latest;
+    }
+    if (counted == null) {
+      return null;
     }
     return seen.listPlans().stream()
         .flatMap(Optional::stream)
         .map(CountedPlan::watts)
         .filter(
             watts ->
-                counted != null
-                    && watts.length >= counted.getWatts().length
+                watts.length >= counted.getWatts().length
                     && parts.findChangedParts(watts, counted.getWatts()) == 0)
         .findFirst()
-        .orElse(null);
+        .orElse(latest);
   }
 
   private MaskedReply createDryRun(MemberPoll poll, Token base) {

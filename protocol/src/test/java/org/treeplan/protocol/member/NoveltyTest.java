@@ -199,6 +199,27 @@ class NoveltyTest {
     assertThat(home.pollStatus().message().update().exceedsBudget()).isEqualTo(exceedsBudget);
   }
 
+  /** With k = 3 a home has two sets. No total has the move, so the next shows the whole change. */
+  @ParameterizedTest
+  @CsvSource({"1, false, false", "1, true, false", "2, false, true", "2, true, true"})
+  void aMoveBeforeAnUpdateDoesNotChangeItsBudget(
+      int revisionCount, boolean hasMoved, boolean exceedsBudget) {
+    List<PlanSet> alternatives =
+        List.of(createPlans(DAY, BASE_WATTS, 18, 3), createPlans(DAY, 400, 18, 7));
+    home = new TestHome(createRequest(3), alternatives.get(0)).commitUpdate();
+    for (int revision = 1; revision <= revisionCount; revision++) {
+      home.submitPlans(alternatives.get(revision % 2));
+      home.commitUpdate();
+    }
+    if (hasMoved) {
+      home.moveLoad(revisionCount == 1 ? 7 : 3);
+    }
+
+    home.submitPlans(alternatives.get((revisionCount + 1) % 2).selectPlans(new int[] {0}, 0));
+
+    assertThat(home.pollStatus().message().update().exceedsBudget()).isEqualTo(exceedsBudget);
+  }
+
   @Test
   void nothingIsNovelInAnIncompleteHistory() {
     home.commitUpdate().historyId = Poll.INCOMPLETE_HISTORY;
