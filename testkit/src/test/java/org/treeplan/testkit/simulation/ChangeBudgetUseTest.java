@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.member.MeterReadings;
@@ -69,6 +71,43 @@ class ChangeBudgetUseTest {
 
     assertThat(run.waitingCount()).isEqualTo(UpdateSelection.MIN_SPLIT_SIZE);
     audit.verifyOpenableSums();
+  }
+
+  /** With k = 3 a home can join two runs, even if it has novel plans in the second. */
+  @ParameterizedTest
+  @CsvSource({"1, 0", "2, 43"})
+  void onlyHomesWithJoinsLeftRepeatTheirPlansInAFreshRun(int runCount, int overBudgetCount) {
+    SimulatedDate date = createDate(3, 1);
+    PrivacyAudit audit = PrivacyAudit.observeCluster(date.cluster);
+    for (int run = 0; run < runCount; run++) {
+      revisePlans(date, HOME_COUNT, run + 1);
+      date.executeRun(date.createFreshRequest(PEAK, 20, true));
+    }
+    revisePlans(date, 5, runCount + 1);
+
+    date.executeRun(date.createFreshRequest(PEAK, 20, true));
+
+    RunTruth run = date.cluster.getLatestRun();
+    assertThat(IntStream.range(0, HOME_COUNT).filter(run::isWaiting).count())
+        .isEqualTo(overBudgetCount);
+    audit.verifyOpenableSums();
+  }
+
+  @Test
+  void aFreshRunHasNoRoundIfAllHomesHaveUsedTheirJoins() {
+    SimulatedDate date = createDate(3, 1);
+    date.executeRun(date.createFreshRequest(PEAK, 20, true));
+    revisePlans(date, HOME_COUNT, 1);
+    date.executeRun(date.createFreshRequest(PEAK, 20, true));
+
+    date.executeRun(date.createFreshRequest(PEAK, 20, true));
+
+    assertThat(date.cluster.getRounds().getAbandonedRuns()).hasSize(1);
+  }
+
+  private static void revisePlans(SimulatedDate date, int homeCount, int revision) {
+    date.submitPlans(
+        IntStream.range(0, homeCount), agent -> createHome(agent + revision * HOME_COUNT, 1));
   }
 
   private static void executeFreshRun(SimulatedDate date) {

@@ -290,7 +290,7 @@ public final class CheckedCluster {
       if (run.getRequest().terms().isConditional()) {
         conditions.checkCancelled(run);
       } else if (!isInterrupted(run)) {
-        liveness.checkAbandoned(run);
+        liveness.checkAbandoned(run, agent -> waiting.mayJoin(run, agent));
       }
     }
     for (RunTruth run : runs.subList(finalCount, runs.size())) {

@@ -94,13 +94,15 @@ public final class LivenessChecker implements Observer {
   /**
    * A fresh run has no round 0 if its repeated plans are too few for a random split. Those of a
    * lookahead need a split of their own.
+   *
+   * @param mayJoin whether an agent's budget permits another join
    */
-  void checkAbandoned(RunTruth run) {
+  void checkAbandoned(RunTruth run, IntPredicate mayJoin) {
     int splitSize = Math.max(run.getRequest().tree().minMovers(), WaitingChecker.MIN_SPLIT_SIZE);
     int firstAgent = simulation.getShape().getStandInCount();
     long maxZoneSize =
         IntStream.range(firstAgent, run.getAgentCount())
-            .filter(agent -> isAvailable(run, agent))
+            .filter(agent -> isAvailable(run, agent) && mayJoin.test(agent))
             .boxed()
             .collect(Collectors.groupingBy(run.getGrid()::getZone, Collectors.counting()))
             .values()

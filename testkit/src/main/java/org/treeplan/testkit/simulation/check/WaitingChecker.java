@@ -417,7 +417,29 @@ final class WaitingChecker implements Observer {
   private boolean hasBudget(RunTruth run, int agent) {
     List<int[]> candidates =
         run.listCandidates(agent).stream().map(CountedPlan.Candidate::getWatts).toList();
-    return hasBudget(simulation, listSeenTotals(run, agent), run, agent, candidates, false);
+    return hasBudget(simulation, listSeenTotals(run, agent), run, agent, candidates, false)
+        && (run.getCountedPlan(agent).isJoined() || mayJoin(run, agent));
+  }
+
+  /** Returns whether the agent's plans are novel, or it has joined at most k/2 runs of the date. */
+  boolean mayJoin(RunTruth run, int agent) {
+    long joinCount =
+        listSeenTotals(run, agent).stream()
+            .filter(total -> total.plans()[agent].isJoined())
+            .map(TotalTruth::run)
+            .distinct()
+            .filter(
+                joined ->
+                    joined
+                        .findBase()
+                        .filter(
+                            base ->
+                                agent < base.getAgentCount()
+                                    && base.getCountedPlan(agent).isJoined())
+                        .isEmpty())
+            .count();
+    return joinCount <= run.getGrid().getMinMovers(run.getGrid().getZone(agent), run.getRequest().tree()) / 2
+        || isNovel(run, new PlanParts(run.getRequest()), agent);
   }
 
   /**
