@@ -93,12 +93,22 @@ class ChangeBudgetUseTest {
     audit.verifyOpenableSums();
   }
 
+  /** The operator may have the lost round 0, so its repetition is a second join. */
   @Test
-  void aFreshRunHasNoRoundIfAllHomesHaveUsedTheirJoins() {
+  void aFreshRunHasNoRoundIfTheHomesHaveUsedTheirJoins() {
     SimulatedDate date = createDate(3, 1);
-    date.executeRun(date.createFreshRequest(PEAK, 20, true));
-    revisePlans(date, HOME_COUNT, 1);
-    date.executeRun(date.createFreshRequest(PEAK, 20, true));
+    date.simulation
+        .getNetwork()
+        .addFilter(
+            (from, to, message) ->
+                date.cluster.getRounds().getRecordedTotals().size() == 1
+                    && message instanceof Message.Forwarded forwarded
+                    && forwarded.call() instanceof Call.RoleResponse response
+                    && (response.result() instanceof RoleResult.RevealedRound
+                        || response.result() instanceof RoleResult.RevealedMask),
+            300 * SECOND);
+    date.executeRun(date.createFreshRequest(PEAK, 60, true));
+    assertThat(date.cluster.getRounds().getRecordedTotals()).hasSize(2);
 
     date.executeRun(date.createFreshRequest(PEAK, 20, true));
 

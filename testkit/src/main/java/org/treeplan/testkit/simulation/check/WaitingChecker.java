@@ -421,22 +421,13 @@ final class WaitingChecker implements Observer {
         && (run.getCountedPlan(agent).isJoined() || mayJoin(run, agent));
   }
 
-  /** Returns whether the agent's plans are novel, or it has joined at most k/2 runs of the date. */
+  /** Returns whether the agent's plans are novel, or the seen totals have at most k/2 of its joins. */
   boolean mayJoin(RunTruth run, int agent) {
     long joinCount =
-        listSeenTotals(run, agent).stream()
-            .filter(total -> total.plans()[agent].isJoined())
-            .map(TotalTruth::run)
+        listSeenPlans(run, agent).stream()
+            .filter(CountedPlan::isJoined)
+            .map(CountedPlan::findFirstPlan)
             .distinct()
-            .filter(
-                joined ->
-                    joined
-                        .findBase()
-                        .filter(
-                            base ->
-                                agent < base.getAgentCount()
-                                    && base.getCountedPlan(agent).isJoined())
-                        .isEmpty())
             .count();
     return joinCount <= run.getGrid().getMinMovers(run.getGrid().getZone(agent), run.getRequest().tree()) / 2
         || isNovel(run, new PlanParts(run.getRequest()), agent);
