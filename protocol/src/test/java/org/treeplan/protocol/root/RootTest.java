@@ -7,9 +7,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.treeplan.core.cost.Objective;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.message.MemberCounts;
@@ -97,6 +99,25 @@ class RootTest {
     Order update = root.decide(createTask(REVISED, 0), Optional.empty()).order().orElseThrow();
     assertThat(update.kind()).isEqualTo(IterationKind.UPDATE);
     assertThat(update.waitNanos()).isEqualTo(Timeouts.MAX_LATENCY_NANOS);
+  }
+
+  @Test
+  void aNewRootOfAPriceRunAwaitsEveryHomeInItsRollCall() {
+    RunSpec spec = TestSpecs.createSpec(false);
+    Objective prices = Objective.of("price", LongStream.range(0, TestSpecs.SLOT_COUNT).toArray());
+    Root priced =
+        new Root(
+            spec.withRequest(spec.request().withObjective(prices)),
+            createBaseline(false),
+            ClaimRounding.EXACT);
+
+    Order rollCall =
+        priced.decide(createLoadTask(true, PARTLY_JOINED), Optional.empty()).order().orElseThrow();
+
+    assertThat(rollCall.kind()).isEqualTo(IterationKind.UPDATE_ROLL_CALL);
+    assertThat(rollCall.waitNanos()).isEqualTo(Timeouts.MAX_LATENCY_NANOS);
+    assertThat(priced.decide(createTask(REVISED, 0), Optional.empty()).order().orElseThrow().kind())
+        .isEqualTo(IterationKind.UPDATE);
   }
 
   /** One home stays pending, and each iteration takes 250 ms. */

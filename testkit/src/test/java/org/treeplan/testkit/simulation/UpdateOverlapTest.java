@@ -22,6 +22,7 @@ class UpdateOverlapTest {
       SimulatedDate.createEnrolled(WorkloadRun.generateHomes(HOME_COUNT));
   private final List<Long> moveMillis = new ArrayList<>();
   private int slowHomeHolder;
+  private int root;
 
   @Test
   void theSearchBeginsAtTheGateAndItsFirstRoundCountsTheSlowHome() {
@@ -41,6 +42,19 @@ class UpdateOverlapTest {
 
     date.cluster.awaitFinalRuns();
     assertThat(date.streamWaitingAgents()).isEmpty();
+  }
+
+  @Test
+  void theFirstRoundOfANewRootAndLeaderCountsTheSlowHome() {
+    runUntilFirstMove();
+    int firstRoot = root;
+
+    date.simulation.getHost(firstRoot).killFor(SECOND);
+    date.simulation.getLog().findLeader().orElseThrow().killFor(5 * SECOND);
+
+    date.waitUntil(() -> date.getLatestRound().number() > 0);
+    assertThat(root).isNotEqualTo(firstRoot);
+    assertThat(date.streamWaitingAgents()).doesNotContain(SLOW_AGENT);
   }
 
   /** Returns the time of gate closure. */
@@ -69,6 +83,7 @@ class UpdateOverlapTest {
   }
 
   private void recordPoll(Message.HostPoll poll) {
+    root = poll.poll().grant().grant().root();
     if (poll.poll().kind() == IterationKind.MOVE) {
       moveMillis.add(date.simulation.getWallClockMillis());
     }
