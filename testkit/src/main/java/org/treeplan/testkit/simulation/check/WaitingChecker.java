@@ -421,7 +421,9 @@ final class WaitingChecker implements Observer {
         && (run.getCountedPlan(agent).isJoined() || mayJoin(run, agent));
   }
 
-  /** Returns whether the agent's plans are novel, or the seen totals have at most k/2 of its joins. */
+  /**
+   * Returns whether the agent's plans are novel, or the seen totals have at most k/2 of its joins.
+   */
   boolean mayJoin(RunTruth run, int agent) {
     long joinCount =
         listSeenPlans(run, agent).stream()
@@ -429,7 +431,8 @@ final class WaitingChecker implements Observer {
             .map(CountedPlan::findFirstPlan)
             .distinct()
             .count();
-    return joinCount <= run.getGrid().getMinMovers(run.getGrid().getZone(agent), run.getRequest().tree()) / 2
+    return joinCount
+            <= run.getGrid().getMinMovers(run.getGrid().getZone(agent), run.getRequest().tree()) / 2
         || isNovel(run, new PlanParts(run.getRequest()), agent);
   }
 
