@@ -143,8 +143,10 @@ final class PricePolicy implements SignalPolicy {
   @Override
   public void recordReturns() {
     refinement.resetViolatedLimits();
-    if (annealer.hasCooled()) {
-      annealer.startSweep(/* awaitsSlowHomes= */ true);
+    // More homes return during an awaited sweep, so each would cause another. The last bound shows
+    // the regret of the slow ones, and the annealing that it resumes awaits them.
+    if (annealer.getStage() == Annealer.Stage.CORRECTING) {
+      annealer.startSweep(/* awaitsSlowHomes= */ false);
     }
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Collections;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.treeplan.cli.generate.HomeGenerator;
@@ -88,12 +89,37 @@ class FirstGoodTotalTest {
     assertThat(model.getLoop().describePhase()).isEqualTo("ANNEALING/IGNORE");
   }
 
+  /** So many homes fail and return during an awaited move that the root resumes after each. */
+  @Test
+  void homesThatKeepReturningCostNoSecondAwaitedSweep() {
+    SearchModel model = createModel(1);
+    model.setReplyDelays(agent -> agent % 5 == 0 ? 3 : 0);
+    SplittableRandom random = new SplittableRandom(1);
+
+    Effort effort =
+        runUntilOnePercent(
+            model,
+            () -> {
+              int remainder = random.nextInt(50);
+              model.setAbsentAgents(agent -> agent % 50 == remainder);
+              model.getLoop().resume();
+            });
+
+    assertThat(effort.awaitedCount()).isEqualTo(1);
+    assertThat(effort.iterationCount()).isLessThanOrEqualTo(30);
+  }
+
   private static Effort runUntilOnePercent(SearchModel model) {
+    return runUntilOnePercent(model, () -> {});
+  }
+
+  private static Effort runUntilOnePercent(SearchModel model, Runnable beforeIteration) {
     double earlierPollCount = model.getPollsPerAgent();
     int iterationCount = 0;
     int awaitedCount = 0;
     while (Aggregate.getPeakWatts(model.getCommittedTotal()) > TARGET_WATTS) {
       assertThat(model.getLoop().isStopped()).as("stopped above a gap of 1%").isFalse();
+      beforeIteration.run();
       awaitedCount += model.getLoop().getSlowHomeRule() == SlowHomeRule.AWAIT ? 1 : 0;
       model.runIteration();
       iterationCount++;
