@@ -6,6 +6,6 @@
 
 **Fix.** Returns leave a sweep as it is, because it polls all cohorts anyway. During the corrections they start a sweep that awaits nobody. A search that resumes after its bound or its stop still awaits the slow homes.
 
-**Test.** `FirstGoodTotalTest.homesThatKeepReturningCostNoSecondAwaitedSweep`.
+**Test.** `FirstGoodTotalTest.homesThatKeepReturningCostNoSecondAwaitedSweep`: 170 awaited moves until 1% before, and 1 now.
 
 **Cost.** Slow homes that return during an annealing move only after its bound. Neither that nor the gain was measured on real processes or in the simulator.
