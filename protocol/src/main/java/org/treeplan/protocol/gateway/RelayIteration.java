@@ -44,6 +44,7 @@ final class RelayIteration {
     private final long viewId;
     private int keyId;
     private boolean isAwaited;
+    private boolean hasRequestedPoll;
     private boolean isSummed;
     private boolean isPrompt;
     private @Nullable MemberReport report;
@@ -143,13 +144,18 @@ final class RelayIteration {
         answersThisPoll && window.isOpen() && !relay.latencies.isSlow(row.member.latencyNanos);
     if (!row.isSummed && (useHeldAnswer(row, isPrompt) || answersThisPoll) && row.isAwaited) {
       row.isAwaited = false;
-      window.recordAnswer();
+      if (row.hasRequestedPoll) {
+        window.recordDemandedAnswer();
+      } else {
+        window.recordAnswer();
+      }
     }
   }
 
   /** A member that asks for a poll while it is awaited has restarted since it was sent one. */
   void repeatPoll(Row row) {
     if (row.isAwaited && rules.waitNanos() > 0) {
+      row.hasRequestedPoll = true;
       sendPolls(List.of(row));
     }
   }

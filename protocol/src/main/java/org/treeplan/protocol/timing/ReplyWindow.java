@@ -19,7 +19,7 @@ public final class ReplyWindow {
 
   private final Scheduler scheduler;
   private final AdaptiveTimeout timeout;
-  private final int expectedCount;
+  private int expectedCount;
   private final int promptCount;
   private final int quorum;
   private final boolean expectsAnswers;
@@ -96,6 +96,16 @@ public final class ReplyWindow {
       maxSilenceNanos = Math.min(maxSilenceNanos, remainingNanos + 2 * quorumNanos / quorum);
     }
     if (answerCount == expectedCount && isOpen) {
+      close();
+    }
+  }
+
+  /**
+   * Takes an answer to a request that was repeated at its sender's demand. It does not show that
+   * the other requests are still queued, so it ends no silence.
+   */
+  public void recordDemandedAnswer() {
+    if (answerCount == --expectedCount && isOpen) {
       close();
     }
   }

@@ -145,6 +145,21 @@ class RelayTest {
         .hasSize(expectedReplyCount);
   }
 
+  /** All polls are lost in an outage. Then one home after the other revises, and asks for one. */
+  @Test
+  void requestedPollsNeitherDelayTheRepetitionNorTheEndOfAnAwaitedPoll() {
+    int hostCount = 1_000;
+    pollHosts(hostCount, 2, 0.75, Timeouts.MAX_LATENCY_NANOS);
+    for (int host = 1; host <= 200; host++) {
+      scheduler.runFor(Duration.ofMillis(50));
+      relay.receivePollRequest(host, new int[] {host});
+      answerWithoutPlans(host, 2);
+    }
+
+    assertThat(network.listMessages(0, Message.HostPoll.class)).hasSizeGreaterThan(1);
+    assertThat(network.listMessages(RecordingNetwork.REPLICA, Message.RelayReply.class)).hasSize(1);
+  }
+
   /** Hosts 0-9 are silent in the second poll, and have answered the first after {@code millis}. */
   @ParameterizedTest
   @CsvSource({"0, 2", "3000, 1"})
