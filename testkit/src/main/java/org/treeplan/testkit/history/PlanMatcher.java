@@ -1,5 +1,6 @@
 package org.treeplan.testkit.history;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntToLongFunction;
@@ -13,8 +14,10 @@ import org.treeplan.testkit.history.PlanCatalog.Plan;
  * which hold what the home was told. {@link AmendmentChecker} compares them with the base.
  *
  * @param hasPrices whether a short plan keeps the morning of an earlier choice as its lookahead
+ * @param hasZones whether the run has a grid. A zone with few long plans counts only their day,
+ *     although the run has a lookahead
  */
-record PlanMatcher(RunState run, boolean hasPrices) {
+record PlanMatcher(RunState run, boolean hasPrices, boolean hasZones) {
   /** Plan {@code index} of one of the agent's plan sets. */
   record Match(int index, long localCost, CountedLoad load) {}
 
@@ -22,7 +25,14 @@ record PlanMatcher(RunState run, boolean hasPrices) {
   Optional<Match> findPlan(List<List<Plan>> versions, int index, long[] watts) {
     return versions.stream()
         .filter(plans -> index >= 0 && index < plans.size())
-        .filter(plans -> isCounted(versions, plans.get(index).watts(), watts))
+        .filter(
+            plans -> {
+              int[] plan = plans.get(index).watts();
+              return isCounted(versions, plan, watts)
+                  || (hasZones
+                      && plan.length > run.slotCount()
+                      && isCounted(versions, Arrays.copyOf(plan, run.slotCount()), watts));
+            })
         .reduce((older, newer) -> newer)
         .map(
             plans ->
