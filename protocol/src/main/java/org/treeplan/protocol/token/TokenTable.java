@@ -67,7 +67,7 @@ public record TokenTable(long[] nonces, long[] ciphertexts, long[] tags) {
   }
 
   public int countJoined() {
-    return (int) Arrays.stream(nonces).filter(nonce -> nonce != 0).count();
+    return selectJoined().cardinality();
   }
 
   /** Returns the sum of all {@link Token#getBlindedChecksum}, modulo 2^64. */

@@ -77,7 +77,9 @@ final class SelectionReducer {
         new long
             [response.selections.stream().mapToInt(entry -> entry.watts.length).max().orElse(0)];
     long[] slotHashes = new long[watts.length];
-    PlanMatcher matcher = new PlanMatcher(run, findFirstRun(run).cost().equals("price"), catalog.findGrid(run.id()).isPresent());
+    PlanMatcher matcher =
+        new PlanMatcher(
+            run, findFirstRun(run).cost().equals("price"), catalog.findGrid(run.id()).isPresent());
     Map<String, Long> wattsHashes = new HashMap<>();
     Map<String, CountedLoad> loads = new HashMap<>();
     long localCost = 0;
