@@ -18,7 +18,8 @@ import org.treeplan.testkit.history.Verdict.Property;
  * declared energies mostly cancel, a profile only has to hold that energy.
  */
 record ProfileChecker(RunState run, List<String> hosts, Verdict verdict) {
-  private static final double MARGIN = 0.05;
+  /** The margin is a twentieth, rounded down to whole watt-hours. */
+  private static final int MARGIN_DIVISOR = 20;
 
   /** Shapes are stored in microwatts per watt-hour. */
   private static final double SHAPE_RESOLUTION = 1e-6;
@@ -61,7 +62,8 @@ record ProfileChecker(RunState run, List<String> hosts, Verdict verdict) {
 
   private static boolean isValidProfile(
       long declaredWattHours, List<Long> watts, RoundTotal baseline, Collection<Profiles> answers) {
-    double wattHours = declaredWattHours + MARGIN * Math.abs(declaredWattHours);
+    long marginWattHours = Math.abs(declaredWattHours) / MARGIN_DIVISOR;
+    double wattHours = (double) (declaredWattHours + marginWattHours);
     double tolerance = 1 + SHAPE_RESOLUTION * Math.abs(declaredWattHours);
     long joinedWattHours = answers.stream().mapToLong(Profiles::joinedWattHours).sum();
     if (2 * joinedWattHours
