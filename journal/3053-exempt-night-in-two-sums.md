@@ -24,3 +24,5 @@ Final peak as a share of round 0's, as the mean of four rosters of generated hom
 | 400 | 80% | 0.381 | 0.383 |
 
 **Test.** `ExemptNightTest`, expected to fail. It has an update and a move, with k = 32.
+
+`RANDOM` 9550108 (k = 3) leaves one short plan's night too, at 25fa98dc. It is not traced to this cause.

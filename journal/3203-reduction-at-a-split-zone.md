@@ -9,3 +9,5 @@
 **Test.** `ChangedGridTest.refusesAReductionAtANodeThatAPartOfAZoneHasLeftOrJoined`.
 
 **Left.** A cap that exists when single homes move stays with its earlier homes, and the run lists the node as not checked.
+
+A model reviewer showed that `--fresh` is refused on the delivery day, so the node then takes no reduction. On a later date it let one work in 3 of 3 runs.

@@ -7,3 +7,5 @@
 **Fix.** An answer to a poll that the home has asked for ends no silence.
 
 **Test.** `RelayTest.requestedPollsNeitherDelayTheRepetitionNorTheEndOfAnAwaitedPoll`.
+
+**Effect.** On the same seed and other machines, round 0 came at 66 s instead of 123, and counted 181,817 homes. That is one run.

@@ -19,12 +19,14 @@ This index has the key decisions. Most other entries record single fixes.
 | Rest days | [0235](0235-rest-days.md), [0265](0265-price-of-rest-days.md) |
 | An infeasible limit is conceded; caps are records | [2295](2295-conceded-limits.md), [2290](2290-caps-are-records.md) |
 | Updates under repeated failures | [2320](2320-updates-starve-the-search.md) |
+| **Updates overlap the search**; a sweep retries only its missed cohorts | [2900](2900-updates-overlap-the-search.md), [2940](2940-missed-cohorts.md), [2942](2942-update-before-the-sweep.md) |
 
 ## Protocol and privacy
 
 | Decision | Entries |
 | --- | --- |
 | **One counted plan per home, under one disclosure rule** | [1280](1280-one-counted-plan.md), [1360](1360-splices.md), [1400](1400-updates.md), [1420](1420-ledger-without-anchors.md), [2060](2060-reveal-checksums.md), [2063](2063-sixteen-coins.md) |
+| A slot's budget of changes | [3081](3081-slot-budget-by-sum-size.md), [3160](3160-repeaters-of-other-slots.md) |
 | Deposits of a recorded round; the reserve at the gate | [1600](1600-deposits.md), [1602](1602-reserve.md) |
 | **Small zones,** floors per home, and thousands of zones | [1820](1820-small-zones.md), [1821](1821-thousands-of-zones.md), [2061](2061-a-small-zone-in-the-total.md) |
 | **Dry runs withhold their rounds**; rolling amendments | [1840](1840-withheld-rounds.md), [1841](1841-rolling-amendments.md), [2040](2040-withheld-updates-are-seen.md), [2041](2041-evening-and-whole-day.md) |
@@ -77,7 +79,7 @@ This index has the key decisions. Most other entries record single fixes.
 
 | Decision | Entries |
 | --- | --- |
-| **Where the time goes,** at 40,000 and 1,000,000 homes | [2142](2142-against-the-releases.md), [2102](2102-million-homes-on-new-seeds.md), [2100](2100-small-machines.md), [1924](1924-forty-thousand-again.md), [1921](1921-million-homes-again.md), [1580](1580-where-the-time-goes.md), [1581](1581-million-homes.md), [1703](1703-against-the-release.md) |
+| **Where the time goes,** at 40,000 and 1,000,000 homes | [3200](3200-where-the-time-goes-at-scale.md), [3201](3201-after-the-speed-work-at-scale.md), [2984](2984-forty-thousand-steps.md), [2950](2950-field-runs-after-the-speed-work.md), [2142](2142-against-the-releases.md), [2102](2102-million-homes-on-new-seeds.md), [2100](2100-small-machines.md), [1924](1924-forty-thousand-again.md), [1921](1921-million-homes-again.md), [1580](1580-where-the-time-goes.md), [1581](1581-million-homes.md), [1703](1703-against-the-release.md) |
 | Gateways: threads, reconnects and pacing | [1520](1520-shards.md), [1523](1523-reconnects.md), [1920](1920-prefetched-replies.md), [1922](1922-congestion-window.md), [1923](1923-evicted-handshakes.md), [2101](2101-reconnect-tail.md) |
 | The leader's work and round trips | [1540](1540-leader-per-home-work.md), [1541](1541-round-trips.md), [2121](2121-fewer-steps.md) |
 | The ledger at a million homes | [1560](1560-enrollment-in-batches.md), [1562](1562-backups-in-shards.md), [1563](1563-ledger-at-a-million.md) |

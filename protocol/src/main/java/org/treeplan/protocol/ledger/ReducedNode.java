@@ -44,7 +44,7 @@ final class ReducedNode {
             .filter(found -> terms.findReducedNode(found.grid().grid()) != Grid.NO_NODE);
     CONFLICT.require(
         inheritance.stream().allMatch(found -> found.grid().findExactNode(id) >= 0),
-        "homes have moved into or out of node %s since run %s, so no total has its present load; first plan the date again with 'treeplan run --date %s --fresh'",
+        "homes have moved into or out of node %s since run %s, so no total has its present load; reduce at a node above it, or, before the date begins, plan it again with 'treeplan run --date %s --fresh'",
         id,
         base.getSpec().id(),
         request.date());
