@@ -63,3 +63,6 @@ The history checker failed in both, where it had never met such homes:
 | 296 of 14,343 standard profiles did not follow from round 0 | The product rounds the margin down to whole Wh, and all earlier declarations were whole kWh. A model of both formulas fails in 8%, and with that rounding in none | The checker rounds likewise, with the same tolerance |
 
 An earlier attempt opened its run just after midnight, for that same day. Its frozen slots left 129,000 revising homes waiting, which the driver does not model.
+
+With both changes, a third run **passed the history checker**: 799 calls and 1,500,000 selections. It ended after 43 moves without a bound, with 151 overloaded nodes and 7 connected homes not counted at their last plans.
+All measurements in this entry and in 3200 took 875 core-hours.
