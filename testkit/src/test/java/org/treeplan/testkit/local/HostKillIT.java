@@ -42,18 +42,23 @@ class HostKillIT {
               client.sendRequest(
                   "PUT", "/v1/faults/links", new LinkFaultInjector.Request(null, 10, null, 0)));
       OpenRunBody settings = new OpenRunBody();
-      settings.finalize = OpenRunBody.Finalization.CONVERGED;
+      // A new root may need only one round, which must not also end the run.
+      settings.finalize = OpenRunBody.Finalization.CUTOFF;
       settings.maxIterations = 40;
       settings.seed = 1L;
-      LocalRun run = LocalRun.open(cluster, settings, Duration.ofMinutes(3), Duration.ofMinutes(8));
+      LocalRun run =
+          LocalRun.open(cluster, settings, Duration.ofSeconds(40), Duration.ofSeconds(90));
 
       RunView beforeKill =
           waitUntil(
               run, status -> getRoundNumber(status) >= 1 && status.tree().rootAgentId() != null);
       ProcessEntry target = cluster.getManifest().findHost(beforeKill.tree().rootAgentId());
       cluster.killProcess(target);
-      int roundAtKill = getRoundNumber(run.fetchStatus());
-      RunView duringOutage = waitUntil(run, status -> getRoundNumber(status) > roundAtKill + 1);
+      // The ledger refuses the killed root's rounds from the next epoch on.
+      int roundAtKill =
+          getRoundNumber(
+              waitUntil(run, status -> status.tree().epoch() > beforeKill.tree().epoch()));
+      RunView duringOutage = waitUntil(run, status -> getRoundNumber(status) > roundAtKill);
       cluster.restartProcess(target);
       waitUntil(run, RunView::isFinal);
 
